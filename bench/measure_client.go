@@ -179,7 +179,7 @@ func measureQueries(ctx context.Context, b *benchmark) error {
 	if err != nil {
 		return err
 	}
-	answers := map[string]tabledigest.Digest{}
+	responses := map[string]tabledigest.Digest{}
 	return b.alternate(ctx, systems, nil, func(ctx context.Context, s system) error {
 		endpoints, err := targets[s.name].listEndpoints(ctx)
 		if err != nil {
@@ -192,18 +192,18 @@ func measureQueries(ctx context.Context, b *benchmark) error {
 		}
 		for _, query := range queries {
 			startTime := time.Now()
-			answer, err := tabledigest.ComputeQuery(ctx, pool, query.text)
+			response, err := tabledigest.ComputeQuery(ctx, pool, query.text)
 			milliseconds := time.Since(startTime).Seconds() * 1000
 			if err == nil && strings.HasPrefix(query.text, "CREATE") {
-				answer, err = tabledigest.ComputeQuery(ctx, pool, "SELECT id, note FROM orders FORCE INDEX (by_note) WHERE note >= ''")
+				response, err = tabledigest.ComputeQuery(ctx, pool, "SELECT id, note FROM orders FORCE INDEX (by_note) WHERE note >= ''")
 			}
 			if err != nil {
 				return fmt.Errorf("%s: %w", query.name, err)
 			}
-			if expected, isKnown := answers[query.name]; answer.RowCount == 0 || (isKnown && expected != answer) {
-				return fmt.Errorf("%s: expected %v, actual %v", query.name, expected, answer)
+			if expected, isKnown := responses[query.name]; response.RowCount == 0 || (isKnown && expected != response) {
+				return fmt.Errorf("%s: expected %v, actual %v", query.name, expected, response)
 			}
-			answers[query.name] = answer
+			responses[query.name] = response
 			b.results.add(metric{query.name, "ms", false}, s.name, milliseconds)
 		}
 		_, err = pool.ExecContext(ctx, "DROP INDEX by_note ON orders")

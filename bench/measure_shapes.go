@@ -98,15 +98,15 @@ func measureShapes(ctx context.Context, b *benchmark) (failures error) {
 func runShapeRound(ctx context.Context, clients []*shapeClient, shape string, round int, generateStatement func() string) {
 	totals, count := make([]time.Duration, len(clients)), 0
 	for start := time.Now(); count < maxShapeExecutions && time.Since(start) < shapeRoundDuration; count++ {
-		statement, answers := generateStatement(), make([]tabledigest.Digest, len(clients))
+		statement, responses := generateStatement(), make([]tabledigest.Digest, len(clients))
 		for turn := range clients {
 			i := (turn + count + round) % len(clients)
-			answer, duration := clients[i].runStatement(ctx, shape, statement)
-			answers[i], totals[i] = answer, totals[i]+duration
+			response, duration := clients[i].runStatement(ctx, shape, statement)
+			responses[i], totals[i] = response, totals[i]+duration
 		}
 		for i, client := range clients {
-			if client.errors[shape] == nil && answers[i] != answers[0] {
-				client.errors[shape] = fmt.Errorf("%s: expected %v, actual %v", statement, answers[0], answers[i])
+			if client.errors[shape] == nil && responses[i] != responses[0] {
+				client.errors[shape] = fmt.Errorf("%s: expected %v, actual %v", statement, responses[0], responses[i])
 			}
 		}
 	}
@@ -115,17 +115,17 @@ func runShapeRound(ctx context.Context, clients []*shapeClient, shape string, ro
 	}
 }
 
-func (c *shapeClient) runStatement(ctx context.Context, shape, statement string) (answer tabledigest.Digest, _ time.Duration) {
+func (c *shapeClient) runStatement(ctx context.Context, shape, statement string) (response tabledigest.Digest, _ time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, shapeTimeout)
 	defer cancel()
 	start := time.Now()
 	if c.errors[shape] == nil {
-		answer, c.errors[shape] = tabledigest.ComputeQuery(ctx, c.pool, statement)
+		response, c.errors[shape] = tabledigest.ComputeQuery(ctx, c.pool, statement)
 	}
 	if c.errors[shape] != nil {
-		return answer, shapeTimeout
+		return response, shapeTimeout
 	}
-	return answer, time.Since(start)
+	return response, time.Since(start)
 }
 
 // recordShape logs the median round of each client, after the first, which only warms caches. It returns the errors of MySQL and of

@@ -58,13 +58,13 @@ func (workloads templateWorkloadList) measure(ctx context.Context, b *benchmark)
 	defer targets.close()
 	for i := 0; i < len(workloads) && err == nil; i++ {
 		workload := workloads[i]
-		answers := make([][]tabledigest.Digest, workload.connectionCount)
+		responses := make([][]tabledigest.Digest, workload.connectionCount)
 		err = b.alternate(ctx, systems, nil, func(ctx context.Context, s system) error {
 			endpoints, err := targets[s.name].listEndpoints(ctx)
 			if err != nil {
 				return err
 			}
-			rate, err := b.runTemplates(ctx, endpoints[0], workload, answers)
+			rate, err := b.runTemplates(ctx, endpoints[0], workload, responses)
 			if err == nil {
 				b.results.add(metric{fmt.Sprintf("%s, %d connections", workload.name, workload.connectionCount), "statements/s", true}, s.name, rate)
 			}
@@ -75,7 +75,7 @@ func (workloads templateWorkloadList) measure(ctx context.Context, b *benchmark)
 }
 
 // runTemplates returns the statements per second. Each connection sends its own fixed sequence, and checks or extends its answers.
-func (b *benchmark) runTemplates(ctx context.Context, endpoint sqlclient.Endpoint, workload templateWorkload, answers [][]tabledigest.Digest) (float64, error) {
+func (b *benchmark) runTemplates(ctx context.Context, endpoint sqlclient.Endpoint, workload templateWorkload, responses [][]tabledigest.Digest) (float64, error) {
 	pool := endpoint.Open(queryDatabase)
 	defer pool.Close()
 	var connections []*sql.Conn
@@ -95,14 +95,14 @@ func (b *benchmark) runTemplates(ctx context.Context, endpoint sqlclient.Endpoin
 			random := rand.New(rand.NewPCG(b.seed, uint64(index)))
 			for i := 0; time.Since(startTime) < b.duration; i++ {
 				statement := workload.generateStatement(random, b.tableRows)
-				answer, err := tabledigest.ComputeQuery(ctx, connection, statement)
+				response, err := tabledigest.ComputeQuery(ctx, connection, statement)
 				if err != nil {
 					return fmt.Errorf("%s: %w", statement, err)
 				}
-				if statementCount.Add(1); i == len(answers[index]) {
-					answers[index] = append(answers[index], answer)
-				} else if answer != answers[index][i] {
-					return fmt.Errorf("%s: expected %v, actual %v", statement, answers[index][i], answer)
+				if statementCount.Add(1); i == len(responses[index]) {
+					responses[index] = append(responses[index], response)
+				} else if response != responses[index][i] {
+					return fmt.Errorf("%s: expected %v, actual %v", statement, responses[index][i], response)
 				}
 			}
 			return nil

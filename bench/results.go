@@ -34,13 +34,13 @@ func (r *results) add(m metric, system string, value float64) {
 	found := r.find(m, system)
 	if found == nil {
 		found = &series{metric: m, system: system}
-		position := len(r.series)
+		index := len(r.series)
 		for i, other := range r.series {
 			if other.metric == m {
-				position = i + 1
+				index = i + 1
 			}
 		}
-		r.series = slices.Insert(r.series, position, found)
+		r.series = slices.Insert(r.series, index, found)
 	}
 	found.values = append(found.values, value)
 }

@@ -146,27 +146,27 @@ func validateTable(table *Table) error {
 	if table.Primary == nil {
 		return errors.New("primary index is missing")
 	}
-	positions := slices.DeleteFunc(slices.Clone(table.CellColumns), func(position int) bool { return position == DroppedColumn })
-	if table.CellColumns != nil && len(positions) != len(table.Columns) {
-		return fmt.Errorf("%d cells store %d columns", len(positions), len(table.Columns))
+	indexes := slices.DeleteFunc(slices.Clone(table.CellColumns), func(ordinal int) bool { return ordinal == DroppedColumn })
+	if table.CellColumns != nil && len(indexes) != len(table.Columns) {
+		return fmt.Errorf("%d cells store %d columns", len(indexes), len(table.Columns))
 	}
 	for _, index := range table.ListStoredIndexes() {
 		if index == nil {
 			return errors.New("index definition is missing")
 		}
 		for _, part := range index.Parts {
-			positions = append(positions, part.Column)
+			indexes = append(indexes, part.Column)
 		}
 	}
 	for _, foreignKey := range table.ForeignKeys {
 		if foreignKey == nil {
 			return errors.New("foreign key definition is missing")
 		}
-		positions = append(positions, foreignKey.Columns...)
+		indexes = append(indexes, foreignKey.Columns...)
 	}
-	for _, position := range positions {
-		if position < 0 || position >= len(table.Columns) {
-			return fmt.Errorf("column position %d is outside the %d columns", position, len(table.Columns))
+	for _, ordinal := range indexes {
+		if ordinal < 0 || ordinal >= len(table.Columns) {
+			return fmt.Errorf("column position %d is outside the %d columns", ordinal, len(table.Columns))
 		}
 	}
 	return nil

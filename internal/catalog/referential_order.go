@@ -8,11 +8,11 @@ func (c *Catalog) ListReferencesInExecutionOrder(parent *Table) []Reference {
 	if !parent.HasTransactionalEngine() || parent.Partitioning != nil {
 		return nil // InnoDB does not find such a parent.
 	}
-	getIndexPosition := func(reference Reference) int {
+	getIndexOrdinal := func(reference Reference) int {
 		columns, _ := parent.FindColumns(reference.ForeignKey.ReferencedColumns)
 		return slices.Index(parent.Indexes, parent.FindIndexStartingWith(columns)) // The primary index has -1.
 	}
-	compare := func(a, b Reference) int { return getIndexPosition(a) - getIndexPosition(b) }
+	compare := func(a, b Reference) int { return getIndexOrdinal(a) - getIndexOrdinal(b) }
 	references := c.ReferencingForeignKeys(parent)
 	if slices.IsSortedFunc(references, compare) {
 		return references

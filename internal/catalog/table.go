@@ -204,8 +204,8 @@ func (i *Index) IsHidden() bool {
 }
 
 // HasColumn reports whether a part of the index is the column at position, or a prefix of it.
-func (i *Index) HasColumn(position int) bool {
-	return slices.ContainsFunc(i.Parts, func(part IndexPart) bool { return part.Expression == "" && part.Column == position })
+func (i *Index) HasColumn(index int) bool {
+	return slices.ContainsFunc(i.Parts, func(part IndexPart) bool { return part.Expression == "" && part.Column == index })
 }
 
 // StartsWith reports whether the leading parts of the index are exactly the given whole columns.
@@ -303,9 +303,9 @@ func (t *Table) RowHashIndex() *Index {
 
 // FindColumn returns the position of the named column, ignoring case, or -1.
 func (t *Table) FindColumn(name string) int {
-	for position := range t.Columns {
-		if EqualNames(t.Columns[position].Name, name) {
-			return position
+	for columnIndex := range t.Columns {
+		if EqualNames(t.Columns[columnIndex].Name, name) {
+			return columnIndex
 		}
 	}
 	return -1
@@ -313,20 +313,20 @@ func (t *Table) FindColumn(name string) int {
 
 // FindColumns returns the positions of the named columns, or false if one does not exist.
 func (t *Table) FindColumns(names []string) ([]int, bool) {
-	positions := make([]int, len(names))
+	indexes := make([]int, len(names))
 	for i, name := range names {
-		if positions[i] = t.FindColumn(name); positions[i] < 0 {
+		if indexes[i] = t.FindColumn(name); indexes[i] < 0 {
 			return nil, false
 		}
 	}
-	return positions, true
+	return indexes, true
 }
 
 // FindAutoIncrementColumn returns the position of the AUTO_INCREMENT column, or -1.
 func (t *Table) FindAutoIncrementColumn() int {
-	for position := range t.Columns {
-		if t.Columns[position].AutoIncrement {
-			return position
+	for columnIndex := range t.Columns {
+		if t.Columns[columnIndex].AutoIncrement {
+			return columnIndex
 		}
 	}
 	return -1

@@ -45,7 +45,7 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	}
 	// During the load the stream connects only between snapshots.
 	if status.Stream != nil && (status.Phase == migration.PhaseLoading || status.IsRecopying) {
-		printField("Load position", progress.DescribeLoadPosition(status.Stream))
+		printField("Load position", progress.DescribeLoadProgress(status.Stream))
 	} else if status.Stream != nil {
 		printField("Stream", progress.DescribeStream(status.Stream))
 	}
@@ -64,7 +64,7 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 			printField("Cannot move", fmt.Sprintf("connection %d of %s@%s to %s has %s", connection.ConnectionID, connection.User, connection.Host, connection.Node, connection.Cause))
 		}
 	}
-	if report := status.Rehearsal; report != nil {
+	if report := status.ShadowValidation; report != nil {
 		printField("Rehearsal", fmt.Sprintf("%d distinct statements, %d planned, %d compared, %d findings", report.StatementCount, report.PlannedCount, report.ComparedCount, report.FindingCount))
 	}
 	if status.Cutover != nil {
@@ -85,8 +85,8 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	printField("Last attempt", status.CutoverFailure)
 	printField("Stopped", status.Failure)
 	_ = fields.Flush()
-	if status.Rehearsal != nil {
-		for _, finding := range status.Rehearsal.Findings {
+	if status.ShadowValidation != nil {
+		for _, finding := range status.ShadowValidation.Findings {
 			fmt.Fprintf(output, "\n%s: %s\n  %s; %d executions, database %q, digest %s\n", finding.Kind, finding.Statement, finding.Detail, finding.ExecutionCount, finding.Database, finding.Digest)
 		}
 	}

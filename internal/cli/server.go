@@ -49,7 +49,7 @@ func (f *serverFlags) register(command *cobra.Command, version string) {
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit on client connections")
 	flags.DurationVar(&config.SlowQueryThreshold, "slow-query-threshold", server.DefaultSlowQueryThreshold, "log statements that take longer")
 	flags.StringVar(&config.SlowQueryLogPath, "slow-query-log", "", "`file` to which to append slow statements in MySQL's format")
-	flags.StringVar(&config.Consensus.WitnessDirectory, "witness-dir", "", "memory-backed `directory` outside --data-dir that tells a restart from an old disk (default: under /dev/shm)")
+	flags.StringVar(&config.Consensus.WatermarkDirectory, "witness-dir", "", "memory-backed `directory` outside --data-dir that tells a restart from an old disk (default: under /dev/shm)")
 	flags.BoolVar(&config.Consensus.TrustDisk, "trust-disk", false, "vote within 45 s, without evidence that --data-dir is not an old copy; if it is one, writes can be lost")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")

@@ -94,7 +94,7 @@ func (a *appender) clearReachedVoteFloor() error {
 		return nil
 	}
 	defer owner.voteFloor.Store(nil)
-	return owner.node.activateWitness()
+	return owner.node.activateWatermark()
 }
 
 // writeGroup makes a prefix of messages durable and returns its length.
@@ -123,7 +123,7 @@ func (a *appender) writeGroup(messages []*raftpb.Message) (count int, err error)
 	if len(entries) > 0 {
 		node.proposals.markStored(entries[len(entries)-1].GetIndex())
 	}
-	return count, node.recordWitness()
+	return count, node.recordWatermark()
 }
 
 // hasCommittedConfiguration reports whether a committed entry after index is a configuration.

@@ -66,14 +66,14 @@ func startBenchmarkCluster(b *testing.B, useProxies bool) *benchmarkCluster {
 		b.Cleanup(port.Release)
 		addresses = append(addresses, ports.FormatAddress(port.First))
 	}
-	witnessDirectory, err := os.MkdirTemp("/dev/shm", "transload-benchmark")
+	watermarkDirectory, err := os.MkdirTemp("/dev/shm", "transload-benchmark")
 	require.NoError(b, err)
-	b.Cleanup(func() { _ = os.RemoveAll(witnessDirectory) })
+	b.Cleanup(func() { _ = os.RemoveAll(watermarkDirectory) })
 	cluster := &benchmarkCluster{outgoing: map[string][]*proxy.Proxy{}, incoming: map[string][]*proxy.Proxy{}}
 	for _, address := range addresses {
 		config := Config{
 			Directory: filepath.Join(b.TempDir(), "consensus"), PeerAddress: address, InitialPeers: addresses, DialAddresses: map[string]string{},
-			WitnessDirectory: witnessDirectory, Logger: slog.New(slog.DiscardHandler),
+			WatermarkDirectory: watermarkDirectory, Logger: slog.New(slog.DiscardHandler),
 		}
 		for _, target := range addresses {
 			if useProxies {

@@ -46,7 +46,7 @@ type changeRequest struct {
 // failure that a retry may overcome is returned as an error instead.
 type changeResponse struct {
 	Configuration *membership.Configuration `json:"configuration,omitempty"`
-	Refusal       string                    `json:"refusal,omitempty"`
+	Rejection     string                    `json:"refusal,omitempty"`
 }
 
 // AddMember admits an empty node at peerAddress as a learner, which is promoted
@@ -116,8 +116,8 @@ func (n *Node) requestChange(ctx context.Context, request changeRequest) error {
 		} else {
 			response, lastErr = transport.Call[changeResponse](ctx, n.dialService, leader.PeerAddress, changeService, request)
 		}
-		if response.Refusal != "" {
-			return fmt.Errorf("%s member: %s", request.Operation, response.Refusal)
+		if response.Rejection != "" {
+			return fmt.Errorf("%s member: %s", request.Operation, response.Rejection)
 		}
 		if lastErr == nil {
 			// The change is done. Waiting only lets the caller see it on this node.
@@ -146,7 +146,7 @@ func (n *Node) serveChange(ctx context.Context, request changeRequest) (changeRe
 	}
 	next, err := n.planChange(ctx, current, request)
 	if err != nil {
-		return changeResponse{Refusal: err.Error()}, nil
+		return changeResponse{Rejection: err.Error()}, nil
 	}
 	response := changeResponse{Configuration: next}
 	switch {
@@ -159,33 +159,33 @@ func (n *Node) serveChange(ctx context.Context, request changeRequest) (changeRe
 		return response, nil
 	}
 	// A join removes only a voter whose files are lost already.
-	var gateWeight int64
+	var semaphoreWeight int64
 	if request.Operation != operationJoin && !next.HasSameVoters(current.configuration) {
 		if err := n.excludeFileProposals(ctx, current.term, next); errors.Is(err, errVotersBehind) {
-			return changeResponse{Refusal: err.Error()}, nil
+			return changeResponse{Rejection: err.Error()}, nil
 		} else if err != nil {
 			return response, err
 		}
-		gateWeight = fileGateCapacity
+		semaphoreWeight = fileSemaphoreCapacity
 	}
-	return response, n.commitConfiguration(ctx, current.term, next, gateWeight)
+	return response, n.commitConfiguration(ctx, current.term, next, semaphoreWeight)
 }
 
-// commitConfiguration returns once this node has durably recorded that next is committed. It releases gateWeight of
-// n.fileGate when the proposal has an outcome, which may be after ctx has ended.
-func (n *Node) commitConfiguration(ctx context.Context, term uint64, next *membership.Configuration, gateWeight int64) (err error) {
+// commitConfiguration returns once this node has durably recorded that next is committed. It releases semaphoreWeight of
+// n.fileSemaphore when the proposal has an outcome, which may be after ctx has ended.
+func (n *Node) commitConfiguration(ctx context.Context, term uint64, next *membership.Configuration, semaphoreWeight int64) (err error) {
 	proposal := newProposal(term, 0)
 	proposal.configurationVersion = next.Version
 	if proposal.entry, err = encodeConfigurationEntry(next.Encode()); err == nil {
 		err = n.submitProposal(ctx, proposal, nil)
 	}
 	if err != nil {
-		n.fileGate.Release(gateWeight)
+		n.fileSemaphore.Release(semaphoreWeight)
 		return err
 	}
 	go func() {
 		<-proposal.Done()
-		n.fileGate.Release(gateWeight)
+		n.fileSemaphore.Release(semaphoreWeight)
 	}()
 	for err = proposal.Wait(ctx); err == nil && n.log.State().Commit < proposal.index; {
 		err = poll.Sleep(ctx, time.Millisecond)
@@ -285,22 +285,22 @@ func (n *Node) checkReachableQuorum(ctx context.Context, configuration *membersh
 	var group sync.WaitGroup
 	defer group.Wait()
 	defer cancel()
-	selfID, answers := n.Self().ID, make(chan bool, len(configuration.Members))
+	selfID, responses := n.Self().ID, make(chan bool, len(configuration.Members))
 	for _, member := range configuration.Members {
 		switch {
 		case member.Learner:
 		case member.ID == selfID:
-			answers <- true
+			responses <- true
 		default:
 			group.Go(func() {
 				described, err := transport.Call[description](ctx, n.dialService, member.PeerAddress, describeService, selfID)
-				answers <- err == nil && described.Member.ID == member.ID && described.Role != RoleJoining && described.Role != RoleRecovering && described.Role != RoleStopped
+				responses <- err == nil && described.Member.ID == member.ID && described.Role != RoleJoining && described.Role != RoleRecovering && described.Role != RoleStopped
 			})
 		}
 	}
 	reachableCount := 0
 	for pendingCount := configuration.VoterCount(); pendingCount > 0 && reachableCount < configuration.Quorum(); pendingCount-- {
-		if <-answers {
+		if <-responses {
 			reachableCount++
 		}
 	}
@@ -329,7 +329,7 @@ func (n *Node) transferLeadershipNow(ctx context.Context, successor uint64) erro
 	defer cancel()
 	err := running.runInLoop(ctx, func() {
 		if successor == raft.None {
-			successor = running.chooseSuccessor(nil)
+			successor = running.selectSuccessor(nil)
 		}
 		if successor != raft.None && running.status.RaftState == raft.StateLeader {
 			running.rawNode.TransferLeader(successor)

@@ -51,8 +51,8 @@ type testCluster struct {
 
 	mutex sync.Mutex
 	// acknowledged must be in every node's state, and refused in none.
-	acknowledged, refused []string
-	valueCount            int
+	acknowledged, rejected []string
+	valueCount             int
 }
 
 type testNode struct {
@@ -62,8 +62,8 @@ type testNode struct {
 	// proxies[j] carries the streams that this node opens to node j.
 	proxies          []*proxy.Proxy
 	paddingFileCount int
-	// previousWitnessDirectories are those that replaceMachine has replaced.
-	previousWitnessDirectories []string
+	// previousWatermarkDirectories are those that replaceMachine has replaced.
+	previousWatermarkDirectories []string
 	// injector, if set, may fail or delay a filesystem operation.
 	injector atomic.Pointer[errorfs.InjectorFunc]
 	running  atomic.Pointer[runningNode]
@@ -90,7 +90,7 @@ func newTestCluster(t *testing.T, nodeCount int, configure ...func(*testNode)) *
 	for index, address := range addresses {
 		created := &testNode{cluster: cluster, disk: vfs.NewCrashableMem(), config: Config{
 			Directory: testDirectory, PeerAddress: address, SQLAddress: fmt.Sprintf("sql%d", index), InitialPeers: addresses,
-			DialAddresses: map[string]string{}, Secret: "secret", WitnessDirectory: filepath.Join(t.TempDir(), "witness"),
+			DialAddresses: map[string]string{}, Secret: "secret", WatermarkDirectory: filepath.Join(t.TempDir(), "witness"),
 			ElectionTimeout: testElectionTimeout, segmentSize: 32 << 10, persistentDirectory: filepath.Join(t.TempDir(), "persistent"),
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", index),
 		}}
@@ -202,16 +202,16 @@ func (n *testNode) cutPower(random *rand.Rand) {
 		options = vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: random}
 	}
 	n.disk = n.disk.CrashClone(options)
-	n.removeWitness()
+	n.removeWatermark()
 }
 
-func (n *testNode) removeWitness() {
-	require.NoError(n.cluster.t, os.RemoveAll(n.config.WitnessDirectory))
+func (n *testNode) removeWatermark() {
+	require.NoError(n.cluster.t, os.RemoveAll(n.config.WatermarkDirectory))
 }
 
 // elapseTime makes the witnesses on all present and previous machines of a stopped node older by duration.
 func (n *testNode) elapseTime(duration time.Duration) {
-	for _, directory := range append(n.previousWitnessDirectories, n.config.WitnessDirectory) {
+	for _, directory := range append(n.previousWatermarkDirectories, n.config.WatermarkDirectory) {
 		entries, _ := os.ReadDir(directory)
 		for _, entry := range entries {
 			info, err := entry.Info()
@@ -229,7 +229,7 @@ func (n *testNode) startWithTrust() {
 	require.NoError(n.cluster.t, err)
 	opened, err := openStore(config, machine)
 	require.NoError(n.cluster.t, err)
-	require.NoError(n.cluster.t, errors.Join(opened.checkWitness(), opened.closeStore()))
+	require.NoError(n.cluster.t, errors.Join(opened.checkWatermark(), opened.closeStore()))
 	if !opened.isCurrent {
 		n.elapseTime(max(0, time.Until(opened.trustTime)))
 	}
@@ -239,10 +239,10 @@ func (n *testNode) startWithTrust() {
 // replaceMachine gives a stopped node new directories outside its disk. The returned function restores the previous ones.
 func (n *testNode) replaceMachine() (restore func()) {
 	previous, directory := n.config, n.cluster.t.TempDir()
-	n.previousWitnessDirectories = append(n.previousWitnessDirectories, previous.WitnessDirectory)
-	n.config.WitnessDirectory, n.config.persistentDirectory = filepath.Join(directory, "witness"), filepath.Join(directory, "persistent")
+	n.previousWatermarkDirectories = append(n.previousWatermarkDirectories, previous.WatermarkDirectory)
+	n.config.WatermarkDirectory, n.config.persistentDirectory = filepath.Join(directory, "witness"), filepath.Join(directory, "persistent")
 	return func() {
-		n.config.WitnessDirectory, n.config.persistentDirectory = previous.WitnessDirectory, previous.persistentDirectory
+		n.config.WatermarkDirectory, n.config.persistentDirectory = previous.WatermarkDirectory, previous.persistentDirectory
 	}
 }
 
@@ -321,7 +321,7 @@ func (c *testCluster) recordOutcome(value string, err error) {
 	if err == nil {
 		c.acknowledged = append(c.acknowledged, value)
 	} else if !errors.Is(err, ErrOutcomeUnknown) {
-		c.refused = append(c.refused, value)
+		c.rejected = append(c.rejected, value)
 	}
 }
 
@@ -408,7 +408,7 @@ func (c *testCluster) startWriters(writerCount, size int) (stop func()) {
 }
 
 // checkValues returns how a node's values contradict the recorded outcomes.
-func checkValues(values, acknowledged, refused []string) error {
+func checkValues(values, acknowledged, rejected []string) error {
 	counts := map[string]int{}
 	for _, value := range values {
 		if counts[value]++; counts[value] > 1 {
@@ -420,7 +420,7 @@ func checkValues(values, acknowledged, refused []string) error {
 			return fmt.Errorf("%s was acknowledged and is missing", value)
 		}
 	}
-	for _, value := range refused {
+	for _, value := range rejected {
 		if counts[value] != 0 {
 			return fmt.Errorf("%s was refused and is present", value)
 		}
@@ -444,7 +444,7 @@ func (c *testCluster) requireConverged(nodes ...*testNode) {
 	for index, node := range nodes {
 		require.NoError(c.t, poll.WaitUntil(c.ctx, func() error { return node.node().ReadIndex(c.ctx) }))
 		actual := node.node().list.listValues()
-		require.NoError(c.t, checkValues(actual, c.acknowledged, c.refused), "node %d", index)
+		require.NoError(c.t, checkValues(actual, c.acknowledged, c.rejected), "node %d", index)
 		if index == 0 {
 			expected = actual
 		}

@@ -23,9 +23,9 @@ func (n *Node) DeriveFiles(ctx context.Context, inputs []logentry.FileReference,
 			results <- n.files.RequestDerivation(ctx, peer.PeerAddress, bulk.Derivation{Inputs: inputs, Parameters: parameters}, sources)
 		}()
 	}
-	for answerCount := range len(peers) {
+	for responseCount := range len(peers) {
 		// This node counts toward the quorum.
-		if answerCount+1 == quorum {
+		if responseCount+1 == quorum {
 			timer := time.AfterFunc(time.Since(startTime)/2, cancel)
 			defer timer.Stop()
 		}

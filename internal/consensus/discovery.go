@@ -68,9 +68,9 @@ func (n *Node) isDiscoveryComplete() bool {
 	return n.config.PeerAddress == "" || time.Since(n.listenTime) >= discoveryPeriod.scale(n.config.ElectionTimeout)
 }
 
-// checkOnlyVoterWitness discards a witness that the peers contradict. Any other voter is refused by them before it can
+// checkOnlyVoterWatermark discards a witness that the peers contradict. Any other voter is refused by them before it can
 // complete a quorum, but the only voter would lead at once.
-func (n *Node) checkOnlyVoterWitness() error {
+func (n *Node) checkOnlyVoterWatermark() error {
 	for !n.isDiscoveryComplete() {
 		n.setWaitingFor("%v", errDiscoveryIncomplete)
 		if err := poll.Sleep(n.ctx, n.config.ElectionTimeout/10); err != nil {
@@ -84,7 +84,7 @@ func (n *Node) checkOnlyVoterWitness() error {
 		return err
 	}
 	if incarnation := result.findOwnIncarnation(); incarnation > n.identity.Incarnation || result.findNewestConfiguration(appended) != appended {
-		return n.discardWitness(incarnation)
+		return n.discardWatermark(incarnation)
 	}
 	return nil
 }
@@ -113,7 +113,7 @@ func (r *replica) adoptPeerStatus(result peerStatusSet) (newest *membership.Conf
 			r.stop(err)
 		} else if incarnation := result.findOwnIncarnation(); incarnation > r.node.incarnation.Load() {
 			r.supersedingIncarnation = incarnation
-			r.stop(errStaleWitness)
+			r.stop(errStaleWatermark)
 		} else {
 			newest = result.findNewestConfiguration(r.configuration)
 			r.adoptConfiguration(newest)

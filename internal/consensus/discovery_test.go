@@ -41,7 +41,7 @@ func TestFounderWithAnOutdatedDiskRejoins(t *testing.T) {
 	for name, replaceDisk := range map[string]func(*testNode, *vfs.MemFS){
 		"empty":            func(node *testNode, _ *vfs.MemFS) { node.wipe() },
 		"old":              func(node *testNode, oldDisk *vfs.MemFS) { node.disk = oldDisk },
-		"old and rebooted": func(node *testNode, oldDisk *vfs.MemFS) { node.disk = oldDisk; node.removeWitness() },
+		"old and rebooted": func(node *testNode, oldDisk *vfs.MemFS) { node.disk = oldDisk; node.removeWatermark() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, founder, oldDisk := startGrownCluster(t)
@@ -234,9 +234,9 @@ func TestFounderWithAnOutdatedDiskWaitsInAPartition(t *testing.T) {
 		expectedReason string
 	}{
 		"empty":              {(*testNode).wipe, emptyReason},
-		"empty and rebooted": {func(founder *testNode) { founder.wipe(); founder.removeWitness() }, emptyReason},
+		"empty and rebooted": {func(founder *testNode) { founder.wipe(); founder.removeWatermark() }, emptyReason},
 		"old":                {func(*testNode) {}, oldReason},
-		"old and rebooted":   {(*testNode).removeWitness, oldReason},
+		"old and rebooted":   {(*testNode).removeWatermark, oldReason},
 		"old, on a new machine with all initial peers": {func(founder *testNode) {
 			founder.replaceMachine()
 			founder.config.InitialPeers = slices.Collect(maps.Keys(founder.config.DialAddresses))

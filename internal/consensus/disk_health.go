@@ -120,7 +120,7 @@ func (r *replica) transferToFasterDisk(current *view, ownLatency time.Duration, 
 		return isFaster(voter) && (isStalled || slowDiskFactor*peerLatencies[voter.ID].AsLeader < ownLatency)
 	}
 	var successor uint64
-	err := r.runInLoop(current.leadership, func() { successor = r.chooseSuccessor(isEligible) })
+	err := r.runInLoop(current.leadership, func() { successor = r.selectSuccessor(isEligible) })
 	if errors.Join(err, current.leadership.Err()) != nil || successor == raft.None || !current.configuration.HasQuorum(isFaster) {
 		return
 	}

@@ -15,7 +15,7 @@ import (
 const membershipRefreshInterval = 24 * time.Hour
 
 func (s *store) getMembershipFile() witness.MembershipFile {
-	return witness.NewMembershipFile([]string{s.settings.WitnessDirectory, s.settings.persistentDirectory}, s.settings.Directory, s.settings.PeerAddress)
+	return witness.NewMembershipFile([]string{s.settings.WatermarkDirectory, s.settings.persistentDirectory}, s.settings.Directory, s.settings.PeerAddress)
 }
 
 // readPreviousConfiguration returns the configuration of an empty node's earlier directory, or nil. Other initial peers

@@ -76,7 +76,7 @@ func TestLoneMemberSurvivesPowerLossAtEveryStep(t *testing.T) {
 			lone := cluster.nodes[0]
 			for step := shard; ; step += shardCount {
 				lone.wipe()
-				cluster.acknowledged, cluster.refused = nil, nil
+				cluster.acknowledged, cluster.rejected = nil, nil
 				isReached := failFromWrite(lone, "", step, errorfs.ErrInjected)
 				if lone.tryStart() == nil {
 					cluster.waitUntil("the workload ends", func() bool {
@@ -214,7 +214,7 @@ func (c *testCluster) injectFault(random *rand.Rand, oldDisks map[*testNode]*vfs
 			case 6:
 				node.wipe()
 			case 7:
-				node.removeWitness()
+				node.removeWatermark()
 			}
 		}
 	}

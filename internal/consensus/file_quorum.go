@@ -14,21 +14,21 @@ import (
 )
 
 // A member acknowledges an entry without its bulk files, so Raft does not carry their quorum into the next configuration.
-// Node.fileGate orders proposals with files and changes of the voters. A proposal counts its files' copies among the
+// Node.fileSemaphore orders proposals with files and changes of the voters. A proposal counts its files' copies among the
 // voters that precede it, and a change waits until a quorum of the next voters has applied the files that precede it.
 
 const (
-	// fileGateCapacity is the weight with which a change holds Node.fileGate. A proposal has weight 1.
-	fileGateCapacity = math.MaxInt32
-	// A change waits for fileCatchUpTimeout while proposals continue, and then for fileGateTimeout while it excludes them.
-	fileCatchUpTimeout relativeDuration = 16
-	fileGateTimeout    relativeDuration = 6
+	// fileSemaphoreCapacity is the weight with which a change holds Node.fileSemaphore. A proposal has weight 1.
+	fileSemaphoreCapacity = math.MaxInt32
+	// A change waits for fileCatchUpTimeout while proposals continue, and then for fileSemaphoreTimeout while it excludes them.
+	fileCatchUpTimeout   relativeDuration = 16
+	fileSemaphoreTimeout relativeDuration = 6
 )
 
-// acquireFileQuorum returns, holding n.fileGate with weight 1, once a quorum of the current voters has synced each of files.
+// acquireFileQuorum returns, holding n.fileSemaphore with weight 1, once a quorum of the current voters has synced each of files.
 func (n *Node) acquireFileQuorum(ctx context.Context, leading *view, files []logentry.FileReference) error {
 	for {
-		if err := n.fileGate.Acquire(ctx, 1); err != nil {
+		if err := n.fileSemaphore.Acquire(ctx, 1); err != nil {
 			return err
 		}
 		configuration := n.views.load().configuration
@@ -38,7 +38,7 @@ func (n *Node) acquireFileQuorum(ctx context.Context, leading *view, files []log
 		if index < 0 {
 			return nil
 		}
-		n.fileGate.Release(1)
+		n.fileSemaphore.Release(1)
 		if !n.uploads.addTransfer(leading.term) {
 			return ErrNotLeader
 		}
@@ -54,16 +54,16 @@ func hasFileQuorum(configuration *membership.Configuration, holderIDs []uint64) 
 	return configuration.HasQuorum(func(voter Member) bool { return slices.Contains(holderIDs, voter.ID) })
 }
 
-// excludeFileProposals returns, holding all of n.fileGate, once a quorum of next has the files of every proposed entry.
+// excludeFileProposals returns, holding all of n.fileSemaphore, once a quorum of next has the files of every proposed entry.
 func (n *Node) excludeFileProposals(ctx context.Context, term uint64, next *membership.Configuration) error {
 	catchUpContext, cancelCatchUp := context.WithTimeout(ctx, fileCatchUpTimeout.scale(n.config.ElectionTimeout))
 	defer cancelCatchUp()
 	if err := n.waitForAppliedFiles(catchUpContext, next); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, fileGateTimeout.scale(n.config.ElectionTimeout))
+	ctx, cancel := context.WithTimeout(ctx, fileSemaphoreTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
-	if err := n.fileGate.Acquire(ctx, fileGateCapacity); err != nil {
+	if err := n.fileSemaphore.Acquire(ctx, fileSemaphoreCapacity); err != nil {
 		return err
 	}
 	// After the barrier, every earlier proposal is in the log.
@@ -72,7 +72,7 @@ func (n *Node) excludeFileProposals(ctx context.Context, term uint64, next *memb
 		err = n.waitForAppliedFiles(ctx, next)
 	}
 	if err != nil {
-		n.fileGate.Release(fileGateCapacity)
+		n.fileSemaphore.Release(fileSemaphoreCapacity)
 	}
 	return err
 }

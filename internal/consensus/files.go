@@ -63,8 +63,8 @@ func (r *replica) downloadFiles(index uint64, missing []logentry.FileReference) 
 // orderSources prefers the followers that have applied index, in random order.
 func orderSources(peers []reachablePeer, index uint64) []bulk.Source {
 	var preferred, others []bulk.Source
-	for _, position := range rand.Perm(len(peers)) {
-		if source := peers[position]; source.appliedIndex >= index && source.role != RoleLeader {
+	for _, ordinal := range rand.Perm(len(peers)) {
+		if source := peers[ordinal]; source.appliedIndex >= index && source.role != RoleLeader {
 			preferred = append(preferred, bulk.Source{Address: source.PeerAddress})
 		} else {
 			others = append(others, bulk.Source{Address: source.PeerAddress})

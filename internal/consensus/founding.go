@@ -90,11 +90,11 @@ func (n *Node) takeFoundingRequest() chan<- FoundingResult {
 func (n *Node) findOrFoundCluster(self Member, previous *membership.Configuration) (*membership.Configuration, peerStatusSet, error) {
 	response := n.takeFoundingRequest()
 	peers := n.queryPeers(n.ctx, self.ID, previous)
-	known := peers.findNewestConfiguration(n.chooseOwnCluster(peers))
+	known := peers.findNewestConfiguration(n.selectOwnCluster(peers))
 	planned, waitCause := n.planFirstConfiguration(self, peers)
 	if known == nil && waitCause == nil {
 		// A node that could found a cluster is free to join one that has added its address.
-		known = peers.findNewestConfiguration(peers.chooseCluster(n.isAddedTo))
+		known = peers.findNewestConfiguration(peers.selectCluster(n.isAddedTo))
 	}
 	if isRequested := response != nil && self.PeerAddress == n.GetFounderAddress(); waitCause == nil && !isRequested && self.PeerAddress != "" {
 		waitCause = errFoundingNotRequested

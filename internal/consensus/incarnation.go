@@ -101,7 +101,7 @@ func (s peerStatusSet) findOwnIncarnation() (incarnation uint64) {
 // beginIncarnation durably invalidates every witness of the directory, and takes an incarnation above previous.
 // The clock orders copies that do not know of each other. If it is behind, the peers report the higher number.
 func (s *store) beginIncarnation(previous uint64) error {
-	s.identity.WitnessToken, s.identity.Incarnation = rand.Uint64(), max(previous+1, uint64(time.Now().UnixMilli()))
+	s.identity.WatermarkToken, s.identity.Incarnation = rand.Uint64(), max(previous+1, uint64(time.Now().UnixMilli()))
 	return s.writeIdentity()
 }
 
@@ -120,12 +120,12 @@ func (n *Node) isSupersededPeer(hello transport.Hello) bool {
 	return hello.Incarnation < n.findPeerIncarnation(hello.From)
 }
 
-// discardWitness makes the node verify its directory, in an incarnation above superseding and its own.
-func (n *Node) discardWitness(superseding uint64) error {
-	n.logger.Warn("discarding the witness", "cause", errStaleWitness)
+// discardWatermark makes the node verify its directory, in an incarnation above superseding and its own.
+func (n *Node) discardWatermark(superseding uint64) error {
+	n.logger.Warn("discarding the witness", "cause", errStaleWatermark)
 	n.isCurrent = false
 	defer n.publishIdentity()
-	return errors.Join(n.witness.Remove(), n.beginIncarnation(max(superseding, n.identity.Incarnation)))
+	return errors.Join(n.watermark.Remove(), n.beginIncarnation(max(superseding, n.identity.Incarnation)))
 }
 
 // findPeerIncarnation returns the highest incarnation of the member id that has connected or that the log records.
@@ -149,8 +149,8 @@ func (n *Node) replicateIncarnation(ctx context.Context, leader description) err
 	self := n.Self()
 	self.Incarnation = n.identity.Incarnation
 	response, err := transport.Call[changeResponse](ctx, n.dialService, leader.Member.PeerAddress, changeService, changeRequest{operationUpdate, self})
-	if err == nil && response.Refusal != "" {
-		return errors.New(response.Refusal)
+	if err == nil && response.Rejection != "" {
+		return errors.New(response.Rejection)
 	}
 	return err
 }

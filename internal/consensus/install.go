@@ -59,7 +59,7 @@ func (r *replica) fetchSnapshots() error {
 			continue
 		}
 		node.prepareDeltaBase(r.ctx)
-		if source := r.chooseSnapshotSource(failureCounts, lastProgressTime); source.ID != 0 {
+		if source := r.selectSnapshotSource(failureCounts, lastProgressTime); source.ID != 0 {
 			before, previousFailureCount := receiver.Progress(), failureCounts[source.PeerAddress]
 			manifest, err := r.downloadSnapshot(source)
 			if err == nil {
@@ -97,9 +97,9 @@ func (r *replica) waitForNextReport(id uint64) bool {
 	return false
 }
 
-// chooseSnapshotSource prefers the source of the staged transfer, then one with the disk space for a checkpoint, then a follower,
+// selectSnapshotSource prefers the source of the staged transfer, then one with the disk space for a checkpoint, then a follower,
 // which keeps the reads away from the leader. A zero Member means to wait.
-func (r *replica) chooseSnapshotSource(failureCounts map[string]int, lastProgressTime time.Time) Member {
+func (r *replica) selectSnapshotSource(failureCounts map[string]int, lastProgressTime time.Time) Member {
 	node, staged, requiredIndex := r.node, r.node.snapshotReceiver.Progress(), r.requiredSnapshotIndex.Load()
 	peers := node.listReachablePeers()
 	if staged.Source != "" && staged.Index >= requiredIndex && failureCounts[staged.Source] < maximumSourceFailureCount {

@@ -52,24 +52,24 @@ func (n *Node) joinCluster() error {
 	}
 }
 
-// chooseOwnCluster returns a configuration of the cluster to join, or nil. Any cluster may add this node's address, so
+// selectOwnCluster returns a configuration of the cluster to join, or nil. Any cluster may add this node's address, so
 // one that no initial peer belongs to counts only if a node has joined it at that address before.
-func (n *Node) chooseOwnCluster(result peerStatusSet) *membership.Configuration {
+func (n *Node) selectOwnCluster(result peerStatusSet) *membership.Configuration {
 	isInitialPeer := func(address string, _ *membership.Configuration) bool {
 		return slices.Contains(n.config.InitialPeers, address)
 	}
-	admitting := result.chooseCluster(func(address string, candidate *membership.Configuration) bool {
+	admitting := result.selectCluster(func(address string, candidate *membership.Configuration) bool {
 		return n.isAddedTo(address, candidate) && isInitialPeer(address, candidate)
 	})
-	previous := result.chooseCluster(func(_ string, candidate *membership.Configuration) bool {
+	previous := result.selectCluster(func(_ string, candidate *membership.Configuration) bool {
 		member, _ := candidate.FindByAddress(n.config.PeerAddress)
 		return member.HasJoined()
 	})
 	stored := n.readPreviousConfiguration()
-	remembered := result.chooseCluster(func(_ string, candidate *membership.Configuration) bool {
+	remembered := result.selectCluster(func(_ string, candidate *membership.Configuration) bool {
 		return stored != nil && !n.config.TrustDisk && (candidate.ClusterID == stored.ClusterID || slices.Contains(candidate.Predecessors, stored.ClusterID))
 	})
-	return cmp.Or(n.identity.Configuration, admitting, previous, result.chooseCluster(isInitialPeer), remembered)
+	return cmp.Or(n.identity.Configuration, admitting, previous, result.selectCluster(isInitialPeer), remembered)
 }
 
 func (n *Node) isAddedTo(_ string, candidate *membership.Configuration) bool {
@@ -102,8 +102,8 @@ func (n *Node) requestAdmission(self Member, known *membership.Configuration, re
 		response, err := transport.Call[changeResponse](ctx, n.dialService, leader.Member.PeerAddress, changeService, changeRequest{Operation: operationJoin, Member: self})
 		if err != nil {
 			n.setWaitingFor("the leader %s to admit this node: %v", leader.Member.PeerAddress, err)
-		} else if response.Refusal != "" {
-			n.setWaitingFor("the leader %s to admit this node: %s", leader.Member.PeerAddress, response.Refusal)
+		} else if response.Rejection != "" {
+			n.setWaitingFor("the leader %s to admit this node: %s", leader.Member.PeerAddress, response.Rejection)
 		} else if response.Configuration.Supersedes(known) {
 			return response.Configuration, nil
 		}

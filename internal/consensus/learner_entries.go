@@ -48,7 +48,7 @@ func (n *Node) copyEntries(address string, last entryID) error {
 		entries, err := transport.Call[[]*raftpb.Entry](ctx, n.dialService, address, entriesService, entriesRequest{n.loadLastEntry(), last})
 		cancel()
 		switch {
-		case errors.Is(err, transport.ErrRefused), err == nil && len(entries) == 0:
+		case errors.Is(err, transport.ErrRejected), err == nil && len(entries) == 0:
 			return nil
 		case err != nil:
 			return fmt.Errorf("%w, from %s", errEntriesUnavailable, describeFailure(address, err))

@@ -25,8 +25,8 @@ type listMachine struct {
 	filesystem vfs.FS
 	// paddingFileCount is the number of extra files in a checkpoint.
 	paddingFileCount int
-	// applyGate blocks Apply while a test holds it.
-	applyGate sync.Mutex
+	// applySemaphore blocks Apply while a test holds it.
+	applySemaphore sync.Mutex
 
 	mutex        sync.Mutex
 	state        listState
@@ -57,16 +57,16 @@ func padValue(value string, size int) []byte {
 
 // blockApply blocks Apply until release is called or the test ends. A node cannot stop while Apply is blocked.
 func (n *testNode) blockApply() (release func()) {
-	gate := &n.node().list.applyGate
-	gate.Lock()
-	release = sync.OnceFunc(gate.Unlock)
+	limiter := &n.node().list.applySemaphore
+	limiter.Lock()
+	release = sync.OnceFunc(limiter.Unlock)
 	n.cluster.t.Cleanup(release)
 	return release
 }
 
 func (m *listMachine) Apply(entries []logentry.Entry) error {
-	m.applyGate.Lock()
-	defer m.applyGate.Unlock()
+	m.applySemaphore.Lock()
+	defer m.applySemaphore.Unlock()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	next := m.state

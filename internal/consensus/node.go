@@ -59,8 +59,8 @@ type Node struct {
 	relays  *relayTable
 	replica atomic.Pointer[replica]
 	// changeSlot serializes the membership changes of a leader.
-	changeSlot chan struct{}
-	fileGate   *semaphore.Weighted
+	changeSlot    chan struct{}
+	fileSemaphore *semaphore.Weighted
 	// foundingRequests carries the channel for the result of each FoundCluster call to the supervisor.
 	foundingRequests chan chan<- FoundingResult
 	// listenTime is when the node began to accept streams.
@@ -96,7 +96,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	node := &Node{
 		config: config, logger: config.Logger, machine: machine, startTime: time.Now(),
 		proposals: newProposalQueue(), relays: newRelayTable(), changeSlot: make(chan struct{}, 1), done: make(chan struct{}),
-		fileGate: semaphore.NewWeighted(fileGateCapacity), foundingRequests: make(chan chan<- FoundingResult),
+		fileSemaphore: semaphore.NewWeighted(fileSemaphoreCapacity), foundingRequests: make(chan chan<- FoundingResult),
 	}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
 	node.reads = newReadCoordinator(config.ElectionTimeout, node.sendControlMessage, &node.appliedIndex)

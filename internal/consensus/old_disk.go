@@ -43,13 +43,13 @@ type pollResult struct {
 func evaluatePoll(id uint64, configuration *membership.Configuration, result peerStatusSet) (pollResult, error) {
 	var polled pollResult
 	var reportedLeaderID uint64
-	answerCount, silentCount := 0, 0
+	responseCount, silentCount := 0, 0
 	// A learner is a voter already if its promotion was committed without the knowledge of those who answer.
 	// Learners are promoted unaided, so those who answer may also be a minority in which every disk is old.
 	// The only voter would also send entries to a learner that has joined, and may follow another leader by now.
 	silentMembers := slices.DeleteFunc(configuration.ListPeers(id), func(member Member) bool {
-		_, hasAnswered := result.descriptions[member.PeerAddress]
-		return hasAnswered
+		_, hasResponded := result.descriptions[member.PeerAddress]
+		return hasResponded
 	})
 	includesLearners := result.hasPendingChange(configuration.ClusterID) || 2*len(silentMembers) > len(configuration.Members) ||
 		configuration.IsOnlyVoter(id) && slices.ContainsFunc(silentMembers, Member.HasJoined)
@@ -57,15 +57,15 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 		if member.Learner && !includesLearners {
 			continue
 		}
-		described, hasAnswered := result.descriptions[member.PeerAddress]
-		if !hasAnswered {
+		described, hasResponded := result.descriptions[member.PeerAddress]
+		if !hasResponded {
 			silentCount++
 		}
 		if described.Member.ID != member.ID || described.Role == RoleJoining {
 			continue // If it has answered, its disk is one of the lost minority.
 		}
 		if !member.Learner {
-			answerCount++
+			responseCount++
 		}
 		if described.Term > polled.highestTerm {
 			polled.highestTerm, reportedLeaderID = described.Term, 0
@@ -90,8 +90,8 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 	switch {
 	case silentCount > 0:
 		return polled, fmt.Errorf("every other voter to answer (%d did not), or a leader that commits without this node", silentCount)
-	case answerCount < requiredCount:
-		return polled, fmt.Errorf("%d other voters to answer (%d did)", requiredCount, answerCount)
+	case responseCount < requiredCount:
+		return polled, fmt.Errorf("%d other voters to answer (%d did)", requiredCount, responseCount)
 	case reportedLeaderID != 0 && !polled.hasLeader:
 		return polled, fmt.Errorf("the leader of term %d to answer or be replaced", polled.highestTerm)
 	}
@@ -165,8 +165,8 @@ func (n *Node) hasSilentFuturePeer(result peerStatusSet) bool {
 	own := n.identity.Configuration
 	return own.IsOnlyVoter(n.identity.ID) && len(own.RemovedIDs) == 0 && slices.ContainsFunc(n.config.InitialPeers, func(address string) bool {
 		_, isMember := own.FindByAddress(address)
-		_, hasAnswered := result.descriptions[address]
-		return !isMember && !hasAnswered && address != n.config.PeerAddress
+		_, hasResponded := result.descriptions[address]
+		return !isMember && !hasResponded && address != n.config.PeerAddress
 	})
 }
 

@@ -88,7 +88,7 @@ func TestOldDiskWithAWitnessRejoinsUnderANewID(t *testing.T) {
 func TestOldDiskWithoutAWitnessWaitsForItsPoll(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	holder, forgetful, uninformed := loseAcknowledgedWrites(cluster)
-	forgetful.removeWitness()
+	forgetful.removeWatermark()
 	requireOldDiskElectsNobody(cluster, holder, forgetful, uninformed)
 }
 
@@ -96,8 +96,8 @@ func TestOldDiskVotesForNoLogOlderThanThePolledOnes(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	holder, forgetful, uninformed := loseAcknowledgedWrites(cluster)
 	// The holder answers polls and cannot take part in Raft, since it reaches nobody.
-	holder.removeWitness()
-	forgetful.removeWitness()
+	holder.removeWatermark()
+	forgetful.removeWatermark()
 	dialAddresses := holder.config.DialAddresses
 	holder.config.DialAddresses = map[string]string{}
 	for address := range dialAddresses {
@@ -129,7 +129,7 @@ func TestTrustDoesNotOverrideAWitness(t *testing.T) {
 func TestTrustingAnOldDiskLosesAcknowledgedWrites(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	_, forgetful, uninformed := loseAcknowledgedWrites(cluster)
-	forgetful.removeWitness()
+	forgetful.removeWatermark()
 	forgetful.startWithTrust()
 	cluster.startNodes(uninformed)
 	leader, _ := cluster.waitForLeader(forgetful, uninformed)
@@ -151,7 +151,7 @@ func TestOldDiskUnderALiveLeaderCatchesUp(t *testing.T) {
 			cluster.requireConverged(cluster.nodes...)
 			follower.kill()
 			follower.disk = oldDisk
-			follower.removeWitness()
+			follower.removeWatermark()
 			start(follower)
 			cluster.waitUntil("the id is replaced", func() bool { return follower.node().Self().ID != previousID })
 			cluster.requireConverged(cluster.nodes...)

@@ -159,17 +159,17 @@ func (s peerStatusSet) formatFailures() string {
 	return "; no answer from " + strings.Join(s.failures, ", ")
 }
 
-// chooseCluster returns a configuration of the cluster with the most answers that satisfy isEligible, or nil.
-func (s peerStatusSet) chooseCluster(isEligible func(address string, candidate *membership.Configuration) bool) (chosen *membership.Configuration) {
+// selectCluster returns a configuration of the cluster with the most answers that satisfy isEligible, or nil.
+func (s peerStatusSet) selectCluster(isEligible func(address string, candidate *membership.Configuration) bool) (selected *membership.Configuration) {
 	nodeCounts := map[string]int{}
 	for address, described := range s.descriptions {
 		if candidate := described.Configuration; candidate != nil && isEligible(address, candidate) {
-			if nodeCounts[candidate.ClusterID]++; chosen == nil || nodeCounts[candidate.ClusterID] > nodeCounts[chosen.ClusterID] {
-				chosen = candidate
+			if nodeCounts[candidate.ClusterID]++; selected == nil || nodeCounts[candidate.ClusterID] > nodeCounts[selected.ClusterID] {
+				selected = candidate
 			}
 		}
 	}
-	return chosen
+	return selected
 }
 
 // findNewestConfiguration returns the newest version of current that is known, or nil if current is nil.

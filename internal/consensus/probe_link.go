@@ -89,8 +89,8 @@ func (l *probeLink) receiveControlMessages() {
 		case incoming.control.kind == frameReadResponse:
 			l.reads.recordResponse(l.peerID, incoming.control)
 		case incoming.control.kind == frameReadProbe:
-			if answer, isInTerm := l.reads.buildResponse(incoming.control); isInTerm {
-				l.sendControlMessage(answer)
+			if response, isInTerm := l.reads.buildResponse(incoming.control); isInTerm {
+				l.sendControlMessage(response)
 			}
 		}
 	}

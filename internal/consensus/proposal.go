@@ -123,7 +123,7 @@ func (n *Node) enqueueProposal(ctx context.Context, leading *view, proposal *Pro
 		if err := n.acquireFileQuorum(ctx, leading, files); err != nil {
 			return err
 		}
-		defer n.fileGate.Release(1)
+		defer n.fileSemaphore.Release(1)
 	}
 	return n.proposals.enqueue(ctx, proposal)
 }

@@ -94,28 +94,28 @@ func (c *readCoordinator) sendProbe() {
 }
 
 func (c *readCoordinator) respondToProbe(from uint64, probe controlMessage) {
-	if answer, isInTerm := c.buildResponse(probe); isInTerm {
-		c.send(from, answer)
+	if response, isInTerm := c.buildResponse(probe); isInTerm {
+		c.send(from, response)
 	}
 }
 
-func (c *readCoordinator) buildResponse(probe controlMessage) (answer controlMessage, isInTerm bool) {
+func (c *readCoordinator) buildResponse(probe controlMessage) (response controlMessage, isInTerm bool) {
 	c.mutex.Lock()
 	state := c.state
 	c.mutex.Unlock()
-	answer = controlMessage{kind: frameReadResponse, batchID: probe.batchID, term: probe.term}
+	response = controlMessage{kind: frameReadResponse, batchID: probe.batchID, term: probe.term}
 	if state.hasCommittedInTerm {
-		answer.commitIndex, answer.configurationVersion = state.commitIndex, state.configuration.Version
+		response.commitIndex, response.configurationVersion = state.commitIndex, state.configuration.Version
 	}
-	return answer, state.id != 0 && probe.term == state.term
+	return response, state.id != 0 && probe.term == state.term
 }
 
-func (c *readCoordinator) recordResponse(from uint64, answer controlMessage) {
-	id, version := answer.batchID, answer.configurationVersion
+func (c *readCoordinator) recordResponse(from uint64, response controlMessage) {
+	id, version := response.batchID, response.configurationVersion
 	c.mutex.Lock()
 	defer c.unlock()
 	collected := &c.responses
-	if c.state.id == 0 || answer.term != c.state.term || id > c.lastID {
+	if c.state.id == 0 || response.term != c.state.term || id > c.lastID {
 		return
 	}
 	if previousID := collected.confirmedIDs[from]; id > previousID {
@@ -126,7 +126,7 @@ func (c *readCoordinator) recordResponse(from uint64, answer controlMessage) {
 	}
 	// A quorum of another configuration than the leader's would prove nothing.
 	if version != 0 && version == c.state.configuration.Version && id > collected.leaderResponseID {
-		collected.leaderResponseID, collected.leaderCommitIndex = id, answer.commitIndex
+		collected.leaderResponseID, collected.leaderCommitIndex = id, response.commitIndex
 	}
 	c.confirmBatches()
 }

@@ -69,27 +69,27 @@ func TestDelayedResponsesDoNotConfirmALaterRead(t *testing.T) {
 }
 
 func TestFollowerNeedsTheLeaderAndAQuorumInItsTermAndConfiguration(t *testing.T) {
-	type answer struct{ from, idOffset, term, commitIndex, version uint64 }
-	fromLeader, fromVoter := answer{1, 0, 7, 20, 3}, answer{3, 0, 7, 0, 0}
+	type response struct{ from, idOffset, term, commitIndex, version uint64 }
+	fromLeader, fromVoter := response{1, 0, 7, 20, 3}, response{3, 0, 7, 0, 0}
 	for name, test := range map[string]struct {
-		id       uint64
-		answers  []answer
-		expected bool
+		id        uint64
+		responses []response
+		expected  bool
 	}{
-		"leader and voter":        {2, []answer{fromLeader, fromVoter}, true},
-		"leader alone":            {2, []answer{fromLeader}, false},
-		"no leader":               {2, []answer{fromVoter, {4, 0, 7, 0, 0}, {5, 0, 7, 0, 0}}, false},
-		"leader without a commit": {2, []answer{{1, 0, 7, 0, 0}, fromVoter}, false},
-		"other term":              {2, []answer{fromLeader, {3, 0, 6, 0, 0}}, false},
-		"other configuration":     {2, []answer{{1, 0, 7, 20, 5}, fromVoter}, false},
-		"id of another process":   {2, []answer{fromLeader, {3, 1000, 7, 0, 0}}, false},
-		"index not applied":       {2, []answer{{1, 0, 7, 21, 3}, fromVoter}, false},
-		"learner and two voters":  {6, []answer{fromLeader, fromVoter}, false},
+		"leader and voter":        {2, []response{fromLeader, fromVoter}, true},
+		"leader alone":            {2, []response{fromLeader}, false},
+		"no leader":               {2, []response{fromVoter, {4, 0, 7, 0, 0}, {5, 0, 7, 0, 0}}, false},
+		"leader without a commit": {2, []response{{1, 0, 7, 0, 0}, fromVoter}, false},
+		"other term":              {2, []response{fromLeader, {3, 0, 6, 0, 0}}, false},
+		"other configuration":     {2, []response{{1, 0, 7, 20, 5}, fromVoter}, false},
+		"id of another process":   {2, []response{fromLeader, {3, 1000, 7, 0, 0}}, false},
+		"index not applied":       {2, []response{{1, 0, 7, 21, 3}, fromVoter}, false},
+		"learner and two voters":  {6, []response{fromLeader, fromVoter}, false},
 	} {
 		follower := newReadHarness(readState{id: test.id, leaderID: 1, term: 7, commitIndex: 20})
 		batch, _ := follower.joinBatch()
 		id := follower.takeLastControlMessage(t, 1, frameReadProbe).batchID
-		for _, given := range test.answers {
+		for _, given := range test.responses {
 			follower.recordResponse(given.from, controlMessage{
 				kind: frameReadResponse, batchID: id + given.idOffset, term: given.term, commitIndex: given.commitIndex, configurationVersion: given.version,
 			})
@@ -120,12 +120,12 @@ func TestReadWaitsUntilTheBacklogIsApplied(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	leader, _ := cluster.waitForLeader(cluster.nodes...)
 	slow := cluster.listOthers(leader)[0]
-	slow.node().list.applyGate.Lock()
+	slow.node().list.applySemaphore.Lock()
 	cluster.writeTo(cluster.listOthers(slow), 3, 0, false)
 	ctx, cancel := context.WithTimeout(cluster.ctx, 3*testElectionTimeout)
 	defer cancel()
 	err := slow.node().ReadIndex(ctx)
-	slow.node().list.applyGate.Unlock()
+	slow.node().list.applySemaphore.Unlock()
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	cluster.requireConverged(cluster.nodes...)
 }

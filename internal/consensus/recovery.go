@@ -100,8 +100,8 @@ func ForceNewCluster(config Config, machine StateMachine) (_ Recovery, err error
 		return Recovery{}, err
 	}
 	// The witness distinguishes the first start, which needs no learner, from that of a copy of this directory after their promotion.
-	opened.witness = witness.New(config.WitnessDirectory, configuration.ClusterID, self.ID)
-	return recovery, opened.activateWitness()
+	opened.watermark = witness.New(config.WatermarkDirectory, configuration.ClusterID, self.ID)
+	return recovery, opened.activateWatermark()
 }
 
 // FindLastRecoverableEntry returns the last entry that ForceNewCluster would keep: the one before the first that lacks a file.

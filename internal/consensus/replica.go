@@ -30,7 +30,7 @@ var (
 	errSnapshotStaged = errors.New("a snapshot is staged")
 	errLostEntries    = errors.New("the log lacks entries that this member acknowledged")
 	errNotMember      = errors.New("this node is no longer a member")
-	errStaleWitness   = errors.New("this member has run from another copy of its data directory")
+	errStaleWatermark = errors.New("this member has run from another copy of its data directory")
 )
 
 // replica is one run of Raft under one id: the loop and its workers.
@@ -58,7 +58,7 @@ type replica struct {
 	snapshotFailure, fileFailure atomic.Pointer[string]
 	// stagedSenderTerm is set when the replica ends with errSnapshotStaged.
 	stagedSenderTerm uint64
-	// supersedingIncarnation is set when the replica ends with errStaleWitness.
+	// supersedingIncarnation is set when the replica ends with errStaleWatermark.
 	supersedingIncarnation uint64
 	// voteFloor, while not nil, is the oldest log for which the node may vote.
 	voteFloor atomic.Pointer[entryID]

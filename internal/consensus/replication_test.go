@@ -76,7 +76,7 @@ func TestProposeBlocksWhileTheWindowIsFull(t *testing.T) {
 		node.config.segmentSize, node.config.ElectionTimeout = 1<<20, 10*testElectionTimeout
 	})
 	leader, term := cluster.waitForLeader(cluster.nodes...)
-	leader.node().list.applyGate.Lock()
+	leader.node().list.applySemaphore.Lock()
 	var err error
 	for count := 0; err == nil && count <= proposalWindowSize/proposalOverhead; count++ {
 		ctx, cancel := context.WithTimeout(cluster.ctx, 3*testElectionTimeout)
@@ -86,7 +86,7 @@ func TestProposeBlocksWhileTheWindowIsFull(t *testing.T) {
 		}
 		cancel()
 	}
-	leader.node().list.applyGate.Unlock()
+	leader.node().list.applySemaphore.Unlock()
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	cluster.requireConverged(leader)
 }

@@ -43,7 +43,7 @@ func (n *Node) getRestoreAge() time.Duration {
 
 // checkOriginalStopped returns an error if the asker, a restored node with the configuration own, has not replaced the cluster of its backup.
 func (s peerStatusSet) checkOriginalStopped(own *membership.Configuration) error {
-	original := s.findNewestConfiguration(s.chooseCluster(func(_ string, candidate *membership.Configuration) bool {
+	original := s.findNewestConfiguration(s.selectCluster(func(_ string, candidate *membership.Configuration) bool {
 		return slices.Contains(own.Predecessors, candidate.ClusterID)
 	}))
 	if address := s.asker.Member.PeerAddress; original != nil && hasVoterAt(original, address) && s.hasRunFor(original, s.asker.RestoreAge) {

@@ -176,7 +176,7 @@ func TestSnapshotReplacesAConflictingLog(t *testing.T) {
 		}
 		return true
 	})
-	cluster.refused = append(cluster.refused, "conflicting")
+	cluster.rejected = append(cluster.rejected, "conflicting")
 	cluster.compactBeyond(old.node().Status().CommitIndex+10, cluster.listOthers(old)...)
 	require.Greater(t, old.node().Status().LastIndex, cluster.listOthers(old)[0].node().Status().LastIndex)
 	cluster.setPartition()

@@ -36,9 +36,9 @@ type identity struct {
 	// Configuration is nil until the node joins. It may be older than the one
 	// in the log or the state machine.
 	Configuration *membership.Configuration `json:"configuration,omitempty"`
-	// WitnessToken is replaced whenever the node starts without a valid witness.
-	WitnessToken uint64 `json:"witness_token"`
-	// Incarnation increases whenever a member replaces WitnessToken.
+	// WatermarkToken is replaced whenever the node starts without a valid witness.
+	WatermarkToken uint64 `json:"witness_token"`
+	// Incarnation increases whenever a member replaces WatermarkToken.
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// CountsIncarnations is false for a directory from a release that started copies without raising Incarnation.
 	CountsIncarnations bool `json:"counts_incarnations,omitempty"`
@@ -71,7 +71,7 @@ type store struct {
 	// isCurrent is true while the log is known to hold everything that
 	// identity.ID ever acknowledged. Only then is the witness active.
 	isCurrent bool
-	witness   *witness.Witness
+	watermark *witness.Watermark
 	// trustTime is when Config.TrustDisk takes effect. It is zero without that setting, and once the log is current.
 	trustTime time.Time
 }
@@ -147,8 +147,8 @@ func (s *store) openLog() (err error) {
 }
 
 func (s *store) closeStore() error {
-	if s.witness != nil {
-		s.witness.Close()
+	if s.watermark != nil {
+		s.watermark.Close()
 	}
 	return errors.Join(s.log.Close(), s.lock.Close())
 }
@@ -178,7 +178,7 @@ func (s *store) prepareForStart(machine StateMachine) error {
 		return err
 	}
 	// The witness is checked first, since aligning the log advances its sequence.
-	if err := s.checkWitness(); err != nil {
+	if err := s.checkWatermark(); err != nil {
 		return err
 	}
 	if err := s.alignLog(machine); err != nil {
@@ -206,7 +206,7 @@ func (s *store) prepareEmpty() error {
 	if s.isNew || s.identity.PeerAddress != s.settings.PeerAddress {
 		s.identity, s.isCurrent = identity{ID: newMemberID(), PeerAddress: s.settings.PeerAddress, CountsIncarnations: true}, true
 	}
-	s.identity.WitnessToken = rand.Uint64()
+	s.identity.WatermarkToken = rand.Uint64()
 	return s.writeIdentity()
 }
 
@@ -228,13 +228,13 @@ func (s *store) alignLog(machine StateMachine) error {
 
 // adoptIdentity durably becomes the member id of configuration.
 func (s *store) adoptIdentity(id uint64, configuration *membership.Configuration) error {
-	previous := s.witness
+	previous := s.watermark
 	if id != s.identity.ID {
 		s.identity.HasLostEntries, s.isCurrent = false, true // The id has acknowledged nothing.
 		s.identity.SalvagedCommitIndex = 0
 	}
 	s.identity.ID, s.identity.Configuration = id, configuration
-	s.witness = witness.New(s.settings.WitnessDirectory, configuration.ClusterID, id)
+	s.watermark = witness.New(s.settings.WatermarkDirectory, configuration.ClusterID, id)
 	if err := s.writeIdentity(); err != nil || previous == nil {
 		return err
 	}

@@ -10,10 +10,10 @@ import (
 // would contradict the witness on the previous machine. That witness therefore expires before the copy takes part in Raft.
 // These durations do not scale with the election timeout, which may differ between the two starts.
 const (
-	// witnessLifetime is how long a witness stays valid after its process has ended.
-	witnessLifetime = 40 * time.Second
+	// watermarkLifetime is how long a witness stays valid after its process has ended.
+	watermarkLifetime = 40 * time.Second
 	// trustDelay is the idle duration at which Config.TrustDisk takes effect. Its margin allows for clock adjustments.
-	trustDelay = witnessLifetime + 5*time.Second
+	trustDelay = watermarkLifetime + 5*time.Second
 )
 
 // mayHaveRemotePeers reports whether the member can have peers, or later copies, that a partition hides from it.
@@ -21,11 +21,11 @@ func (s *store) mayHaveRemotePeers() bool {
 	return s.settings.PeerAddress != "" && !s.settings.IsSingleMachine
 }
 
-func (s *store) checkWitness() error {
-	s.witness = witness.New(s.settings.WitnessDirectory, s.identity.Configuration.ClusterID, s.identity.ID)
-	verdict, idleDuration := s.witness.Check(s.identity.WitnessToken, s.log.State().Sequence)
+func (s *store) checkWatermark() error {
+	s.watermark = witness.New(s.settings.WatermarkDirectory, s.identity.Configuration.ClusterID, s.identity.ID)
+	verdict, idleDuration := s.watermark.Check(s.identity.WatermarkToken, s.log.State().Sequence)
 	switch {
-	case verdict == witness.Current && (idleDuration < witnessLifetime || !s.mayHaveRemotePeers()):
+	case verdict == witness.Current && (idleDuration < watermarkLifetime || !s.mayHaveRemotePeers()):
 		s.isCurrent = !s.identity.HasLostEntries
 		return s.numberUpgradedDirectory()
 	case verdict == witness.Behind:
@@ -42,7 +42,7 @@ func (s *store) checkWitness() error {
 	if err := s.beginIncarnation(s.identity.Incarnation); err != nil {
 		return err
 	}
-	return s.handleWitnessError(s.witness.MarkUnverified(s.identity.WitnessToken, idleDuration))
+	return s.handleWatermarkError(s.watermark.MarkUnverified(s.identity.WatermarkToken, idleDuration))
 }
 
 // isTrusted reports whether Config.TrustDisk makes the log current by now.
@@ -56,23 +56,23 @@ func (s *store) formatOverrideHint() string {
 	return "--trust-disk takes effect at " + s.trustTime.Format(time.TimeOnly) + ", when any earlier copy's witness has expired"
 }
 
-// activateWitness declares the log current.
-func (s *store) activateWitness() error {
+// activateWatermark declares the log current.
+func (s *store) activateWatermark() error {
 	s.isCurrent, s.trustTime = true, time.Time{}
-	return s.handleWitnessError(s.witness.Activate(s.identity.WitnessToken, s.log.State().Sequence))
+	return s.handleWatermarkError(s.watermark.Activate(s.identity.WatermarkToken, s.log.State().Sequence))
 }
 
-// recordWitness mirrors the last batch, if the witness is active.
-func (s *store) recordWitness() error {
-	return s.handleWitnessError(s.witness.Record(s.log.State().Sequence))
+// recordWatermark mirrors the last batch, if the witness is active.
+func (s *store) recordWatermark() error {
+	return s.handleWatermarkError(s.watermark.Record(s.log.State().Sequence))
 }
 
-// handleWitnessError continues without a witness. A stale one must not remain,
+// handleWatermarkError continues without a witness. A stale one must not remain,
 // since it would make an old copy of the directory appear current.
-func (s *store) handleWitnessError(err error) error {
+func (s *store) handleWatermarkError(err error) error {
 	if err == nil {
 		return nil
 	}
 	s.settings.Logger.Warn("continuing without a witness file; after a restart this node will poll its peers before it votes", "error", err)
-	return s.witness.Remove()
+	return s.watermark.Remove()
 }

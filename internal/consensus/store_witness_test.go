@@ -69,7 +69,7 @@ func TestFirstStartOfARestoredNodeNeedsNoOverride(t *testing.T) {
 	}{
 		"alone at once":                      {func(*testNode) {}, 1},
 		"after an hour, with a majority":     {func(node *testNode) { node.elapseTime(time.Hour) }, 2},
-		"without a witness, with a majority": {(*testNode).removeWitness, 2},
+		"without a witness, with a majority": {(*testNode).removeWatermark, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newTestCluster(t, 3)
@@ -95,7 +95,7 @@ func TestLateFirstStartOfARestoredNodeAloneNeedsOnlyTheOverride(t *testing.T) {
 			startTime := time.Now()
 			cluster.startNodes(restored)
 			cluster.requireConverged(restored)
-			require.Less(t, time.Since(startTime), witnessLifetime)
+			require.Less(t, time.Since(startTime), watermarkLifetime)
 		})
 	}
 }
@@ -116,7 +116,7 @@ func TestRestoredDirectoryThatMovedBeforeItsFirstStartWaitsInAPartition(t *testi
 	cluster.writeValues(2, 0)
 	cluster.waitUntilWhole()
 	restored.kill()
-	restored.elapseTime(witnessLifetime)
+	restored.elapseTime(watermarkLifetime)
 	restored.disk = oldDisk
 	restoreMachine()
 	cluster.requireWaitInPartition(restored, "old copy")

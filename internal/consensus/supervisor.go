@@ -25,12 +25,12 @@ func (n *Node) superviseReplicas() error {
 			n.logger.Warn("the data directory lacks entries that this member acknowledged")
 			n.identity.HasLostEntries, n.isCurrent = true, false
 			err = n.writeIdentity()
-		case errors.Is(err, errStaleWitness):
-			err = n.discardWitness(ended.supersedingIncarnation)
+		case errors.Is(err, errStaleWatermark):
+			err = n.discardWatermark(ended.supersedingIncarnation)
 		case errors.Is(err, ErrForeignDirectory) && ended != nil && n.identity.Configuration.IsOnlyVoter(n.identity.ID):
 			// Without a witness, the next start queries the peers before it leads.
 			n.identity.HasLedUnverified = true
-			err = errors.Join(err, n.writeIdentity(), n.witness.Remove())
+			err = errors.Join(err, n.writeIdentity(), n.watermark.Remove())
 		}
 		if err != nil {
 			return err
@@ -48,7 +48,7 @@ func (n *Node) prepareReplica() (voteFloor *entryID, err error) {
 	}
 	n.publishIdentity()
 	if n.isCurrent && !n.config.TrustDisk && n.identity.Configuration.IsOnlyVoter(n.identity.ID) {
-		if err := n.checkOnlyVoterWitness(); err != nil {
+		if err := n.checkOnlyVoterWatermark(); err != nil {
 			return nil, err
 		}
 	}
@@ -64,7 +64,7 @@ func (n *Node) prepareReplica() (voteFloor *entryID, err error) {
 			return nil, err
 		}
 	}
-	return nil, n.activateWitness()
+	return nil, n.activateWatermark()
 }
 
 func (n *Node) isMember() bool {

@@ -228,7 +228,7 @@ func (r *replica) tickLeader() {
 	}
 	if r.stalledTickCount > stallTickCount {
 		r.stalledTickCount = 0
-		if successor := r.chooseSuccessor(nil); successor != raft.None {
+		if successor := r.selectSuccessor(nil); successor != raft.None {
 			r.node.logger.Warn("handing leadership over, because this node cannot sync or apply committed entries")
 			r.rawNode.TransferLeader(successor)
 		}
@@ -248,9 +248,9 @@ func (r *replica) computeQuorumAppliedIndex() uint64 {
 	return indexes[len(indexes)-r.configuration.Quorum()]
 }
 
-// chooseSuccessor returns the replicating voter that has applied most, or raft.None. One with a nearly full disk is the last choice.
+// selectSuccessor returns the replicating voter that has applied most, or raft.None. One with a nearly full disk is the last choice.
 // isEligible, unless nil, limits the candidates.
-func (r *replica) chooseSuccessor(isEligible func(Member) bool) uint64 {
+func (r *replica) selectSuccessor(isEligible func(Member) bool) uint64 {
 	progress := r.rawNode.Status().Progress
 	candidates := slices.DeleteFunc(r.node.listReachablePeers(), func(candidate reachablePeer) bool {
 		return candidate.Learner || candidate.isPinning || progress[candidate.ID].State != tracker.StateReplicate || isEligible != nil && !isEligible(candidate.Member)

@@ -192,11 +192,11 @@ type Status struct {
 	// WaitingFor names a query that the source, or the replica of a load, has not answered for seconds.
 	WaitingFor string `json:"waiting_for,omitempty"`
 	// RetryError is the last error of an operation that the leader is retrying.
-	RetryError    string               `json:"retry_error,omitempty"`
-	Load          *LoadStatus          `json:"load,omitempty"`
-	Stream        *StreamStatus        `json:"stream,omitempty"`
-	ReverseStream *ReverseStreamStatus `json:"reverse_stream,omitempty"`
-	Rehearsal     *rehearsal.Report    `json:"rehearsal,omitempty"`
+	RetryError       string               `json:"retry_error,omitempty"`
+	Load             *LoadStatus          `json:"load,omitempty"`
+	Stream           *StreamStatus        `json:"stream,omitempty"`
+	ReverseStream    *ReverseStreamStatus `json:"reverse_stream,omitempty"`
+	ShadowValidation *rehearsal.Report    `json:"rehearsal,omitempty"`
 }
 
 // IsCaughtUp reports whether the cluster follows the source with a lag under one second.

@@ -116,9 +116,9 @@ func (c channel) readState(ctx context.Context) (channelState, error) {
 	return state, nil
 }
 
-// isRefused reports whether the node has answered the request for its binlog with an error.
-func (s channelState) isRefused() bool {
-	return s.receiverErrorNumber == errorSourceRefusedIO || s.receiverErrorNumber == errorSourceRefusedIOMySQL57
+// isRejected reports whether the node has answered the request for its binlog with an error.
+func (s channelState) isRejected() bool {
+	return s.receiverErrorNumber == errorSourceRejectedIO || s.receiverErrorNumber == errorSourceRejectedIOMySQL57
 }
 
 // getError returns nil if the channel is running.

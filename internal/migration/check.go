@@ -42,28 +42,28 @@ func (s *checkState) initializeChecks() {
 }
 
 // reconcileCheckTask runs the background comparisons while a stream runs and no attempt does.
-func (t *term) reconcileCheckTask(current record) {
+func (c *leaderController) reconcileCheckTask(current record) {
 	var key taskKey
-	if t.ctx.Err() == nil && current.hasSecondCopy() && current.Attempt == nil && !current.Paused && current.Failure == "" {
+	if c.ctx.Err() == nil && current.hasSecondCopy() && current.Attempt == nil && !current.Paused && current.Failure == "" {
 		key = taskKey{current.Phase, current.RunNumber}
 	}
-	t.checkTask.ensure(t, key, func(ctx context.Context) error { return t.runBackgroundChecks(ctx, current) })
+	c.checkTask.ensure(c, key, func(ctx context.Context) error { return c.runBackgroundChecks(ctx, current) })
 }
 
-func (t *term) runBackgroundChecks(ctx context.Context, current record) error {
+func (c *leaderController) runBackgroundChecks(ctx context.Context, current record) error {
 	var previousRevisions map[string]bool
 	for {
 		revisions := map[string]bool{}
-		_, err := t.runCheckRound(ctx, current, checkRound{options: t.newVerifyOptions(current), endsWhenOutdated: true, isSelected: func(check tableCheck) bool {
+		_, err := c.runCheckRound(ctx, current, checkRound{options: c.newVerifyOptions(current), endsWhenOutdated: true, isSelected: func(check tableCheck) bool {
 			revisions[check.rowsRevision] = true
-			return !check.includesRows || (previousRevisions[check.rowsRevision] && !check.needsFreeze() && t.verificationCount.Load() == 0 &&
+			return !check.includesRows || (previousRevisions[check.rowsRevision] && !check.needsFreeze() && c.verificationCount.Load() == 0 &&
 				!failpoint.IsArmed("skip-background-scans"))
 		}})
 		if err != nil && !errors.Is(err, errRoundOutdated) {
 			return err
 		}
 		if previousRevisions != nil {
-			t.checkTask.setRetryError(nil)
+			c.checkTask.setRetryError(nil)
 		}
 		previousRevisions = revisions
 		if err := poll.Sleep(ctx, checkInterval); err != nil {
@@ -73,32 +73,32 @@ func (t *term) runBackgroundChecks(ctx context.Context, current record) error {
 }
 
 // checkTablesBeforeFreeze completes the pending comparisons while writes continue, and fails if the sides differ.
-func (t *term) checkTablesBeforeFreeze(ctx context.Context, current record, timeout time.Duration) error {
+func (c *leaderController) checkTablesBeforeFreeze(ctx context.Context, current record, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %s expired", timeout))
 	defer cancel()
 	deadline, _ := ctx.Deadline()
-	round := checkRound{options: t.newVerifyOptions(current), isSelected: func(check tableCheck) bool { return !check.needsFreeze() }}
+	round := checkRound{options: c.newVerifyOptions(current), isSelected: func(check tableCheck) bool { return !check.needsFreeze() }}
 	for roundCount := 1; ; roundCount++ {
 		startTime := time.Now()
 		var compared []tableCheck
 		err := retry(ctx, stream.IsTransient, func(ctx context.Context) (err error) {
-			if err := t.applyLatestDDL(ctx, current); err != nil {
+			if err := c.applyLatestDDL(ctx, current); err != nil {
 				return err
 			}
-			if compared, err = t.runCheckRound(ctx, current, round); err != nil || len(compared) == 0 {
+			if compared, err = c.runCheckRound(ctx, current, round); err != nil || len(compared) == 0 {
 				return err
 			}
-			return t.applyLatestDDL(ctx, current)
+			return c.applyLatestDDL(ctx, current)
 		})
 		if err != nil {
-			return t.describeUnfinishedChecks(current, err)
+			return c.describeUnfinishedChecks(current, err)
 		}
-		summary, err := summarizeChecks(t.machine.State(), &current)
+		summary, err := summarizeChecks(c.machine.State(), &current)
 		if err != nil {
 			return err
 		}
 		if roundCount == maxCheckRoundCount || !needsAnotherRound(compared, summary.pending, time.Since(startTime), time.Until(deadline)) {
-			return t.refuseDifferences(current)
+			return c.rejectDifferences(current)
 		}
 	}
 }
@@ -118,20 +118,20 @@ func needsAnotherRound(compared, pending []tableCheck, duration, remainingTime t
 
 // checkTablesInFreeze compares what has changed since checkTablesBeforeFreeze, which is usually nothing.
 // Both sides must have the same transactions, and accept no writes.
-func (t *term) checkTablesInFreeze(ctx context.Context, current record) error {
-	options := t.newVerifyOptions(current)
-	options.Throttle, options.ViewAt = nil, t.openFrozenView
-	if _, err := t.runCheckRound(ctx, current, checkRound{options: options, isFrozen: true, isSelected: func(tableCheck) bool { return true }}); err != nil {
-		return t.describeUnfinishedChecks(current, err)
+func (c *leaderController) checkTablesInFreeze(ctx context.Context, current record) error {
+	options := c.newVerifyOptions(current)
+	options.Throttle, options.ViewAt = nil, c.openFrozenView
+	if _, err := c.runCheckRound(ctx, current, checkRound{options: options, isFrozen: true, isSelected: func(tableCheck) bool { return true }}); err != nil {
+		return c.describeUnfinishedChecks(current, err)
 	}
-	if len(getCheckStatus(t.machine.State(), &current).UncheckedTables) > 0 {
-		return t.describeUnfinishedChecks(current, source.ErrRetry)
+	if len(getCheckStatus(c.machine.State(), &current).UncheckedTables) > 0 {
+		return c.describeUnfinishedChecks(current, source.ErrRetry)
 	}
-	return cmp.Or(t.refuseDifferences(current), t.compareUncertainRows(ctx, current))
+	return cmp.Or(c.rejectDifferences(current), c.compareUncertainRows(ctx, current))
 }
 
-func (t *term) describeUnfinishedChecks(current record, cause error) error {
-	status := getCheckStatus(t.machine.State(), &current)
+func (c *leaderController) describeUnfinishedChecks(current record, cause error) error {
+	status := getCheckStatus(c.machine.State(), &current)
 	if len(status.UncheckedTables) == 0 {
 		return cause
 	}
@@ -139,40 +139,40 @@ func (t *term) describeUnfinishedChecks(current record, cause error) error {
 		"`transload migrate status` lists no unchecked tables: %w", maxDifferenceLength, strings.Join(status.UncheckedTables, ", "), status.ComparedRows, cause)
 }
 
-func (t *term) refuseDifferences(current record) error {
-	state := t.machine.State()
+func (c *leaderController) rejectDifferences(current record) error {
+	state := c.machine.State()
 	summary, err := summarizeChecks(state, &current)
 	if err != nil {
 		return err
 	}
-	if err := t.manager.refuseBlockedTables(state); err != nil {
+	if err := c.manager.rejectBlockedTables(state); err != nil {
 		return err
 	}
-	remedy := "Repair the source, and repeat `transload migrate verify`"
+	hint := "Repair the source, and repeat `transload migrate verify`"
 	if current.Reverse != nil {
-		remedy = "On the cluster, replace each such table with a copy (CREATE TABLE, INSERT ... SELECT, DROP TABLE, RENAME TABLE) and " +
+		hint = "On the cluster, replace each such table with a copy (CREATE TABLE, INSERT ... SELECT, DROP TABLE, RENAME TABLE) and " +
 			"repeat `transload migrate verify`, or stay on the cluster with `transload migrate finish`"
-	} else if text := t.manager.formatRecopyCommand(summary.listDifferingNames()); text != "" {
-		remedy += "; or copy those tables again: " + text
+	} else if text := c.manager.formatRecopyCommand(summary.listDifferingNames()); text != "" {
+		hint += "; or copy those tables again: " + text
 	}
-	return summary.refuseDifferences(remedy)
+	return summary.rejectDifferences(hint)
 }
 
 // detectSourceFailover makes every table pending if config reaches another server than the comparisons have read. A promoted
 // replica may have other rows at the same GTID set.
-func (t *term) detectSourceFailover(ctx context.Context, config source.Config) error {
+func (c *leaderController) detectSourceFailover(ctx context.Context, config source.Config) error {
 	uuid, _, err := readSourceIdentity(ctx, config)
 	if err != nil {
 		return err
 	}
-	t.streamProgress.SetSourceUUID(uuid)
-	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
+	c.streamProgress.SetSourceUUID(uuid)
+	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 		previousUUID := cmp.Or(current.ComparedServerUUID, current.SourceUUID)
 		if uuid == previousUUID {
 			return errNoChange
 		}
 		if current.Phase != PhaseLoading && (previousUUID != "" || config.Address != current.Source.Address) {
-			t.requestComparison(transaction, "the source is another server")
+			c.requestComparison(transaction, "the source is another server")
 		}
 		current.ComparedServerUUID = uuid
 		return nil

@@ -30,26 +30,26 @@ type checkRound struct {
 }
 
 // runCheckRound records the results of round, and returns what it has compared.
-func (t *term) runCheckRound(ctx context.Context, current record, round checkRound) ([]tableCheck, error) {
-	if err := t.checkLock.Acquire(ctx, 1); err != nil {
+func (c *leaderController) runCheckRound(ctx context.Context, current record, round checkRound) ([]tableCheck, error) {
+	if err := c.checkLock.Acquire(ctx, 1); err != nil {
 		return nil, context.Cause(ctx)
 	}
-	defer t.checkLock.Release(1)
-	summary, err := summarizeChecks(t.machine.State(), &current)
+	defer c.checkLock.Release(1)
+	summary, err := summarizeChecks(c.machine.State(), &current)
 	checks := slices.DeleteFunc(summary.pending, func(check tableCheck) bool { return !round.isSelected(check) })
 	if err != nil || len(checks) == 0 {
 		return nil, err
 	}
-	definitionDifferences, err := t.compareDefinitions(ctx, current, checks)
+	definitionDifferences, err := c.compareDefinitions(ctx, current, checks)
 	if err != nil {
 		return nil, err
 	}
 	// A difference from an outdated definition may only be the later DDL, which must not postpone the scan.
 	scanned := slices.DeleteFunc(slices.Clone(checks), func(check tableCheck) bool {
-		latest := readLatestCheck(t.machine.State(), check, &current)
+		latest := readLatestCheck(c.machine.State(), check, &current)
 		return !check.includesRows || (definitionDifferences[check.table.ID].Differences != nil && (latest.revision == check.revision || latest.rowsRevision != check.rowsRevision))
 	})
-	rowDifferences, err := t.compareRows(ctx, current, round, scanned)
+	rowDifferences, err := c.compareRows(ctx, current, round, scanned)
 	if err != nil {
 		return nil, err
 	}
@@ -60,11 +60,11 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 		}
 		maps.DeleteFunc(rowDifferences, func(id uint32, _ []string) bool { return slices.Contains(unversionedIDs, id) })
 	}
-	return checks, t.updateRecord(func(updated *record, transaction *logentry.Transaction) error {
+	return checks, c.updateRecord(func(updated *record, transaction *logentry.Transaction) error {
 		if !updated.hasSecondCopy() {
 			return errSuperseded
 		}
-		state := t.machine.State()
+		state := c.machine.State()
 		verification, err := readCheckRecord(state, verifyRecordName)
 		if err != nil {
 			return err
@@ -92,7 +92,7 @@ func (t *term) runCheckRound(ctx context.Context, current record, round checkRou
 				result.EqualRowsRevision = check.rowsRevision
 			}
 			if len(result.Differences) > 0 && latest.revision == check.revision {
-				t.logger.Error("table differs from the source", "table", latest.table.QualifiedName())
+				c.logger.Error("table differs from the source", "table", latest.table.QualifiedName())
 				if len(inRows) > 0 || definitionDifferences[check.table.ID].AffectsReads {
 					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, true))
 				}
@@ -140,13 +140,13 @@ func readLatestCheck(state *statemachine.State, check tableCheck, current *recor
 
 // compareDefinitions returns differences by table ID. It needs no snapshot: the source has all DDL of the checked
 // revisions before it is read, and any later DDL that it had then has outdated those revisions when the call returns.
-func (t *term) compareDefinitions(ctx context.Context, current record, checks []tableCheck) (map[uint32]verify.DefinitionComparison, error) {
+func (c *leaderController) compareDefinitions(ctx context.Context, current record, checks []tableCheck) (map[uint32]verify.DefinitionComparison, error) {
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	if err := waitUntilSourceHasState(ctx, current, t.machine.State()); err != nil {
+	if err := waitUntilSourceHasState(ctx, current, c.machine.State()); err != nil {
 		return nil, err
 	}
 	failpoint.Trigger("check-before-definitions")
@@ -162,23 +162,23 @@ func (t *term) compareDefinitions(ctx context.Context, current record, checks []
 	if len(differences) == 0 {
 		return differences, nil
 	}
-	return differences, t.applyLatestDDL(ctx, current)
+	return differences, c.applyLatestDDL(ctx, current)
 }
 
 // applyLatestDDL returns when the applied state has all DDL that either side had committed before the call.
-func (t *term) applyLatestDDL(ctx context.Context, current record) error {
+func (c *leaderController) applyLatestDDL(ctx context.Context, current record) error {
 	if current.Reverse != nil {
-		return t.epoch.Barrier(ctx)
+		return c.epoch.Barrier(ctx)
 	}
 	executed, err := source.ReadExecutedGTIDSet(ctx, current.Source)
 	if err != nil {
 		return err
 	}
-	return t.waitUntilApplied(ctx, executed)
+	return c.waitUntilApplied(ctx, executed)
 }
 
 // compareRows returns differences by table ID, with an entry for each table that it has scanned.
-func (t *term) compareRows(ctx context.Context, current record, round checkRound, checks []tableCheck) (map[uint32][]string, error) {
+func (c *leaderController) compareRows(ctx context.Context, current record, round checkRound, checks []tableCheck) (map[uint32][]string, error) {
 	if len(checks) == 0 {
 		return nil, nil
 	}
@@ -189,11 +189,11 @@ func (t *term) compareRows(ctx context.Context, current record, round checkRound
 			round.options.Revisions[check.table.ID] = rand.Text()
 		}
 	}
-	round.options.Progress = t.machine.State().Record(checkProgressRecordName)
-	round.options.SaveProgress = func(progress []byte) { t.saveComparisonProgress(checkProgressRecordName, json.RawMessage(progress)) }
+	round.options.Progress = c.machine.State().Record(checkProgressRecordName)
+	round.options.SaveProgress = func(progress []byte) { c.saveComparisonProgress(checkProgressRecordName, json.RawMessage(progress)) }
 	ctx, cancel := cancelWhen(ctx, errRoundOutdated, func() bool {
-		return round.endsWhenOutdated && (t.verificationCount.Load() > 0 || !slices.ContainsFunc(checks, func(check tableCheck) bool {
-			return readLatestCheck(t.machine.State(), check, &current).rowsRevision == check.rowsRevision
+		return round.endsWhenOutdated && (c.verificationCount.Load() > 0 || !slices.ContainsFunc(checks, func(check tableCheck) bool {
+			return readLatestCheck(c.machine.State(), check, &current).rowsRevision == check.rowsRevision
 		}))
 	})
 	defer cancel()
@@ -207,6 +207,6 @@ func (t *term) compareRows(ctx context.Context, current record, round checkRound
 	for _, table := range report.Tables {
 		differences[table.ID] = table.ListDifferences()
 	}
-	t.logger.Info("rows compared", "table_count", len(checks), "rows", report.ComparedRows, "seconds", report.Seconds)
+	c.logger.Info("rows compared", "table_count", len(checks), "rows", report.ComparedRows, "seconds", report.Seconds)
 	return differences, nil
 }

@@ -30,29 +30,29 @@ func getSchemaTimeout(schema *catalog.Catalog) time.Duration {
 }
 
 // validateSchema rejects a cutover if a definition differs. It omits events, which the freeze copies.
-func (t *term) validateSchema(ctx context.Context, current record) error {
+func (c *leaderController) validateSchema(ctx context.Context, current record) error {
 	startTime := time.Now()
-	mismatches, _, err := t.reconcileSchema(ctx, current, func(definition source.Definition) bool { return definition.Kind != string(catalog.ObjectEvent) })
+	mismatches, _, err := c.reconcileSchema(ctx, current, func(definition source.Definition) bool { return definition.Kind != string(catalog.ObjectEvent) })
 	if err != nil {
 		return fmt.Errorf("compare the definitions with the source: %w", err)
 	}
-	t.logger.Info("definitions compared", "duration", time.Since(startTime))
+	c.logger.Info("definitions compared", "duration", time.Since(startTime))
 	var report verify.Report
 	report.AddMismatches(mismatches...)
-	if err := t.recordMismatches(&report); err != nil || len(mismatches) == 0 {
+	if err := c.recordMismatches(&report); err != nil || len(mismatches) == 0 {
 		return err
 	}
 	hint := "Define a routine again on the source with sql_log_bin=1"
-	if command := t.manager.formatRecopyCommand(report.DifferingTables); command != "" {
+	if command := c.manager.formatRecopyCommand(report.DifferingTables); command != "" {
 		hint = "Repair the source, or copy those tables again: " + command
 	}
 	return fmt.Errorf("the source and the cluster differ: %.*s. %s", maxRecordedDifferenceCount*maxDifferenceLength, verify.DescribeMismatches(mismatches), hint)
 }
 
 // recordMismatches marks the differing objects of report. It makes the differing tables pending, so that the next round records their differences.
-func (t *term) recordMismatches(report *verify.Report) error {
-	return t.updateRecord(func(_ *record, transaction *logentry.Transaction) error {
-		state := t.machine.State()
+func (c *leaderController) recordMismatches(report *verify.Report) error {
+	return c.updateRecord(func(_ *record, transaction *logentry.Transaction) error {
+		state := c.machine.State()
 		transaction.Records = txn.MarkDifferingObjects(state, report.DifferingObjects)
 		for _, name := range report.DifferingTables {
 			table := state.Catalog.Table(name.Database, name.Name)
@@ -76,11 +76,11 @@ func (t *term) recordMismatches(report *verify.Report) error {
 }
 
 // resolveInconclusiveObjects removes from report the inconclusive objects that a second comparison finds equal, or that it can replace.
-func (t *term) resolveInconclusiveObjects(ctx context.Context, current record, report *verify.Report) error {
+func (c *leaderController) resolveInconclusiveObjects(ctx context.Context, current record, report *verify.Report) error {
 	if len(report.InconclusiveNames) == 0 {
 		return nil
 	}
-	mismatches, replaced, err := t.reconcileSchema(ctx, current, func(definition source.Definition) bool { return report.InconclusiveNames[definition.Describe()] })
+	mismatches, replaced, err := c.reconcileSchema(ctx, current, func(definition source.Definition) bool { return report.InconclusiveNames[definition.Describe()] })
 	report.InconclusiveObjects, report.InconclusiveNames, report.ReplacedObjects = nil, nil, replaced
 	report.AddMismatches(mismatches...)
 	return err
@@ -88,18 +88,18 @@ func (t *term) resolveInconclusiveObjects(ctx context.Context, current record, r
 
 // reconcileSchema compares the definitions that isSelected accepts. While the cluster follows the source, an inconclusive
 // view or stored program gets the source's text, which makes it equal. replaced describes those objects.
-func (t *term) reconcileSchema(ctx context.Context, current record, isSelected func(source.Definition) bool) (mismatches []verify.Mismatch, replaced []string, err error) {
+func (c *leaderController) reconcileSchema(ctx context.Context, current record, isSelected func(source.Definition) bool) (mismatches []verify.Mismatch, replaced []string, err error) {
 	const maxTryCount = 10
 	tryCount := 0
 	err = retry(ctx, func(err error) bool { return stream.IsTransient(err) && tryCount < maxTryCount }, func(ctx context.Context) (err error) {
 		tryCount++
 		var compared *catalog.Catalog
-		mismatches, compared, err = t.compareSchema(ctx, current, isSelected)
+		mismatches, compared, err = c.compareSchema(ctx, current, isSelected)
 		if err != nil || current.Reverse != nil || !slices.ContainsFunc(mismatches, func(mismatch verify.Mismatch) bool { return mismatch.IsInconclusive }) {
 			return err
 		}
-		return t.changeCatalog(ctx, current, func(_ *record, transaction *logentry.Transaction) error {
-			latest := t.machine.State().Catalog
+		return c.changeCatalog(ctx, current, func(_ *record, transaction *logentry.Transaction) error {
+			latest := c.machine.State().Catalog
 			if slices.ContainsFunc(mismatches, func(mismatch verify.Mismatch) bool { return hasChanged(mismatch.Definition, compared, latest) }) {
 				return source.ErrDefinitionChanged
 			}
@@ -123,9 +123,9 @@ func (t *term) reconcileSchema(ctx context.Context, current record, isSelected f
 }
 
 // compareSchema returns the mismatches that no logged DDL has caused, and the catalog that has them.
-func (t *term) compareSchema(ctx context.Context, current record, isSelected func(source.Definition) bool) ([]verify.Mismatch, *catalog.Catalog, error) {
+func (c *leaderController) compareSchema(ctx context.Context, current record, isSelected func(source.Definition) bool) ([]verify.Mismatch, *catalog.Catalog, error) {
 	for roundCount := 1; ; roundCount++ {
-		before := t.machine.State()
+		before := c.machine.State()
 		if err := waitUntilSourceHasState(ctx, current, before); err != nil {
 			return nil, nil, err
 		}
@@ -133,10 +133,10 @@ func (t *term) compareSchema(ctx context.Context, current record, isSelected fun
 		if err != nil || len(mismatches) == 0 {
 			return nil, nil, err
 		}
-		if err := t.applyLatestDDL(ctx, current); err != nil {
+		if err := c.applyLatestDDL(ctx, current); err != nil {
 			return nil, nil, err
 		}
-		after, isMismatched := t.machine.State(), map[string]bool{}
+		after, isMismatched := c.machine.State(), map[string]bool{}
 		mayLackPrograms := before.Record(stream.MissingProgramsRecordName) != nil || after.Record(stream.MissingProgramsRecordName) != nil
 		mismatches = slices.DeleteFunc(mismatches, func(mismatch verify.Mismatch) bool {
 			isDueForCopy := mayLackPrograms && mismatch.Kind != source.KindTable && !mismatch.ExistsIn(after.Catalog)

@@ -215,13 +215,13 @@ func (s *checkSummary) listDifferingNames() source.TableNames {
 	return s.verifiedTables.Union(listTableNames(s.differingTables)...)
 }
 
-// refuseDifferences returns the differences with remedy, or nil if there are none.
-func (s *checkSummary) refuseDifferences(remedy string) error {
+// rejectDifferences returns the differences with remedy, or nil if there are none.
+func (s *checkSummary) rejectDifferences(hint string) error {
 	switch {
 	case len(s.verifyDifferences) > 0:
-		return fmt.Errorf("the last `transload migrate verify` found differences: %s. %s", strings.Join(s.verifyDifferences, "; "), remedy)
+		return fmt.Errorf("the last `transload migrate verify` found differences: %s. %s", strings.Join(s.verifyDifferences, "; "), hint)
 	case len(s.tableDifferences) > 0:
-		return fmt.Errorf("the source and the cluster differ: %s. %s", strings.Join(s.tableDifferences, "; "), remedy)
+		return fmt.Errorf("the source and the cluster differ: %s. %s", strings.Join(s.tableDifferences, "; "), hint)
 	default:
 		return nil
 	}

@@ -12,8 +12,8 @@ import (
 
 // compareUncertainRows returns an error if the old source has computed other values for a row that replicarules has recorded.
 // Both sides must have the same transactions, and accept no writes. It sends one query for each table with such rows.
-func (t *term) compareUncertainRows(ctx context.Context, current record) (err error) {
-	view := t.machine.View()
+func (c *leaderController) compareUncertainRows(ctx context.Context, current record) (err error) {
+	view := c.machine.View()
 	defer view.Close()
 	if current.Reverse == nil || !replicarules.HasUncertainRows(view.State) {
 		return nil

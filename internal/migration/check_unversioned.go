@@ -43,13 +43,13 @@ func openMemoryTables(ctx context.Context, conn *source.Conn, current record) er
 
 // requestUnversionedChecks makes the freeze of a cutover compare the tables outside InnoDB. No earlier comparison
 // counts, because a restart of the source changes them without a binlog event.
-func (t *term) requestUnversionedChecks(ctx context.Context, conn *source.Conn, current record) error {
+func (c *leaderController) requestUnversionedChecks(ctx context.Context, conn *source.Conn, current record) error {
 	engines, err := readUnversionedEngines(ctx, conn, current)
 	if err != nil || len(engines) == 0 {
 		return err
 	}
-	return t.advancePhase(current, func(_ *record, transaction *logentry.Transaction) error {
-		state := t.machine.State()
+	return c.advancePhase(current, func(_ *record, transaction *logentry.Transaction) error {
+		state := c.machine.State()
 		for name := range engines {
 			table := state.Catalog.Table(name.Database, name.Name)
 			if table == nil {

@@ -13,11 +13,11 @@ import (
 
 func TestCommittedTransactionIsNoSourceWriteBeforeItsApply(t *testing.T) {
 	node := committest.Start(t)
-	current := &term{epoch: node.WaitForEpoch(t), machine: node.Machine}
+	current := &leaderController{epoch: node.WaitForEpoch(t), machine: node.Machine}
 	committed, foreign := gtid.NewSet(gtid.GTID{Number: 1}), gtid.NewSet(gtid.GTID{Number: 2})
-	require.NoError(t, current.epoch.Commit(t.Context(), &logentry.Transaction{Gate: &logentry.Gate{Mode: logentry.GateFollowing}}))
+	require.NoError(t, current.epoch.Commit(t.Context(), &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing}}))
 	node.Log.SetPaused(true)
-	_, err := current.epoch.Submit(t.Context(), &logentry.Transaction{Origin: logentry.OriginUpstream, GTIDs: committed})
+	_, err := current.epoch.Submit(t.Context(), &logentry.Transaction{Origin: logentry.OriginSource, GTIDs: committed})
 	require.NoError(t, err)
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()

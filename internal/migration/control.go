@@ -13,8 +13,8 @@ import (
 
 // Pause returns once nothing more is read from the source. The source keeps purging meanwhile.
 func (m *Manager) Pause(ctx context.Context) (Status, error) {
-	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
-		err := t.updateRecord(func(current *record, _ *logentry.Transaction) error {
+	return m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) error {
+		err := c.updateRecord(func(current *record, _ *logentry.Transaction) error {
 			if current.Phase != PhaseLoading && !current.isFollowing() {
 				return newPhaseError("pause", current.Phase)
 			}
@@ -24,14 +24,14 @@ func (m *Manager) Pause(ctx context.Context) (Status, error) {
 		if err != nil {
 			return err
 		}
-		return t.waitForStoppedTasks(ctx)
+		return c.waitForStoppedTasks(ctx)
 	})
 }
 
 // waitForStoppedTasks returns when the tasks that the record no longer calls for have ended, and their commits are applied.
-func (t *term) waitForStoppedTasks(ctx context.Context) error {
-	t.reconcileTasks()
-	return t.epoch.Barrier(ctx)
+func (c *leaderController) waitForStoppedTasks(ctx context.Context) error {
+	c.reconcileTasks()
+	return c.epoch.Barrier(ctx)
 }
 
 func validateThrottle(bytesPerSecond int64) error {
@@ -46,8 +46,8 @@ func (m *Manager) SetThrottle(ctx context.Context, request ThrottleRequest) (Sta
 	if err := validateThrottle(request.MaxBytesPerSecond); err != nil {
 		return m.Status(), err
 	}
-	return m.runAndGetStatus(ctx, func(_ context.Context, t *term) error {
-		return t.updateRecord(func(current *record, _ *logentry.Transaction) error {
+	return m.runAndGetStatus(ctx, func(_ context.Context, c *leaderController) error {
+		return c.updateRecord(func(current *record, _ *logentry.Transaction) error {
 			if !current.isMigrating() {
 				return newPhaseError("throttle", current.Phase)
 			}
@@ -61,42 +61,42 @@ func (m *Manager) SetThrottle(ctx context.Context, request ThrottleRequest) (Sta
 // they were before it. Without such an attempt it ends the migration. The copied data then stays
 // closed to writes, because the source accepts them, unless the request discards it.
 func (m *Manager) Abort(ctx context.Context, request AbortRequest) (Status, error) {
-	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
+	return m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) error {
 		if request.Discard && m.GetProxyRoute().IsEnabled {
 			return errors.New("cannot discard the migration: the proxy is enabled; connect the applications to the source, and run `transload migrate proxy --disable`")
 		}
 		if request.SourceIsStopped {
-			if err := t.abandonUnfencing(ctx); err != nil || !request.Discard {
+			if err := c.abandonUnfencing(ctx); err != nil || !request.Discard {
 				return err
 			}
 		}
-		if err := t.abort(ctx, request.Discard); err != nil || !request.Discard {
+		if err := c.abort(ctx, request.Discard); err != nil || !request.Discard {
 			return err
 		}
 		if m.Status().IsFollowing {
-			if err := t.abort(ctx, true); err != nil {
+			if err := c.abort(ctx, true); err != nil {
 				return err
 			}
 		}
-		return t.updateRecord(t.discardMigration)
+		return c.updateRecord(c.discardMigration)
 	})
 }
 
-func (t *term) abort(ctx context.Context, discards bool) error {
-	err := t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
+func (c *leaderController) abort(ctx context.Context, discards bool) error {
+	err := c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 		return applyAbortRequest(current, transaction, discards)
 	})
 	if err != nil {
 		return err
 	}
-	if _, err := t.waitForAttemptEnd(ctx); err != nil {
+	if _, err := c.waitForAttemptEnd(ctx); err != nil {
 		return err
 	}
-	return t.waitForStoppedTasks(ctx)
+	return c.waitForStoppedTasks(ctx)
 }
 
 // discardMigration drops the migrated databases, all of whose data the source has, and opens the cluster.
-func (t *term) discardMigration(current *record, transaction *logentry.Transaction) error {
+func (c *leaderController) discardMigration(current *record, transaction *logentry.Transaction) error {
 	if current.Phase == PhaseNone {
 		return errNoChange
 	}
@@ -106,7 +106,7 @@ func (t *term) discardMigration(current *record, transaction *logentry.Transacti
 	if current.HasUnfinishedRollback {
 		return fmt.Errorf("cannot discard: %w", errUnfinishedRollback)
 	}
-	state := t.machine.State()
+	state := c.machine.State()
 	change := &catalog.Change{BaseVersion: state.Catalog.Version}
 	for _, database := range state.Catalog.Databases() {
 		if current.IncludesDatabase(database.Name) {
@@ -130,7 +130,7 @@ func (t *term) discardMigration(current *record, transaction *logentry.Transacti
 	for name := range state.ScanRecords(recordPrefix) {
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name})
 	}
-	transaction.Catalog, transaction.ResetGTIDs, transaction.Gate = change, &gtid.Set{}, &logentry.Gate{Mode: logentry.GateOpen}
+	transaction.Catalog, transaction.ResetGTIDs, transaction.AccessPolicy = change, &gtid.Set{}, &logentry.AccessPolicy{Mode: logentry.AccessOpen}
 	*current = record{Version: recordVersion, Phase: PhaseNone, RunNumber: current.RunNumber, AttemptNumber: current.AttemptNumber}
 	return nil
 }

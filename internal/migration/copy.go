@@ -42,19 +42,19 @@ func (c *copyState) setThrottle(bytesPerSecond int64) {
 }
 
 // runCopy loads and follows. An error that a retry cannot repair stops the migration on every leader.
-func (t *term) runCopy(ctx context.Context, current record) error {
+func (c *leaderController) runCopy(ctx context.Context, current record) error {
 	var cause error
 	for cause == nil {
-		cause = t.loadAndFollow(ctx, current)
+		cause = c.loadAndFollow(ctx, current)
 	}
 	if ctx.Err() != nil || stream.IsTransient(cause) {
 		return cause
 	}
 	// A recorded failure would stop the next leader too, whose disk is healthy.
-	if diskfile.IsDeviceFault(cause, t.manager.config.DataDirectory) {
-		return t.machine.ReportDiskFault(cause)
+	if diskfile.IsDeviceFault(cause, c.manager.config.DataDirectory) {
+		return c.machine.ReportDiskFault(cause)
 	}
-	err := t.updateRecord(func(updated *record, _ *logentry.Transaction) error {
+	err := c.updateRecord(func(updated *record, _ *logentry.Transaction) error {
 		if updated.RunNumber != current.RunNumber || !updated.isMigrating() {
 			return errSuperseded
 		}
@@ -63,31 +63,31 @@ func (t *term) runCopy(ctx context.Context, current record) error {
 	})
 	// The end of the epoch can cancel the load before ctx. Nothing is recorded then, and the next leader continues.
 	if err == nil {
-		t.logger.Error("migration stopped", "error", cause)
+		c.logger.Error("migration stopped", "error", cause)
 	}
 	return err
 }
 
 // loadAndFollow returns nil when tables must be copied again.
-func (t *term) loadAndFollow(ctx context.Context, current record) error {
+func (c *leaderController) loadAndFollow(ctx context.Context, current record) error {
 	options := stream.Options{
-		Source: current.Source, Selection: current.Selection, Evaluator: t.manager.config.Evaluator, StoresUnencrypted: current.StoresUnencrypted,
-		MemoryBudget: t.manager.config.MemoryBudget, Progress: &t.streamProgress, Logger: t.logger, Received: &source.TransactionCache{},
+		Source: current.Source, Selection: current.Selection, Evaluator: c.manager.config.Evaluator, StoresUnencrypted: current.StoresUnencrypted,
+		MemoryBudget: c.manager.config.MemoryBudget, Progress: &c.streamProgress, Logger: c.logger, Received: &source.TransactionCache{},
 		UnmigratedPrograms: &stream.UnmigratedPrograms{},
-		Locks:              t.manager.config.Engine.GetTransactionManager(),
+		Locks:              c.manager.config.Engine.GetTransactionManager(),
 	}
-	t.getLoadStatus(t.machine.State()) // The first reading starts the measurement of the rate.
-	startTime, isRecopy := time.Now(), isRecopying(t.machine.State())
-	checks := t.manager.newPreflightOptions(current, current.StoresUnencrypted)
-	err := load.Run(ctx, t.epoch, load.Options{
-		Source: current.Source, Selection: current.Selection, DumpPath: current.DumpPath, Throttle: t.throttle,
-		ReadCounts: &t.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator,
-		CheckTable: checks.CheckRecopiedTable, CheckPrivileges: checks.CheckRecopyPrivileges, ReportRetry: t.copyTask.setRetryError, Logger: t.logger,
-		CheckSource: stream.New(t.epoch, options).CheckSource,
+	c.getLoadStatus(c.machine.State()) // The first reading starts the measurement of the rate.
+	startTime, isRecopy := time.Now(), isRecopying(c.machine.State())
+	checks := c.manager.newPreflightOptions(current, current.StoresUnencrypted)
+	err := load.Run(ctx, c.epoch, load.Options{
+		Source: current.Source, Selection: current.Selection, DumpPath: current.DumpPath, Throttle: c.throttle,
+		ReadCounts: &c.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator,
+		CheckTable: checks.CheckRecopiedTable, CheckPrivileges: checks.CheckRecopyPrivileges, ReportRetry: c.copyTask.setRetryError, Logger: c.logger,
+		CheckSource: stream.New(c.epoch, options).CheckSource,
 		CatchUp: func(ctx context.Context, until gtid.Set, filter stream.Filter) error {
 			restricted := options
 			restricted.Until, restricted.Filter = &until, filter
-			return stream.New(t.epoch, restricted).Run(ctx)
+			return stream.New(c.epoch, restricted).Run(ctx)
 		},
 	})
 	if err != nil {
@@ -95,13 +95,13 @@ func (t *term) loadAndFollow(ctx context.Context, current record) error {
 	}
 	nextRecopyTime := time.Now()
 	if isRecopy {
-		t.recopyCount.Add(1)
+		c.recopyCount.Add(1)
 		nextRecopyTime = nextRecopyTime.Add(getRecopyDelay(time.Since(startTime)))
 	}
-	follower := stream.New(t.epoch, options)
-	t.follower.Store(follower)
-	defer t.follower.Store(nil)
-	err = t.updateRecord(func(updated *record, _ *logentry.Transaction) error {
+	follower := stream.New(c.epoch, options)
+	c.follower.Store(follower)
+	defer c.follower.Store(nil)
+	err = c.updateRecord(func(updated *record, _ *logentry.Transaction) error {
 		if updated.Phase != PhaseLoading || updated.RunNumber != current.RunNumber {
 			return errNoChange
 		}
@@ -111,6 +111,6 @@ func (t *term) loadAndFollow(ctx context.Context, current record) error {
 	if err != nil {
 		return err
 	}
-	t.copyTask.setRetryError(nil)
-	return t.followUntilRecopy(ctx, follower, nextRecopyTime)
+	c.copyTask.setRetryError(nil)
+	return c.followUntilRecopy(ctx, follower, nextRecopyTime)
 }

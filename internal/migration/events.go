@@ -128,13 +128,13 @@ func (s controlSession) drainEvents(ctx context.Context, current record) error {
 	return cmp.Or(err, waitForRunningEvents(ctx, s.Conn))
 }
 
-// eventHandover has the source's events. The binlog lacks their start times, and the change of status when they complete.
-type eventHandover struct {
+// unloggedEventState has the source's events. The binlog lacks their start times, and the change of status when they complete.
+type unloggedEventState struct {
 	states      []source.EventState
 	definitions *source.Schema
 }
 
-func readEventHandover(ctx context.Context, conn *source.Conn, databases []string) (taken eventHandover, err error) {
+func readUnloggedEventState(ctx context.Context, conn *source.Conn, databases []string) (taken unloggedEventState, err error) {
 	if taken.states, err = conn.ListEvents(ctx, databases); err == nil {
 		taken.definitions, err = conn.ReadEventDefinitions(ctx, taken.states)
 	}
@@ -142,7 +142,7 @@ func readEventHandover(ctx context.Context, conn *source.Conn, databases []strin
 }
 
 // addToTransaction replaces the events of the migrated databases in state. isSchedulerOn is event_scheduler there.
-func (h eventHandover) addToTransaction(transaction *logentry.Transaction, state *statemachine.State, current *record, isSchedulerOn bool) error {
+func (h unloggedEventState) addToTransaction(transaction *logentry.Transaction, state *statemachine.State, current *record, isSchedulerOn bool) error {
 	current.HasEvents = true
 	followsLostCluster := slices.ContainsFunc(h.states, func(event source.EventState) bool { return isDisabledByLostCluster(state, current, event) })
 	if current.Fence.StopsEventScheduler || followsLostCluster && isSchedulerOn {
@@ -299,7 +299,7 @@ func (s controlSession) restoreEvents(ctx context.Context, state *statemachine.S
 func (s controlSession) runEventRestorations(ctx context.Context, statements [][]string) (warnings []string, err error) {
 	for _, eventStatements := range statements {
 		// A refusal, for a missing privilege or an external fence, must not keep the attempt from ending.
-		if err := s.executeWithSettings(ctx, eventStatements...); isRefusal(err) {
+		if err := s.executeWithSettings(ctx, eventStatements...); isRejection(err) {
 			warnings = append(warnings, fmt.Sprintf("The source refused to restore an event (%s). Run this there: %s", describeError(err), strings.Join(eventStatements, "; ")))
 		} else if err != nil {
 			return nil, err
@@ -322,8 +322,8 @@ func (s controlSession) executeWithSettings(ctx context.Context, statements ...s
 	})
 }
 
-// isRefusal reports whether the source has answered a statement with an error that a retry would get too.
-func isRefusal(err error) bool {
+// isRejection reports whether the source has answered a statement with an error that a retry would get too.
+func isRejection(err error) bool {
 	number := source.GetErrorNumber(err)
 	return number == sqlerror.OptionPrevents || number != 0 && !source.IsTransient(err)
 }

@@ -44,8 +44,8 @@ type recurringEvent struct {
 }
 
 // resumeSourceEvents starts the source's scheduler, and returns a sentence for each missed time that cannot run.
-func (t *term) resumeSourceEvents(ctx context.Context, session controlSession, current record) (warnings []string, err error) {
-	recurring, warnings, err := t.listRecurringEvents(ctx, session, current)
+func (c *leaderController) resumeSourceEvents(ctx context.Context, session controlSession, current record) (warnings []string, err error) {
+	recurring, warnings, err := c.listRecurringEvents(ctx, session, current)
 	// More times may pass during the creation of a late run.
 	for hasCreated := current.Fence.StopsEventScheduler; err == nil && hasCreated; {
 		var now int64
@@ -60,15 +60,15 @@ func (t *term) resumeSourceEvents(ctx context.Context, session controlSession, c
 				continue
 			}
 			event.cursor, hasCreated = missedTime, true
-			if err = session.createLateRun(ctx, current, *event, missedTime); isRefusal(err) {
+			if err = session.createLateRun(ctx, current, *event, missedTime); isRejection(err) {
 				warnings, err = append(warnings, fmt.Sprintf("Event %s has skipped its run of %s (%s)", catalog.QuoteQualifiedName(event.Database, event.Name),
 					time.Unix(missedTime, 0).UTC(), describeError(err))), nil
 			}
 		}
 		if err == nil {
-			var refusals []string
-			refusals, err = t.enableLateRuns(ctx, session, current)
-			warnings = append(warnings, refusals...)
+			var rejections []string
+			rejections, err = c.enableLateRuns(ctx, session, current)
+			warnings = append(warnings, rejections...)
 		}
 	}
 	if err != nil {
@@ -93,8 +93,8 @@ func (s controlSession) hasSchedulerStayedOff(ctx context.Context, current recor
 }
 
 // listRecurringEvents returns the events that can get a late run, in any database.
-func (t *term) listRecurringEvents(ctx context.Context, session controlSession, current record) (recurring []recurringEvent, warnings []string, err error) {
-	latest, err := readRecord(t.machine.State())
+func (c *leaderController) listRecurringEvents(ctx context.Context, session controlSession, current record) (recurring []recurringEvent, warnings []string, err error) {
+	latest, err := readRecord(c.machine.State())
 	if err != nil || !current.Fence.StopsEventScheduler || current.Fence.WasSuperReadOnly {
 		return nil, nil, err
 	}
@@ -106,7 +106,7 @@ func (t *term) listRecurringEvents(ctx context.Context, session controlSession, 
 		return nil, nil, err
 	}
 	isSystemZoneUTC, err := session.IsSystemTimeZoneUTC(ctx)
-	state, earliestTime := t.machine.State(), current.Attempt.getStartTime().Unix()
+	state, earliestTime := c.machine.State(), current.Attempt.getStartTime().Unix()
 	if current.Phase == PhaseRolledBack {
 		earliestTime -= interruptedRunSeconds
 	}
@@ -185,7 +185,7 @@ func formatLateRunPrefix(current record) string {
 }
 
 // enableLateRuns returns a sentence for each refusal.
-func (t *term) enableLateRuns(ctx context.Context, session controlSession, current record) (warnings []string, err error) {
+func (c *leaderController) enableLateRuns(ctx context.Context, session controlSession, current record) (warnings []string, err error) {
 	databases, err := session.ListDatabases(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -203,7 +203,7 @@ func (t *term) enableLateRuns(ctx context.Context, session controlSession, curre
 	if err != nil || len(statements) == 0 {
 		return nil, err
 	}
-	err = t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
+	err = c.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
 		updated.LastLateRunTime = max(updated.LastLateRunTime, lastTime)
 		return nil
 	})

@@ -26,17 +26,17 @@ const transactionCacheIdleTime = 120 * time.Millisecond
 // kills it before it acts, so a leader that was paused at any point finds its connection closed.
 type controlSession struct{ *source.Conn }
 
-func (t *term) openControlSession(ctx context.Context, expected record) (controlSession, error) {
+func (c *leaderController) openControlSession(ctx context.Context, expected record) (controlSession, error) {
 	conn, err := source.Connect(ctx, expected.Source)
 	if err != nil {
 		return controlSession{}, err
 	}
-	if err = t.refuseOwnCluster(ctx, conn); err == nil {
+	if err = c.rejectOwnCluster(ctx, conn); err == nil {
 		// While the fence waits for a running write statement, all other writers wait too.
 		err = conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", source.DisableStatisticsCache)
 	}
 	if err == nil {
-		err = t.takeControlLock(ctx, conn, expected)
+		err = c.takeControlLock(ctx, conn, expected)
 	}
 	if err == nil && conn.Capabilities().HasReplication {
 		err = controlSession{conn}.endMaintenance(ctx)
@@ -48,14 +48,14 @@ func (t *term) openControlSession(ctx context.Context, expected record) (control
 	return controlSession{conn}, nil
 }
 
-func (t *term) takeControlLock(ctx context.Context, conn *source.Conn, expected record) error {
+func (c *leaderController) takeControlLock(ctx context.Context, conn *source.Conn, expected record) error {
 	for waitSeconds := 0; ; waitSeconds = 1 {
 		row, err := conn.QueryRow(ctx, fmt.Sprintf("SELECT GET_LOCK(%s, %d), IS_USED_LOCK(%[1]s)", controlLock, waitSeconds), 2)
 		if err != nil {
 			return err
 		}
 		// Confirming before the KILL too keeps a deposed leader from ending its successor's session.
-		if err := t.confirmPhase(ctx, expected); err != nil || row[0] == "1" {
+		if err := c.confirmPhase(ctx, expected); err != nil || row[0] == "1" {
 			return err
 		}
 		if holder, err := strconv.ParseUint(row[1], 10, 64); err == nil {
@@ -74,11 +74,11 @@ func killSession(ctx context.Context, conn *source.Conn, id uint64) error {
 }
 
 // confirmPhase succeeds only if a quorum has confirmed, during the call, that expected is current.
-func (t *term) confirmPhase(ctx context.Context, expected record) error {
-	if err := t.epoch.Barrier(ctx); err != nil {
+func (c *leaderController) confirmPhase(ctx context.Context, expected record) error {
+	if err := c.epoch.Barrier(ctx); err != nil {
 		return err
 	}
-	current, err := readRecord(t.machine.State())
+	current, err := readRecord(c.machine.State())
 	if err == nil && (current.Phase != expected.Phase || current.AttemptNumber != expected.AttemptNumber) {
 		return errSuperseded
 	}
@@ -187,8 +187,8 @@ func listChannels(ctx context.Context, conn *source.Conn) (isApplyingByName map[
 	return isApplyingByName, err
 }
 
-// refuseReplicationChannels also refuses a stopped channel, which MySQL starts at its next restart, unless the fence is the operator's.
-func refuseReplicationChannels(ctx context.Context, conn *source.Conn, isFenceExternal bool) error {
+// rejectReplicationChannels also refuses a stopped channel, which MySQL starts at its next restart, unless the fence is the operator's.
+func rejectReplicationChannels(ctx context.Context, conn *source.Conn, isFenceExternal bool) error {
 	channels, err := listChannels(ctx, conn)
 	for name, isApplying := range channels {
 		if isApplying || (!isFenceExternal && name != reverseChannel) {

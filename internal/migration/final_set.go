@@ -10,7 +10,7 @@ import (
 
 // commitAtFinalSet calls commit with the applied GTID set, unless the fenced source has changed since drained, which is applied.
 // MySQL 5.7 logs each DROP TEMPORARY TABLE despite the fence, so its set may never stop growing.
-func (t *term) commitAtFinalSet(ctx context.Context, session controlSession, drained gtid.Set, commit func(final gtid.Set) error) error {
+func (c *leaderController) commitAtFinalSet(ctx context.Context, session controlSession, drained gtid.Set, commit func(final gtid.Set) error) error {
 	// This also shows that the source has not restarted, and perhaps lost its fence, in the meantime.
 	latest, err := session.ReadExecutedGTIDSet(ctx)
 	if err != nil {
@@ -25,18 +25,18 @@ func (t *term) commitAtFinalSet(ctx context.Context, session controlSession, dra
 		}
 		return commit(drained)
 	}
-	if err := t.waitUntilApplied(ctx, latest); err != nil {
+	if err := c.waitUntilApplied(ctx, latest); err != nil {
 		return err
 	}
 	// The source may also have restarted during that wait.
 	if err := session.Execute(ctx, "DO 0"); err != nil {
 		return err
 	}
-	defer t.streamProgress.SuspendBatches()()
-	if err := t.epoch.Barrier(ctx); err != nil {
+	defer c.streamProgress.SuspendBatches()()
+	if err := c.epoch.Barrier(ctx); err != nil {
 		return err
 	}
-	if latest = t.machine.State().UpstreamGTIDSet(); !latest.Equal(drained) && t.streamProgress.HasReceivedChangeBeyond(drained) {
+	if latest = c.machine.State().SourceGTIDSet(); !latest.Equal(drained) && c.streamProgress.HasReceivedChangeBeyond(drained) {
 		return newChangeError()
 	}
 	return commit(latest)

@@ -21,7 +21,7 @@ import (
 const proxiedReadTimeout = time.Minute
 
 // takeSourceOffline returns a sentence about the outcome, for the result of Finish.
-func (t *term) takeSourceOffline(ctx context.Context, current record) string {
+func (c *leaderController) takeSourceOffline(ctx context.Context, current record) string {
 	if current.HasUsedProxy {
 		waitForProxiedReads(ctx, current.Source)
 	}
@@ -29,7 +29,7 @@ func (t *term) takeSourceOffline(ctx context.Context, current record) string {
 	defer cancel()
 	var statement string
 	err := retry(ctx, source.IsTransient, func(ctx context.Context) error {
-		session, err := t.openControlSession(ctx, current)
+		session, err := c.openControlSession(ctx, current)
 		if err != nil {
 			return err
 		}

@@ -16,13 +16,13 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// handover is the state of the source that its binlog does not carry: AUTO_INCREMENT values that
+// unloggedState is the state of the source that its binlog does not carry: AUTO_INCREMENT values that
 // rollbacks and deletes used up, global settings, and direct edits of the grant tables.
-type handover struct {
+type unloggedState struct {
 	counters []sourceCounter
 	// accountsAndSettings has only records and their conditions.
 	accountsAndSettings logentry.Transaction
-	events              eventHandover
+	events              unloggedEventState
 	// serverStart is the result of ReadServerStart in the freeze, or empty.
 	serverStart string
 }
@@ -32,18 +32,18 @@ type sourceCounter struct {
 	nextValue       uint64
 }
 
-// readHandover needs a session that has executed source.DisableStatisticsCache.
-func (t *term) readHandover(ctx context.Context, conn *source.Conn, current record) (*handover, error) {
+// readUnloggedState needs a session that has executed source.DisableStatisticsCache.
+func (c *leaderController) readUnloggedState(ctx context.Context, conn *source.Conn, current record) (*unloggedState, error) {
 	databases, err := listMigratedDatabases(ctx, conn, current)
 	if err != nil {
 		return nil, err
 	}
 	if !current.isFollowing() && conn.Dialect() == source.MySQL8 {
-		if err := openAutoIncrementTables(ctx, conn, t.machine.State().Catalog, databases); err != nil {
+		if err := openAutoIncrementTables(ctx, conn, c.machine.State().Catalog, databases); err != nil {
 			return nil, err
 		}
 	}
-	taken := &handover{}
+	taken := &unloggedState{}
 	if len(databases) > 0 {
 		rows, err := conn.Query(ctx, "SELECT table_schema, table_name, auto_increment FROM information_schema.tables "+
 			"WHERE table_schema IN ("+source.FormatStringList(databases)+")")
@@ -64,14 +64,14 @@ func (t *term) readHandover(ctx context.Context, conn *source.Conn, current reco
 	options := preflight.Options{Source: current.Source, Selection: source.Selection{Databases: databases, ExcludedTables: current.ExcludedTables}, Exclusions: current.Exclusions}
 	if current.isFollowing() {
 		// Binding every definition takes too long to repeat during the freeze.
-		options.Definitions = t.manager.config.Definitions
+		options.Definitions = c.manager.config.Definitions
 	}
 	server, err := load.ReadServerState(ctx, conn)
 	if err == nil {
-		err = preflight.RefuseOmissions(ctx, conn, server, t.machine.State().Catalog, options)
+		err = preflight.ValidateOmissions(ctx, conn, server, c.machine.State().Catalog, options)
 	}
 	if err == nil && !current.isFollowing() { // Before the fence, a completed event may vanish while it is read.
-		taken.events, err = readEventHandover(ctx, conn, databases)
+		taken.events, err = readUnloggedEventState(ctx, conn, databases)
 		if err == nil && conn.Capabilities().HasReplication {
 			taken.serverStart, err = conn.ReadServerStart(ctx)
 		}
@@ -79,7 +79,7 @@ func (t *term) readHandover(ctx context.Context, conn *source.Conn, current reco
 	if err != nil {
 		return nil, err
 	}
-	return taken, server.AddToTransaction(&taken.accountsAndSettings, t.machine.State())
+	return taken, server.AddToTransaction(&taken.accountsAndSettings, c.machine.State())
 }
 
 // openAutoIncrementTables precedes a read of information_schema.tables, which shows the last used value
@@ -111,7 +111,7 @@ func openTables(ctx context.Context, conn *source.Conn, names []ddl.Name) error 
 }
 
 // addToTransaction needs the catalog at the source's final GTID set.
-func (h *handover) addToTransaction(transaction *logentry.Transaction, schema *catalog.Catalog) {
+func (h *unloggedState) addToTransaction(transaction *logentry.Transaction, schema *catalog.Catalog) {
 	transaction.Records = append(transaction.Records, h.accountsAndSettings.Records...)
 	transaction.Conditions.Records = append(transaction.Conditions.Records, h.accountsAndSettings.Conditions.Records...)
 	for _, counter := range h.counters {

@@ -51,14 +51,14 @@ type lagMonitor struct {
 	hasLostAccess atomic.Bool
 }
 
-func (t *term) monitorLag(ctx context.Context, current record) error {
-	if t.machine.State().Gate.Mode == logentry.GateLoading {
-		t.streamProgress.ResetKnownGTIDSet()
+func (c *leaderController) monitorLag(ctx context.Context, current record) error {
+	if c.machine.State().AccessPolicy.Mode == logentry.AccessLoading {
+		c.streamProgress.ResetKnownGTIDSet()
 	}
-	defer t.startRecordingMissingGTIDs(ctx)()
+	defer c.startRecordingMissingGTIDs(ctx)()
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
-		t.recordLoginFailure(err)
+		c.recordLoginFailure(err)
 		return err
 	}
 	defer conn.Close()
@@ -66,24 +66,24 @@ func (t *term) monitorLag(ctx context.Context, current record) error {
 	if err != nil {
 		return err
 	}
-	t.streamProgress.SetSourceUUID(serverUUID)
+	c.streamProgress.SetSourceUUID(serverUUID)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	address := &source.AddressMonitor{Config: current.Source, ServerUUID: serverUUID, OnChange: cancel}
-	t.sourceAddress.Store(address)
+	c.sourceAddress.Store(address)
 	monitor := &lagMonitor{}
 	for count := 0; ; count++ {
-		if err := t.takeSample(ctx, conn, monitor, count%maxSampleCount == 0); err != nil {
+		if err := c.takeSample(ctx, conn, monitor, count%maxSampleCount == 0); err != nil {
 			return err
 		}
 		// A stream that runs shows the age of its backlog with its first commit.
 		if isDue := current.Paused || current.Failure != "" || count > 0; isDue && count%backlogReadInterval == 0 && !monitor.hasCompleteTime() {
-			monitor.setCompleteTime(t.readBacklogStart(ctx, current))
+			monitor.setCompleteTime(c.readBacklogStart(ctx, current))
 		}
-		if uuid := t.streamProgress.TakeStreamUUID(); uuid != nil && *uuid != serverUUID {
+		if uuid := c.streamProgress.TakeStreamUUID(); uuid != nil && *uuid != serverUUID {
 			return fmt.Errorf("the stream has connected to server %s instead of %s: %w", *uuid, serverUUID, source.ErrRetry)
 		}
-		t.lagMonitor.Store(monitor)
+		c.lagMonitor.Store(monitor)
 		if err := cmp.Or(address.Check(ctx, conn), poll.Sleep(ctx, sampleInterval)); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
@@ -91,14 +91,14 @@ func (t *term) monitorLag(ctx context.Context, current record) error {
 }
 
 // readBacklogStart returns the commit time of the oldest transaction that is not applied, or zero if that is unknown.
-func (t *term) readBacklogStart(ctx context.Context, current record) time.Time {
+func (c *leaderController) readBacklogStart(ctx context.Context, current record) time.Time {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
-	state := t.machine.State()
-	if state.Gate.Mode == logentry.GateLoading && state.UpstreamGTIDSet().IsEmpty() {
+	state := c.machine.State()
+	if state.AccessPolicy.Mode == logentry.AccessLoading && state.SourceGTIDSet().IsEmpty() {
 		return time.Time{} // The load has no position yet.
 	}
-	backlog, err := source.OpenBinlogStream(ctx, current.Source, state.UpstreamGTIDSet())
+	backlog, err := source.OpenBinlogStream(ctx, current.Source, state.SourceGTIDSet())
 	if err != nil {
 		return time.Time{}
 	}
@@ -135,7 +135,7 @@ func (m *lagMonitor) setCompleteTime(completeTime time.Time) {
 	}
 }
 
-func (t *term) takeSample(ctx context.Context, conn *source.Conn, monitor *lagMonitor, readsRetention bool) error {
+func (c *leaderController) takeSample(ctx context.Context, conn *source.Conn, monitor *lagMonitor, readsRetention bool) error {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
 	retention := monitor.retention
@@ -145,7 +145,7 @@ func (t *term) takeSample(ctx context.Context, conn *source.Conn, monitor *lagMo
 			return err
 		}
 	}
-	taken := sample{localTime: time.Now(), progress: t.streamProgress.Measure()}
+	taken := sample{localTime: time.Now(), progress: c.streamProgress.Measure()}
 	row, err := conn.QueryRow(ctx, "SELECT @@global.gtid_executed, UNIX_TIMESTAMP(NOW(6))", 2)
 	if err != nil {
 		return err
@@ -158,8 +158,8 @@ func (t *term) takeSample(ctx context.Context, conn *source.Conn, monitor *lagMo
 		return fmt.Errorf("the source's clock: %w", err)
 	}
 	taken.sourceTime = time.UnixMicro(int64(seconds * 1e6))
-	t.streamProgress.SetSourceGTIDSet(taken.executed)
-	monitor.addSample(taken, retention, t.machine.State().UpstreamGTIDSet())
+	c.streamProgress.SetSourceGTIDSet(taken.executed)
+	monitor.addSample(taken, retention, c.machine.State().SourceGTIDSet())
 	return nil
 }
 

@@ -17,12 +17,12 @@ const (
 	minimumRateDuration = 2 * time.Second
 )
 
-func (t *term) getLoadStatus(state *statemachine.State) *LoadStatus {
-	tables, err := load.ReadProgress(state, &t.readCounts)
+func (c *leaderController) getLoadStatus(state *statemachine.State) *LoadStatus {
+	tables, err := load.ReadProgress(state, &c.readCounts)
 	if err != nil {
 		return nil // The load fails on the same record and reports it.
 	}
-	return t.loadEstimator.describeLoad(tables, time.Now())
+	return c.loadEstimator.describeLoad(tables, time.Now())
 }
 
 // loadEstimator derives the rate and the remaining time from successive samples of a load's progress.

@@ -49,9 +49,9 @@ type Config struct {
 // with commit.ErrNotLeader elsewhere, and are then repeated on the leader.
 type Manager struct {
 	config Config
-	// term is nil while the node does not lead.
-	term  atomic.Pointer[term]
-	route atomic.Pointer[cachedRoute]
+	// controller is nil while the node does not lead.
+	controller atomic.Pointer[leaderController]
+	route      atomic.Pointer[cachedRoute]
 }
 
 // NewManager returns a Manager that does nothing until Run is called.
@@ -67,14 +67,14 @@ func (m *Manager) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		current := newTerm(ctx, m, epoch)
+		current := newLeaderController(ctx, m, epoch)
 		current.run()
 	}
 }
 
 // runOperation runs an operator's request with a context that also ends with the term.
-func (m *Manager) runOperation(ctx context.Context, operation func(context.Context, *term) error) error {
-	current := m.term.Load()
+func (m *Manager) runOperation(ctx context.Context, operation func(context.Context, *leaderController) error) error {
+	current := m.controller.Load()
 	if current == nil {
 		return commit.ErrNotLeader
 	}
@@ -93,7 +93,7 @@ func (m *Manager) runOperation(ctx context.Context, operation func(context.Conte
 }
 
 // runAndGetStatus is runOperation for the operations whose result is the status.
-func (m *Manager) runAndGetStatus(ctx context.Context, operation func(context.Context, *term) error) (Status, error) {
+func (m *Manager) runAndGetStatus(ctx context.Context, operation func(context.Context, *leaderController) error) (Status, error) {
 	err := m.runOperation(ctx, operation)
 	return m.Status(), err
 }
@@ -123,7 +123,7 @@ func (m *Manager) Status() Status {
 	if current.Replica != nil {
 		status.LoadFrom = current.Replica.String()
 	}
-	if leading := m.term.Load(); leading != nil {
+	if leading := m.controller.Load(); leading != nil {
 		leading.addMeasurements(&status, &current, state)
 	}
 	return status

@@ -22,30 +22,30 @@ const (
 )
 
 // readMissingGTIDs returns the transactions that state lacks and that the source is known to have had. recorded is the set of missingRecordName.
-func (t *term) readMissingGTIDs(state *statemachine.State) (missing, recorded gtid.Set, err error) {
+func (c *leaderController) readMissingGTIDs(state *statemachine.State) (missing, recorded gtid.Set, err error) {
 	if recorded, err = gtid.Parse(string(state.Record(missingRecordName))); err != nil {
 		return missing, recorded, fmt.Errorf("decode record %s: %w", missingRecordName, err)
 	}
-	return recorded.Union(t.streamProgress.GetKnownGTIDSet()).Subtract(state.ExecutedGTIDSet()), recorded, nil
+	return recorded.Union(c.streamProgress.GetKnownGTIDSet()).Subtract(state.ExecutedGTIDSet()), recorded, nil
 }
 
 // recordMissingGTIDs brings missingRecordName up to date. A failure leaves that to the next call.
-func (t *term) recordMissingGTIDs(ctx context.Context) {
-	state := t.machine.State()
-	missing, recorded, err := t.readMissingGTIDs(state)
-	if err != nil || state.Gate.Mode != logentry.GateFollowing || recorded.ContainsSet(missing) {
+func (c *leaderController) recordMissingGTIDs(ctx context.Context) {
+	state := c.machine.State()
+	missing, recorded, err := c.readMissingGTIDs(state)
+	if err != nil || state.AccessPolicy.Mode != logentry.AccessFollowing || recorded.ContainsSet(missing) {
 		return
 	}
-	_ = t.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: missingRecordName, Value: []byte(missing.String())}}})
+	_ = c.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: missingRecordName, Value: []byte(missing.String())}}})
 }
 
 // startRecordingMissingGTIDs calls recordMissingGTIDs periodically, and once more in stop.
-func (t *term) startRecordingMissingGTIDs(ctx context.Context) (stop func()) {
+func (c *leaderController) startRecordingMissingGTIDs(ctx context.Context) (stop func()) {
 	sleepContext, cancel := context.WithCancel(ctx)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		for isLast := false; !isLast; t.recordMissingGTIDs(ctx) {
+		for isLast := false; !isLast; c.recordMissingGTIDs(ctx) {
 			isLast = poll.Sleep(sleepContext, missingRecordInterval) != nil
 		}
 	}()
@@ -56,17 +56,17 @@ func (t *term) startRecordingMissingGTIDs(ctx context.Context) (stop func()) {
 }
 
 // recordLoginFailure notes whether err shows that the source was running while the leader could not see its transactions.
-func (t *term) recordLoginFailure(err error) {
-	number, monitor := source.GetErrorNumber(err), t.lagMonitor.Load()
-	if monitor != nil && number != 0 && number != sqlerror.ServerShutdown && !t.streamProgress.Measure().IsConnected {
+func (c *leaderController) recordLoginFailure(err error) {
+	number, monitor := source.GetErrorNumber(err), c.lagMonitor.Load()
+	if monitor != nil && number != 0 && number != sqlerror.ServerShutdown && !c.streamProgress.Measure().IsConnected {
 		monitor.hasLostAccess.Store(true)
 	}
 }
 
 // validateNoKnownLoss fails if a promotion would drop missing, a prepared XA transaction, or transactions that the leader could not have seen.
-func (t *term) validateNoKnownLoss(current *record, missing gtid.Set) error {
+func (c *leaderController) validateNoKnownLoss(current *record, missing gtid.Set) error {
 	const hint = "If a replica of the source has them, run `transload migrate resume --source URL` with its address; otherwise pass --accept-data-loss"
-	state := t.machine.State()
+	state := c.machine.State()
 	var findings []string
 	if !missing.IsEmpty() {
 		findings = append(findings, fmt.Sprintf("the cluster lacks at least %d transactions of the source: %.*s", missing.Count(), maxDifferenceLength, missing))
@@ -74,7 +74,7 @@ func (t *term) validateNoKnownLoss(current *record, missing gtid.Set) error {
 	if xids := stream.ListPreparedXIDs(state); len(xids) > 0 {
 		findings = append(findings, "the source has prepared XA transactions that the cluster would discard: "+strings.Join(xids, " and "))
 	}
-	if monitor := t.lagMonitor.Load(); state.Gate.Mode.AcceptsUpstream() && (monitor == nil || monitor.hasLostAccess.Load() || !current.isMigrating()) {
+	if monitor := c.lagMonitor.Load(); state.AccessPolicy.Mode.AcceptsSource() && (monitor == nil || monitor.hasLostAccess.Load() || !current.isMigrating()) {
 		findings = append(findings, "this leader was not following the source when it was lost, so the cluster may lack any number of its transactions")
 	}
 	if len(findings) == 0 {
@@ -84,9 +84,9 @@ func (t *term) validateNoKnownLoss(current *record, missing gtid.Set) error {
 }
 
 // listPromotionNotes describes what a cluster that is promoted in state may lack.
-func (t *term) listPromotionNotes(state *statemachine.State) []string {
+func (c *leaderController) listPromotionNotes(state *statemachine.State) []string {
 	notes := []string{"The cluster was promoted without the source, so it may lack the source's last writes, and rollback is not possible."}
-	if monitor := t.lagMonitor.Load(); monitor == nil {
+	if monitor := c.lagMonitor.Load(); monitor == nil {
 		notes = append(notes, "This leader has never read the source's GTID set. Every transaction beyond the applied GTID set is missing, and their number is unknown.")
 	} else {
 		sampleTime := monitor.getLastSampleTime()

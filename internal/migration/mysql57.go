@@ -40,7 +40,7 @@ func (s controlSession) markExecuted(ctx context.Context, set gtid.Set) error {
 	const maxCountWithoutReplicas, maxCountWithReplicas = 100, 10_000
 	if s.Dialect() != source.MySQL57 && set.Count() > maxCountWithoutReplicas {
 		replicas, err := s.Query(ctx, "SHOW REPLICAS")
-		if err != nil && !isRefusal(err) {
+		if err != nil && !isRejection(err) {
 			return err
 		}
 		if len(replicas) == 0 || set.Count() > maxCountWithReplicas {

@@ -30,7 +30,7 @@ type namedLockRequest struct {
 // queryNamedLocks runs query, which returns the fields of each namedLockRequest.
 func queryNamedLocks(ctx context.Context, conn *source.Conn, query string) (requests []namedLockRequest, err error) {
 	rows, err := conn.Query(ctx, query)
-	if isRefusal(err) {
+	if isRejection(err) {
 		return nil, errNamedLocksHidden
 	}
 	for _, row := range rows {
@@ -51,7 +51,7 @@ func (s mysqlServer) listNamedLocks(ctx context.Context) ([]namedLockRequest, er
 	rows, err := s.conn.Query(ctx, `SELECT 1 FROM performance_schema.setup_instruments WHERE NAME = 'wait/lock/metadata/sql/mdl' AND ENABLED = 'YES'
 		AND (SELECT ENABLED FROM performance_schema.setup_consumers WHERE NAME = 'global_instrumentation') = 'YES'
 		AND @@performance_schema_max_metadata_locks < 0 AND @@performance_schema_max_thread_instances < 0`)
-	if isRefusal(err) || err == nil && len(rows) == 0 {
+	if isRejection(err) || err == nil && len(rows) == 0 {
 		return nil, errNamedLocksHidden
 	} else if err != nil {
 		return nil, err
@@ -93,8 +93,8 @@ func findProxiedSessions(ctx context.Context, conn *source.Conn, ownUser string)
 
 // endNamedLockHolders ends the direct sessions of the source that hold or wait for a named lock, and returns the names.
 // If the source does not show its locks, it ends all direct sessions.
-func (t *term) endNamedLockHolders(ctx context.Context, session controlSession, current record) (names []string, err error) {
-	if names, err = t.endVisibleNamedLockHolders(ctx, session, current); !errors.Is(err, errNamedLocksHidden) {
+func (c *leaderController) endNamedLockHolders(ctx context.Context, session controlSession, current record) (names []string, err error) {
+	if names, err = c.endVisibleNamedLockHolders(ctx, session, current); !errors.Is(err, errNamedLocksHidden) {
 		return names, err
 	}
 	ids, err := session.ListClientSessionIDs(ctx)
@@ -107,7 +107,7 @@ func (t *term) endNamedLockHolders(ctx context.Context, session controlSession, 
 	}
 	ids = slices.DeleteFunc(ids, func(id uint64) bool { return isProxied[id] })
 	deniedIDs, err := session.KillSessions(ctx, ids)
-	t.logger.Warn("ended the sessions of a source that does not show its named locks", "session_count", len(ids), "denied_count", len(deniedIDs))
+	c.logger.Warn("ended the sessions of a source that does not show its named locks", "session_count", len(ids), "denied_count", len(deniedIDs))
 	// A managed source has sessions that no account of the operator may end.
 	if len(deniedIDs) > 0 && !current.Fence.IsExternal {
 		return nil, fmt.Errorf("%w, and its connection %d may hold one: %w", errNamedLocksHidden, deniedIDs[0], errKillDenied)
@@ -117,7 +117,7 @@ func (t *term) endNamedLockHolders(ctx context.Context, session controlSession, 
 
 var errKillDenied = errors.New("end it with KILL, or grant CONNECTION_ADMIN and SYSTEM_USER (SUPER on MySQL 5.7) to the source account")
 
-func (t *term) endVisibleNamedLockHolders(ctx context.Context, session controlSession, current record) (names []string, err error) {
+func (c *leaderController) endVisibleNamedLockHolders(ctx context.Context, session controlSession, current record) (names []string, err error) {
 	requests, err := listDirectNamedLocks(ctx, session.Conn, current.Source.User)
 	if err != nil || len(requests) == 0 {
 		return nil, err
@@ -130,27 +130,27 @@ func (t *term) endVisibleNamedLockHolders(ctx context.Context, session controlSe
 	if len(deniedIDs) > 0 {
 		return names, fmt.Errorf("connection %d of the source holds a named lock: %w", deniedIDs[0], errKillDenied)
 	}
-	t.logger.Warn("ended the source's sessions with named locks", "lock_count", len(requests))
+	c.logger.Warn("ended the source's sessions with named locks", "lock_count", len(requests))
 	return names, err
 }
 
 // lockReserver keeps a client that reconnects to the fenced source from acquiring its lock there again, for as long as session lasts.
 type lockReserver struct {
-	term          *term
+	controller    *leaderController
 	session       controlSession
 	reservedCount int
 }
 
 // reserveLocks ends the current holders, and acquires their locks and those that the freeze has released.
 func (r *lockReserver) reserveLocks(ctx context.Context, current record) error {
-	t, session := r.term, r.session
+	c, session := r.controller, r.session
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
-	names, err := t.endVisibleNamedLockHolders(ctx, session, current)
+	names, err := c.endVisibleNamedLockHolders(ctx, session, current)
 	if err != nil && !errors.Is(err, errNamedLocksHidden) && !errors.Is(err, errKillDenied) {
 		return err
 	}
-	names, t.releasedLockNames = slices.Compact(slices.Sorted(slices.Values(append(names, t.releasedLockNames...)))), nil
+	names, c.releasedLockNames = slices.Compact(slices.Sorted(slices.Values(append(names, c.releasedLockNames...)))), nil
 	if names = names[:min(len(names), maxReservedLockCount-r.reservedCount)]; len(names) == 0 || errors.Is(err, errKillDenied) {
 		return nil
 	}
@@ -161,7 +161,7 @@ func (r *lockReserver) reserveLocks(ctx context.Context, current record) error {
 		calls = append(calls, fmt.Sprintf("GET_LOCK(_utf8mb4 X'%x', 1)", name))
 	}
 	// AND limits the statement to one timeout. The next call finds the holder that has caused it.
-	if err := session.Execute(ctx, "DO "+strings.Join(calls, " AND ")); !isRefusal(err) {
+	if err := session.Execute(ctx, "DO "+strings.Join(calls, " AND ")); !isRejection(err) {
 		return err
 	}
 	return nil

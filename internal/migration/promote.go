@@ -68,50 +68,50 @@ func (request PromoteRequest) checkConfirmation(guarantee fenceGuarantee, mayHav
 }
 
 // waitForReceivedTransactions returns once the stream of a lost source has stopped advancing. A promotion discards the rest.
-func (t *term) waitForReceivedTransactions(ctx context.Context, acceptsDifferences bool) error {
+func (c *leaderController) waitForReceivedTransactions(ctx context.Context, acceptsDifferences bool) error {
 	const idleTime, applyTimeout = 250 * time.Millisecond, 15 * time.Second
 	if acceptsDifferences {
-		defer t.streamProgress.BeginPromotion()()
+		defer c.streamProgress.BeginPromotion()()
 	}
-	for isAdvancing := t.machine.State().Gate.Mode.AcceptsUpstream(); isAdvancing; {
-		before := t.machine.State().UpstreamGTIDSet()
-		if err := cmp.Or(poll.Sleep(ctx, idleTime), t.epoch.Barrier(ctx)); err != nil {
+	for isAdvancing := c.machine.State().AccessPolicy.Mode.AcceptsSource(); isAdvancing; {
+		before := c.machine.State().SourceGTIDSet()
+		if err := cmp.Or(poll.Sleep(ctx, idleTime), c.epoch.Barrier(ctx)); err != nil {
 			return err
 		}
-		isAdvancing = !t.machine.State().UpstreamGTIDSet().Equal(before)
+		isAdvancing = !c.machine.State().SourceGTIDSet().Equal(before)
 	}
-	if ids := t.manager.config.Transactions.ListStreamBlockers(); len(ids) > 0 {
+	if ids := c.manager.config.Transactions.ListStreamBlockers(); len(ids) > 0 {
 		return fmt.Errorf("received transactions of the source wait for the table locks of connection %d; end it with KILL, and repeat the command", ids[0])
 	}
-	if t.streamProgress.IsWaitingForSource() && !acceptsDifferences {
+	if c.streamProgress.IsWaitingForSource() && !acceptsDifferences {
 		return errors.New("received transactions follow a statement that the stream must check on the source. Pass --accept-differences to apply them without that check")
 	}
 	// DDL or a large transaction can take longer than idleTime.
 	ctx, cancel := context.WithTimeoutCause(ctx, applyTimeout, fmt.Errorf("timeout of %s expired", applyTimeout))
 	defer cancel()
 	return poll.WaitUntil(ctx, func() error {
-		if t.streamProgress.IsWaitingForSource() && acceptsDifferences {
+		if c.streamProgress.IsWaitingForSource() && acceptsDifferences {
 			return errors.New("a received statement cannot be applied without the source; discard it and the later transactions with `transload migrate pause` first")
 		}
-		if t.streamProgress.IsApplying(t.machine.State().UpstreamGTIDSet()) {
+		if c.streamProgress.IsApplying(c.machine.State().SourceGTIDSet()) {
 			return errors.New("the stream is still applying received transactions; repeat the command, or discard them with `transload migrate pause` first")
 		}
-		return t.epoch.Barrier(ctx)
+		return c.epoch.Barrier(ctx)
 	})
 }
 
 // Promote enables writes on the cluster without the source, which is lost. The migration is then in PhaseCompleted,
 // so the leader fences a source that returns, and reports the transactions that only the source has.
 func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, error) {
-	return m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
-		state := t.machine.State()
+	return m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) error {
+		state := c.machine.State()
 		checked, err := readRecord(state)
 		switch {
 		case err != nil || checked.Phase == PhaseCompleted:
 			return err
 		case checked.Phase == PhaseNone || checked.Phase == PhaseCuttingOver:
 			return newPhaseError("promote", checked.Phase)
-		case state.Gate.Mode == logentry.GateLoading:
+		case state.AccessPolicy.Mode == logentry.AccessLoading:
 			return errors.New("cannot promote: the load is not complete")
 		}
 		if checked.getFenceGuarantee() != fencedContinuously && (!checked.HasUnfinishedRollback || !isSourceFenced(ctx, checked.Source)) {
@@ -123,11 +123,11 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 		if err := request.checkConfirmation(checked.getFenceGuarantee(), checked.Proxy != nil); err != nil {
 			return err
 		}
-		if err := t.waitForReceivedTransactions(ctx, request.AcceptsDifferences); err != nil {
+		if err := c.waitForReceivedTransactions(ctx, request.AcceptsDifferences); err != nil {
 			return fmt.Errorf("cannot promote: %w", err)
 		}
-		mayHaveProxiedSessions := t.mayHaveProxiedSessions(ctx, checked)
-		return t.advancePhase(checked, func(current *record, transaction *logentry.Transaction) error {
+		mayHaveProxiedSessions := c.mayHaveProxiedSessions(ctx, checked)
+		return c.advancePhase(checked, func(current *record, transaction *logentry.Transaction) error {
 			if current.RunNumber != checked.RunNumber {
 				return errSuperseded
 			}
@@ -135,26 +135,26 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			if err := request.checkConfirmation(current.getFenceGuarantee(), mayHaveProxiedSessions || current.Proxy != nil); err != nil {
 				return err
 			}
-			missing, _, err := t.readMissingGTIDs(t.machine.State())
+			missing, _, err := c.readMissingGTIDs(c.machine.State())
 			if !request.AcceptsDataLoss {
-				err = errors.Join(err, t.validateNoKnownLoss(current, missing))
+				err = errors.Join(err, c.validateNoKnownLoss(current, missing))
 			}
 			if !request.AcceptsDifferences {
-				err = errors.Join(err, t.checkTablesForPromotion(current))
+				err = errors.Join(err, c.checkTablesForPromotion(current))
 			}
 			if err != nil {
 				return err
 			}
-			return t.promoteCluster(current, transaction, missing)
+			return c.promoteCluster(current, transaction, missing)
 		})
 	})
 }
 
 // checkTablesForPromotion names the tables that the cluster may not have as the source had them.
-func (t *term) checkTablesForPromotion(current *record) error {
-	state := t.machine.State()
+func (c *leaderController) checkTablesForPromotion(current *record) error {
+	state := c.machine.State()
 	summary, err := summarizeChecks(state, current)
-	if err != nil || !state.Gate.Mode.AcceptsUpstream() {
+	if err != nil || !state.AccessPolicy.Mode.AcceptsSource() {
 		return err
 	}
 	findings := slices.Concat(summary.tableDifferences, summary.verifyDifferences)
@@ -175,18 +175,18 @@ func (t *term) checkTablesForPromotion(current *record) error {
 	return fmt.Errorf("cannot promote: %s. Pass --accept-differences to promote the cluster as it is", strings.Join(findings, "; "))
 }
 
-func (t *term) promoteCluster(current *record, transaction *logentry.Transaction, missing gtid.Set) error {
+func (c *leaderController) promoteCluster(current *record, transaction *logentry.Transaction, missing gtid.Set) error {
 	const cause = "an operator ran `transload migrate promote`"
 	if current.getFenceGuarantee() == fencedContinuously {
 		abortRollback(current, transaction, cause)
 		return nil
 	}
-	state := t.machine.State()
+	state := c.machine.State()
 	if err := promoteEvents(transaction, state, current); err != nil {
 		return err
 	}
-	applied := state.UpstreamGTIDSet()
-	transaction.Conditions.UpstreamGTIDs, transaction.Gate = &applied, &logentry.Gate{Mode: logentry.GateOpen}
+	applied := state.SourceGTIDSet()
+	transaction.Conditions.SourceGTIDs, transaction.AccessPolicy = &applied, &logentry.AccessPolicy{Mode: logentry.AccessOpen}
 	current.Phase, current.Attempt, current.AttemptFailure, current.Paused, current.Failure = PhaseCompleted, nil, cause, false, ""
 	// The external fence of an earlier cutover has ended with its rollback or abort.
 	current.Fence.IsExternal, current.HasUnfinishedRollback = false, false
@@ -194,7 +194,7 @@ func (t *term) promoteCluster(current *record, transaction *logentry.Transaction
 	current.Reverse, current.Cutover = nil, &CutoverResult{
 		FinalGTIDSet: applied.String(),
 		LostGTIDSet:  missing.String(),
-		Notes:        t.listPromotionNotes(state),
+		Notes:        c.listPromotionNotes(state),
 	}
 	return changeAccounts(transaction, state, formatDropUser(reverseUser))
 }
@@ -221,8 +221,8 @@ func checkSourceIsUnreachable(ctx context.Context, config source.Config) error {
 }
 
 // abandonUnfencing ends an attempt that waits only to unfence a stopped source. The cluster stays closed to writes.
-func (t *term) abandonUnfencing(ctx context.Context) error {
-	checked, err := readRecord(t.machine.State())
+func (c *leaderController) abandonUnfencing(ctx context.Context) error {
+	checked, err := readRecord(c.machine.State())
 	if err != nil {
 		return err
 	}
@@ -232,7 +232,7 @@ func (t *term) abandonUnfencing(ctx context.Context) error {
 	if err := checkSourceIsUnreachable(ctx, checked.Source); err != nil {
 		return fmt.Errorf("cannot abort with --source-is-stopped: %w", err)
 	}
-	return t.advancePhase(checked, func(current *record, _ *logentry.Transaction) error {
+	return c.advancePhase(checked, func(current *record, _ *logentry.Transaction) error {
 		if current.Phase == PhaseUnfencing {
 			current.Phase = PhaseFollowing
 		}

@@ -22,21 +22,21 @@ SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE PROCESSLIST_ID IS NO
 
 // unblockProxiedWrites ends the idle transactions that block a lock wait, until no node has a running write or proxy.UnblockTimeout has passed.
 // responses are those of the drain.
-func (t *term) unblockProxiedWrites(ctx context.Context, current record, responses map[string]proxy.Response) {
+func (c *leaderController) unblockProxiedWrites(ctx context.Context, current record, responses map[string]proxy.Response) {
 	const pollInterval = 20 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, proxy.UnblockTimeout)
 	defer cancel()
 	hasRunningWrite := func(response proxy.Response) bool { return response.HasRunningWrite }
 	for delay := time.Duration(0); slices.ContainsFunc(slices.Collect(maps.Values(responses)), hasRunningWrite) && poll.Sleep(ctx, delay) == nil; delay = pollInterval {
-		responses, _ = t.manager.config.CallProxies(ctx, proxy.Request{UnblocksWrites: true, Blockers: t.listBlockers(ctx, current)})
+		responses, _ = c.manager.config.CallProxies(ctx, proxy.Request{UnblocksWrites: true, Blockers: c.listBlockers(ctx, current)})
 	}
 }
 
 // listBlockers inspects the side that accepts writes. It returns nil if that fails.
-func (t *term) listBlockers(ctx context.Context, current record) *proxy.Blockers {
+func (c *leaderController) listBlockers(ctx context.Context, current record) *proxy.Blockers {
 	var blockers proxy.Blockers
 	if current.Phase == PhaseCompleted || current.Phase == PhaseRollingBack {
-		waits, err := t.manager.config.Transactions.ListLockWaits()
+		waits, err := c.manager.config.Transactions.ListLockWaits()
 		if err != nil {
 			return nil
 		}

@@ -83,19 +83,19 @@ func inspectSessions(ctx context.Context, conn *source.Conn) (map[uint32]proxy.I
 		}
 		switch kind, name, text := row[0], row[2], row[3]; {
 		case kind == "variable" && strings.Contains(name, "?"): // It may stand for a character outside utf8mb3.
-			inventory.Obstacle = proxy.ObstacleVariableName
+			inventory.Obstacle = proxy.PinReasonVariableName
 		case kind == "variable":
 			inventory.UserVariables = append(inventory.UserVariables, name)
 		case kind == "lock":
-			inventory.Obstacle = proxy.ObstacleNamedLock
+			inventory.Obstacle = proxy.PinReasonNamedLock
 		case kind == "table":
-			inventory.Obstacle = proxy.ObstacleTemporaryTable
+			inventory.Obstacle = proxy.PinReasonTemporaryTable
 		case kind == "table lock":
-			inventory.Obstacle = proxy.ObstacleTableLock
+			inventory.Obstacle = proxy.PinReasonTableLock
 		case kind == "unknown":
-			inventory.Obstacle = proxy.ObstacleUnknownState
+			inventory.Obstacle = proxy.PinReasonUnknownState
 		case len(text) > maxCompleteTextSize, procedure.Name != "" && !hasSettings:
-			inventory.Obstacle = proxy.ObstacleNamedStatement
+			inventory.Obstacle = proxy.PinReasonNamedStatement
 		default:
 			if inventory.NamedStatements == nil {
 				inventory.NamedStatements, inventory.NamedSettings = map[string]string{}, map[string]engine.ParsingSettings{}
@@ -120,8 +120,8 @@ func readProcedureSettings(ctx context.Context, conn *source.Conn, procedure ddl
 }
 
 // listUnproxiedAccounts returns a warning for each account as which a node cannot log in to the source.
-func (t *term) listUnproxiedAccounts(ctx context.Context, conn *source.Conn) (warnings []string, err error) {
-	set, err := accounts.Decode(t.machine.State().Record(accounts.RecordName))
+func (c *leaderController) listUnproxiedAccounts(ctx context.Context, conn *source.Conn) (warnings []string, err error) {
+	set, err := accounts.Decode(c.machine.State().Record(accounts.RecordName))
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,7 @@ func (t *term) listUnproxiedAccounts(ctx context.Context, conn *source.Conn) (wa
 		return nil, err
 	}
 	hosts := row[:1]
-	for _, peer := range t.manager.config.ListPeerSQLAddresses() {
+	for _, peer := range c.manager.config.ListPeerSQLAddresses() {
 		host, _, _ := net.SplitHostPort(peer)
 		hosts = append(hosts, host)
 	}

@@ -62,7 +62,7 @@ type record struct {
 	SourceIsMySQL57 bool `json:"source_is_mysql57,omitempty"`
 	// SourceOnlyGTIDSet is Status.SourceOnlyGTIDSet.
 	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
-	// ImplicitTruncations are the old source's own transactions that a refill has undone; see memoryRefill.
+	// ImplicitTruncations are the old source's own transactions that a refill has undone; see memoryResync.
 	ImplicitTruncations gtid.Set `json:"implicit_truncations,omitzero"`
 	// RollbackWarnings go into the result of the last rollback.
 	RollbackWarnings []string `json:"rollback_warnings,omitempty"`
@@ -154,10 +154,10 @@ type reverseStream struct {
 	ApplierErrorDigest uint64 `json:"applier_error_digest,omitempty"`
 	// NeedsAccountComparison means that the source may have lost changes of accounts.
 	NeedsAccountComparison bool `json:"needs_account_comparison,omitempty"`
-	// NeedsRefill means that a restart has emptied the source's MEMORY tables, and that its applier may be idempotent.
-	NeedsRefill bool `json:"needs_refill,omitempty"`
-	// IsRefillDeferred becomes NeedsRefill in resumeDeferred.
-	IsRefillDeferred bool `json:"is_refill_deferred,omitempty"`
+	// NeedsResync means that a restart has emptied the source's MEMORY tables, and that its applier may be idempotent.
+	NeedsResync bool `json:"needs_refill,omitempty"`
+	// IsResyncDeferred becomes NeedsResync in resumeDeferred.
+	IsResyncDeferred bool `json:"is_refill_deferred,omitempty"`
 	// CrashedTableIDs are the tables outside MEMORY that the refill includes.
 	CrashedTableIDs []uint32 `json:"crashed_table_ids,omitempty"`
 	// OriginalHeapLimit is the source's max_heap_table_size if the refill may have raised that, and otherwise 0.
@@ -231,8 +231,8 @@ func (r *record) isUnfencingSource() bool {
 	return r.Attempt != nil && (r.Phase == PhaseUnfencing || r.Phase == PhaseRestoringSource || r.Phase == PhaseRolledBack)
 }
 
-func (r *record) newGate(mode logentry.GateMode) *logentry.Gate {
-	return &logentry.Gate{Mode: mode, Databases: r.Databases}
+func (r *record) newAccessPolicy(mode logentry.AccessMode) *logentry.AccessPolicy {
+	return &logentry.AccessPolicy{Mode: mode, Databases: r.Databases}
 }
 
 func (r *record) beginAttempt(phase Phase, timeout time.Duration) {
@@ -263,15 +263,15 @@ func newPhaseError(operation string, phase Phase) error {
 		return fmt.Errorf("cannot %s: no migration is recorded; run `transload migrate start`", operation)
 	}
 	if phase == PhaseRestoringSource || phase == PhaseUnfencing {
-		return fmt.Errorf("cannot %s: the migration is in phase %s; %s", operation, phase, describeLostSourceRemedy(phase))
+		return fmt.Errorf("cannot %s: the migration is in phase %s; %s", operation, phase, describeLostSourceHint(phase))
 	}
 	return fmt.Errorf("cannot %s: the migration is in phase %s", operation, phase)
 }
 
-func describeLostSourceRemedy(phase Phase) string {
-	const remedy = "if the source is lost, `transload migrate promote` enables writes on the cluster"
+func describeLostSourceHint(phase Phase) string {
+	const hint = "if the source is lost, `transload migrate promote` enables writes on the cluster"
 	if phase == PhaseRestoringSource {
-		return remedy
+		return hint
 	}
-	return remedy + ", and `transload migrate abort --source-is-stopped` only ends the attempt"
+	return hint + ", and `transload migrate abort --source-is-stopped` only ends the attempt"
 }

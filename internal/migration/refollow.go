@@ -13,10 +13,10 @@ import (
 // exactly after them, and the two sides' sets are comparable again. Client writes stay refused throughout.
 func followAfterRollback(current *record, transaction *logentry.Transaction, state *statemachine.State) {
 	current.FollowsAfterRollback, current.IsFinished, current.HasUnfinishedRollback = true, false, false
-	if state.Gate.Mode.AcceptsUpstream() {
+	if state.AccessPolicy.Mode.AcceptsSource() {
 		return
 	}
-	transaction.ResetGTIDs, transaction.Gate = new(state.ExecutedGTIDSet().Union(current.ImplicitTruncations)), current.newGate(logentry.GateFollowing)
+	transaction.ResetGTIDs, transaction.AccessPolicy = new(state.ExecutedGTIDSet().Union(current.ImplicitTruncations)), current.newAccessPolicy(logentry.AccessFollowing)
 	current.ImplicitTruncations = gtid.Set{}
 	if current.SourceOnlyGTIDSet != "" {
 		// The cluster applies those transactions after its own, which the source may have applied later.
@@ -25,10 +25,10 @@ func followAfterRollback(current *record, transaction *logentry.Transaction, sta
 	}
 }
 
-// getStreamPosition returns the GTID set that the stream would start from.
-func getStreamPosition(state *statemachine.State) gtid.Set {
-	if state.Gate.Mode.AcceptsUpstream() {
-		return state.UpstreamGTIDSet()
+// getStreamGTIDSet returns the GTID set that the stream would start from.
+func getStreamGTIDSet(state *statemachine.State) gtid.Set {
+	if state.AccessPolicy.Mode.AcceptsSource() {
+		return state.SourceGTIDSet()
 	}
 	return state.ExecutedGTIDSet()
 }

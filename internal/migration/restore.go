@@ -19,13 +19,13 @@ var errUnfinishedRollback = errors.New("this cluster was restored or recovered d
 var errLeftoverFence = errors.New("the source has every write, but the rollback ended before it had removed the fence; " +
 	"run RESET PERSIST IF EXISTS super_read_only and SET GLOBAL read_only = OFF there")
 
-// addEventRemedy adds to cause the statements of finishRollback that make the source's events run again. It only reads from the source.
-func (t *term) addEventRemedy(ctx context.Context, current record, cause error) error {
+// addEventHint adds to cause the statements of finishRollback that make the source's events run again. It only reads from the source.
+func (c *leaderController) addEventHint(ctx context.Context, current record, cause error) error {
 	var restorations [][]string
 	conn, err := source.Connect(ctx, current.Source)
 	if err == nil {
 		defer conn.Close()
-		restorations, _, err = listEventRestorations(ctx, conn, t.machine.State(), current)
+		restorations, _, err = listEventRestorations(ctx, conn, c.machine.State(), current)
 	}
 	if err != nil {
 		return fmt.Errorf("%w. Its events may be disabled, and could not be read: %w", cause, err)
@@ -42,16 +42,16 @@ func (t *term) addEventRemedy(ctx context.Context, current record, cause error) 
 
 // detachRestoredRecord keeps a cluster that was restored from a backup from acting on the source of the
 // original, which may have moved on to any later phase. Such a cluster has a new server UUID.
-func (t *term) detachRestoredRecord() error {
-	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		if !current.isFromBackup(t.machine.State()) {
+func (c *leaderController) detachRestoredRecord() error {
+	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
+		if !current.isFromBackup(c.machine.State()) {
 			return errNoChange
 		}
 		const cause = "this cluster was restored from a backup, so it has left the source as it is"
 		current.HasLeftoverFence = current.HasLeftoverFence || current.Attempt != nil
 		switch {
 		case current.isCuttingOver():
-			current.Phase, current.Paused, transaction.Gate = PhaseFollowing, true, current.newGate(logentry.GateFollowing)
+			current.Phase, current.Paused, transaction.AccessPolicy = PhaseFollowing, true, current.newAccessPolicy(logentry.AccessFollowing)
 			current.AttemptFailure = cause + "; the source may still be fenced"
 		case current.isMigrating():
 			current.Paused = true
@@ -70,7 +70,7 @@ func (t *term) detachRestoredRecord() error {
 		if current.Reverse == nil {
 			return nil
 		}
-		return current.forgetReverseStream(transaction, t.machine.State())
+		return current.forgetReverseStream(transaction, c.machine.State())
 	})
 }
 

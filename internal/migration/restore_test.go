@@ -26,7 +26,7 @@ func TestRestoredClusterLeavesTheSourceAlone(t *testing.T) {
 		require.NoError(t, epoch.Commit(t.Context(), &transaction))
 
 		manager := NewManager(Config{Pipeline: node.Pipeline, Machine: node.Machine, Logger: slog.New(slog.DiscardHandler)})
-		require.NoError(t, newTerm(t.Context(), manager, epoch).detachRestoredRecord())
+		require.NoError(t, newLeaderController(t.Context(), manager, epoch).detachRestoredRecord())
 		actual, err := readRecord(node.Machine.State())
 		require.NoError(t, err)
 		require.Equal(t, expected, actual.Phase)

@@ -38,9 +38,9 @@ const (
 
 // MySQL error numbers.
 const (
-	errorSourceRefusedIO        = "13114"
-	errorSourceRefusedIOMySQL57 = "1236"
-	errorTLSConnection          = "2026"
+	errorSourceRejectedIO        = "13114"
+	errorSourceRejectedIOMySQL57 = "1236"
+	errorTLSConnection           = "2026"
 )
 
 // generatePassword stays within the 32 characters that a replication password may have.
@@ -75,42 +75,42 @@ func changeAccounts(transaction *logentry.Transaction, state *statemachine.State
 	return set.AddToTransaction(transaction, previous)
 }
 
-func (t *term) commitAccountChange(statements ...string) error {
-	return retry(t.ctx, stream.IsTransient, func(ctx context.Context) error {
+func (c *leaderController) commitAccountChange(statements ...string) error {
+	return retry(c.ctx, stream.IsTransient, func(ctx context.Context) error {
 		var transaction logentry.Transaction
-		if err := changeAccounts(&transaction, t.epoch.State(), statements...); err != nil {
+		if err := changeAccounts(&transaction, c.epoch.State(), statements...); err != nil {
 			return err
 		}
-		return t.epoch.Commit(ctx, &transaction)
+		return c.epoch.Commit(ctx, &transaction)
 	})
 }
 
 // checkReverseStream has the source really connect to this node as a replica. The probe asks for a
 // binlog file that does not exist, so it can never receive a transaction, even if it is left behind.
-func (t *term) checkReverseStream(ctx context.Context, current record, authorityPath string) (err error) {
+func (c *leaderController) checkReverseStream(ctx context.Context, current record, authorityPath string) (err error) {
 	// Concurrent requests would end each other's session.
-	if err := t.probeLock.Acquire(ctx, 1); err != nil {
+	if err := c.probeLock.Acquire(ctx, 1); err != nil {
 		return context.Cause(ctx)
 	}
-	defer t.probeLock.Release(1)
-	session, err := t.openControlSession(ctx, current)
+	defer c.probeLock.Release(1)
+	session, err := c.openControlSession(ctx, current)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
 	conn := session.Conn
-	if err := refuseClusterOnlyTables(t.machine.State()); err != nil {
+	if err := rejectClusterOnlyTables(c.machine.State()); err != nil {
 		return err
 	}
 	if err := checkApplierSettings(ctx, conn); err != nil {
 		return err
 	}
 	password, probe := generatePassword(), channel{conn, probeChannel}
-	if err := t.commitAccountChange(listCreateUserStatements(probeUser, password, conn.Dialect())...); err != nil {
+	if err := c.commitAccountChange(listCreateUserStatements(probeUser, password, conn.Dialect())...); err != nil {
 		return err
 	}
 	defer func() {
-		if cleanupError := errors.Join(t.commitAccountChange(formatDropUser(probeUser)), probe.remove(ctx)); err == nil {
+		if cleanupError := errors.Join(c.commitAccountChange(formatDropUser(probeUser)), probe.remove(ctx)); err == nil {
 			err = cleanupError
 		}
 		if source.IsAccessDenied(err) {
@@ -121,7 +121,7 @@ func (t *term) checkReverseStream(ctx context.Context, current record, authority
 	if err := errors.Join(probe.remove(ctx), channel{conn, reverseChannel}.remove(ctx)); err != nil {
 		return err
 	}
-	target := channelTarget{address: t.manager.config.SQLAddress, user: probeUser, password: password, authorityPath: authorityPath}
+	target := channelTarget{address: c.manager.config.SQLAddress, user: probeUser, password: password, authorityPath: authorityPath}
 	if err := probe.changeSource(ctx, target, "SOURCE_LOG_FILE = 'absent.000001', SOURCE_LOG_POS = 4"); err != nil {
 		return err
 	}
@@ -137,16 +137,16 @@ func (t *term) checkReverseStream(ctx context.Context, current record, authority
 	for deadline := time.Now().Add(reverseStepTimeout); ; {
 		state, err := probe.readState(ctx)
 		switch {
-		case err != nil || state.isRefused():
+		case err != nil || state.isRejected():
 			return err
 		case state.receiverErrorNumber == errorTLSConnection && conn.VersionNumber() < firstVersionWithOpenSSL:
 			return fmt.Errorf("its TLS connection failed (%s); the cluster needs TLS 1.2, which most builds before MySQL 5.7.28 lack", state.receiverError)
 		case state.receiverErrorNumber == errorTLSConnection && authorityPath != "":
-			return fmt.Errorf("it cannot verify the cluster with %s (%s); %s", authorityPath, state.receiverError, reverseTLSRemedy)
+			return fmt.Errorf("it cannot verify the cluster with %s (%s); %s", authorityPath, state.receiverError, reverseTLSHint)
 		case state.receiverError != "":
 			return errors.New(state.receiverError)
 		case time.Now().After(deadline):
-			return fmt.Errorf("it did not reach %s within %s", t.manager.config.SQLAddress, reverseStepTimeout)
+			return fmt.Errorf("it did not reach %s within %s", c.manager.config.SQLAddress, reverseStepTimeout)
 		}
 		if err := poll.Sleep(ctx, minimumRetryDelay); err != nil {
 			return err
@@ -155,24 +155,24 @@ func (t *term) checkReverseStream(ctx context.Context, current record, authority
 }
 
 // listSkipRules returns the settings that make the reverse stream record GTIDs without their changes, or "".
-func listSkipRules(ctx context.Context, conn *source.Conn, isRefilling bool) (string, error) {
+func listSkipRules(ctx context.Context, conn *source.Conn, isResyncing bool) (string, error) {
 	rules, err := preflight.ListSkipRules(ctx, conn, "CHANNEL_NAME = "+catalog.QuoteString(reverseChannel))
-	rules = slices.DeleteFunc(rules, func(rule string) bool { return isRefilling && strings.HasSuffix(rule, "_exec_mode=IDEMPOTENT") })
+	rules = slices.DeleteFunc(rules, func(rule string) bool { return isResyncing && strings.HasSuffix(rule, "_exec_mode=IDEMPOTENT") })
 	return strings.Join(rules, ", "), err
 }
 
 // detectSkippedWrites returns why the source may lack writes whose GTIDs it has, or "". The finding is
 // recorded, because removing the rule does not bring the writes back.
-func (t *term) detectSkippedWrites(ctx context.Context, session controlSession) (cause string, err error) {
-	latest, err := readRecord(t.machine.State())
+func (c *leaderController) detectSkippedWrites(ctx context.Context, session controlSession) (cause string, err error) {
+	latest, err := readRecord(c.machine.State())
 	if err != nil {
 		return "", err
 	}
-	rules, err := listSkipRules(ctx, session.Conn, latest.needsRefill())
+	rules, err := listSkipRules(ctx, session.Conn, latest.needsResync())
 	if err != nil {
 		return "", err
 	}
-	err = t.updateRecord(func(current *record, _ *logentry.Transaction) error {
+	err = c.updateRecord(func(current *record, _ *logentry.Transaction) error {
 		if current.Reverse == nil {
 			return errSuperseded
 		}
@@ -186,11 +186,11 @@ func (t *term) detectSkippedWrites(ctx context.Context, session controlSession) 
 	return cause, err
 }
 
-// refuseClusterOnlyTables refuses tables that were created on the cluster during the migration: the
+// rejectClusterOnlyTables refuses tables that were created on the cluster during the migration: the
 // source would apply later writes to them to a table of its own, or stop.
-func refuseClusterOnlyTables(state *statemachine.State) error {
+func rejectClusterOnlyTables(state *statemachine.State) error {
 	for _, table := range state.Catalog.AllTables() {
-		if state.Gate.GetMode(table.Database) == logentry.GateOpen {
+		if state.AccessPolicy.GetMode(table.Database) == logentry.AccessOpen {
 			return fmt.Errorf("table %s was created on the cluster, outside the migrated databases", table.QualifiedName())
 		}
 	}
@@ -199,12 +199,12 @@ func refuseClusterOnlyTables(state *statemachine.State) error {
 
 // startReverseStream points the source at the node of selectReverseSource. Each leader does so, which moves the channel
 // away from a node that has failed.
-func (t *term) startReverseStream(ctx context.Context, session controlSession, current record) error {
-	if err := t.detectUnsyncedCommits(ctx, session, current); err != nil {
+func (c *leaderController) startReverseStream(ctx context.Context, session controlSession, current record) error {
+	if err := c.detectUnsyncedCommits(ctx, session, current); err != nil {
 		return err
 	}
 	reverse, stream := current.Reverse, channel{session.Conn, reverseChannel}
-	state, err := t.readReverseChannel(ctx, stream)
+	state, err := c.readReverseChannel(ctx, stream)
 	if err != nil {
 		return err
 	}
@@ -229,13 +229,13 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 	if err != nil {
 		return err
 	}
-	err = t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
+	err = c.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
 		if updated.Reverse == nil {
 			return errSuperseded
 		}
 		restrictions.MaxHeapTableSize = cmp.Or(updated.Reverse.OriginalHeapLimit, restrictions.MaxHeapTableSize)
 		updated.Reverse.Restrictions, updated.Reverse.IsUnlogged = restrictions, logsUpdates != "1"
-		return changeAccounts(transaction, t.machine.State(), listCreateUserStatements(reverseUser, reverse.Password, session.Dialect())...)
+		return changeAccounts(transaction, c.machine.State(), listCreateUserStatements(reverseUser, reverse.Password, session.Dialect())...)
 	})
 	if err != nil {
 		return err
@@ -250,18 +250,18 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 		}
 	}
 	target := channelTarget{
-		address: t.selectReverseSource(executed.Union(reverse.Skipped)), user: reverseUser, password: reverse.Password, authorityPath: current.ReverseAuthorityPath,
+		address: c.selectReverseSource(executed.Union(reverse.Skipped)), user: reverseUser, password: reverse.Password, authorityPath: current.ReverseAuthorityPath,
 	}
 	if err := stream.changeSource(ctx, target, options...); err != nil {
 		return err
 	}
-	if _, err := t.readReverseChannel(ctx, stream); err != nil {
+	if _, err := c.readReverseChannel(ctx, stream); err != nil {
 		return err
 	}
 	if err := stream.execute(ctx, "START REPLICA"); err != nil {
 		return err
 	}
-	if err := t.clearUntilCondition(ctx, stream); err != nil {
+	if err := c.clearUntilCondition(ctx, stream); err != nil {
 		return err
 	}
 	for {
@@ -275,23 +275,23 @@ func (t *term) startReverseStream(ctx context.Context, session controlSession, c
 	}
 }
 
-func (t *term) measureReverseStream(ctx context.Context, session controlSession) (*ReverseStreamStatus, error) {
+func (c *leaderController) measureReverseStream(ctx context.Context, session controlSession) (*ReverseStreamStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
-	required := t.machine.State().ExecutedGTIDSet()
+	required := c.machine.State().ExecutedGTIDSet()
 	executed, err := session.ReadExecutedGTIDSet(ctx)
 	if err != nil {
 		return nil, err
 	}
-	state, err := t.readReverseChannel(ctx, channel{session.Conn, reverseChannel})
+	state, err := c.readReverseChannel(ctx, channel{session.Conn, reverseChannel})
 	if err != nil {
 		return nil, err
 	}
-	skipCause, err := t.detectSkippedWrites(ctx, session)
+	skipCause, err := c.detectSkippedWrites(ctx, session)
 	if err != nil {
 		return nil, err
 	}
-	current, err := readRecord(t.machine.State())
+	current, err := readRecord(c.machine.State())
 	if err != nil {
 		return nil, err
 	}
@@ -300,6 +300,6 @@ func (t *term) measureReverseStream(ctx context.Context, session controlSession)
 		status.Error = err.Error()
 	}
 	status.Running = status.Error == ""
-	t.reverseStatus.Store(status)
+	c.reverseStatus.Store(status)
 	return status, nil
 }

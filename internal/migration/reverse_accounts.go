@@ -76,8 +76,8 @@ func (r *reverseStream) routeAccountChange(state *statemachine.State, session ac
 
 // unmarkReplicatedAccounts establishes HasExactLocalAccounts, because an earlier release also marked the accounts that
 // the reverse stream carried. The source must have every transaction from before this term.
-func (t *term) unmarkReplicatedAccounts(ctx context.Context, session controlSession) error {
-	if current, err := readRecord(t.machine.State()); err != nil || current.Reverse == nil || current.Reverse.HasExactLocalAccounts {
+func (c *leaderController) unmarkReplicatedAccounts(ctx context.Context, session controlSession) error {
+	if current, err := readRecord(c.machine.State()); err != nil || current.Reverse == nil || current.Reverse.HasExactLocalAccounts {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
@@ -88,8 +88,8 @@ func (t *term) unmarkReplicatedAccounts(ctx context.Context, session controlSess
 	} else if err != nil {
 		return err
 	}
-	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		previous := t.machine.State().Record(accounts.RecordName)
+	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
+		previous := c.machine.State().Record(accounts.RecordName)
 		set, err := accounts.Decode(previous)
 		if err != nil || current.Reverse == nil {
 			return cmp.Or(err, errSuperseded)
@@ -102,8 +102,8 @@ func (t *term) unmarkReplicatedAccounts(ctx context.Context, session controlSess
 }
 
 // compareAccounts needs a source that has every transaction of the fenced cluster.
-func (t *term) compareAccounts(ctx context.Context, session controlSession) error {
-	inCluster, err := accounts.Decode(t.machine.State().Record(accounts.RecordName))
+func (c *leaderController) compareAccounts(ctx context.Context, session controlSession) error {
+	inCluster, err := accounts.Decode(c.machine.State().Record(accounts.RecordName))
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
-const reverseTLSRemedy = "copy the certificate of the nodes' CA to the source's machine and pass its path there with --reverse-tls-ca, " +
+const reverseTLSHint = "copy the certificate of the nodes' CA to the source's machine and pass its path there with --reverse-tls-ca, " +
 	"or accept an unverified cluster with --reverse-tls-skip-verify"
 
 // selectReverseAuthority returns the path, on the source's machine, of the CA certificate with which the source
@@ -22,7 +22,7 @@ func selectReverseAuthority(ctx context.Context, conn *source.Conn, nodeAddress 
 	}
 	path, err := conn.ReadVariable(ctx, "ssl_ca")
 	if err == nil && path == "" {
-		return "", errors.New("the source has no ssl_ca with which to verify the cluster; " + reverseTLSRemedy)
+		return "", errors.New("the source has no ssl_ca with which to verify the cluster; " + reverseTLSHint)
 	}
 	return path, err
 }
@@ -50,7 +50,7 @@ func checkApplierSettings(ctx context.Context, conn *source.Conn) error {
 			return err
 		case row[1] != "1":
 			violations = append(violations, fmt.Errorf("with %s=%s it would %s; %s", required.variable, row[0], required.consequence,
-				conn.Dialect().TranslateRemedy("run SET PERSIST "+required.variable+" = "+required.value+" on it")))
+				conn.Dialect().TranslateHint("run SET PERSIST "+required.variable+" = "+required.value+" on it")))
 		}
 	}
 	if conn.Dialect() == source.MySQL57 {

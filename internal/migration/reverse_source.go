@@ -32,8 +32,8 @@ type reverseSource struct {
 }
 
 // selectReverseSource returns the SQL address that a source with executed should follow.
-func (t *term) selectReverseSource(executed gtid.Set) string {
-	config, choice := &t.manager.config, &t.reverseSource
+func (c *leaderController) selectReverseSource(executed gtid.Set) string {
+	config, choice := &c.manager.config, &c.reverseSource
 	address := config.SQLAddress
 	if !executed.ContainsSet(config.PurgedGTIDSet()) {
 		if others := config.ListPeerSQLAddresses(); len(others) > 0 {
@@ -46,38 +46,38 @@ func (t *term) selectReverseSource(executed gtid.Set) string {
 }
 
 // redirectReverseStream restarts the channel if it is missing, stopped or has failed at a lock, if its node has refused it, or if it should leave a node other than the leader.
-func (t *term) redirectReverseStream(ctx context.Context, session controlSession, current record) error {
-	if time.Since(t.reverseSource.selectionTime) < reverseRedirectInterval {
+func (c *leaderController) redirectReverseStream(ctx context.Context, session controlSession, current record) error {
+	if time.Since(c.reverseSource.selectionTime) < reverseRedirectInterval {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
-	if isDue, err := t.isRedirectDue(ctx, session.Conn); err != nil || !isDue {
+	if isDue, err := c.isRedirectDue(ctx, session.Conn); err != nil || !isDue {
 		return err
 	}
-	return t.startReverseStream(ctx, session, current)
+	return c.startReverseStream(ctx, session, current)
 }
 
-func (t *term) isRedirectDue(ctx context.Context, conn *source.Conn) (bool, error) {
+func (c *leaderController) isRedirectDue(ctx context.Context, conn *source.Conn) (bool, error) {
 	state, err := channel{conn, reverseChannel}.readState(ctx)
 	isStopped := state.isReceiverStopped || !state.isApplying
 	if !isStopped {
-		t.reverseSource.runningTime = time.Now()
+		c.reverseSource.runningTime = time.Now()
 	}
 	switch {
 	case err != nil:
 		return false, err
 	case state.applierError != "":
 		return hasLockError(ctx, conn)
-	case !state.isConfigured, isStopped && (t.rollbackWaiterCount.Load() > 0 || time.Since(t.reverseSource.runningTime) > stoppedChannelTimeout):
+	case !state.isConfigured, isStopped && (c.rollbackWaiterCount.Load() > 0 || time.Since(c.reverseSource.runningTime) > stoppedChannelTimeout):
 		return true, nil
 	case !state.isReceiving:
-		return t.reverseSource.isOtherNode || state.isRefused(), nil
-	case !t.reverseSource.isOtherNode:
+		return c.reverseSource.isOtherNode || state.isRejected(), nil
+	case !c.reverseSource.isOtherNode:
 		return false, nil
 	}
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
-	return err == nil && executed.ContainsSet(t.manager.config.PurgedGTIDSet()), err
+	return err == nil && executed.ContainsSet(c.manager.config.PurgedGTIDSet()), err
 }
 
 func hasLockError(ctx context.Context, conn *source.Conn) (bool, error) {

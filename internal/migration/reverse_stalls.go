@@ -49,7 +49,7 @@ func (r *reverseTuner) adaptWorkerCount(ctx context.Context, current record) err
 			return nil
 		}
 		row, err := r.session.QueryRow(ctx, "SELECT SUM(COUNT_TRANSACTIONS_RETRIES) FROM performance_schema.replication_applier_status", 1)
-		if isRefusal(err) {
+		if isRejection(err) {
 			return nil
 		} else if err != nil || !r.stalls.addMeasurement(row[0], time.Now()) {
 			return err
@@ -61,6 +61,6 @@ func (r *reverseTuner) adaptWorkerCount(ctx context.Context, current record) err
 		return err
 	}
 	r.stalls = next
-	r.term.logger.Info("the number of the old source's workers changes", "has_single_worker", !next.singleWorkerEnd.IsZero())
+	r.controller.logger.Info("the number of the old source's workers changes", "has_single_worker", !next.singleWorkerEnd.IsZero())
 	return r.restartApplierWith(ctx, settings)
 }

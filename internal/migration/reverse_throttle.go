@@ -53,16 +53,16 @@ func computeCommitLimit(first, last reverseSample, timeout time.Duration, isThro
 
 // commitThrottle belongs to one rollback request.
 type commitThrottle struct {
-	term     *term
-	isActive atomic.Bool
+	controller *leaderController
+	isActive   atomic.Bool
 	// stop returns once the limit has ended. It is idempotent.
 	stop func()
 }
 
-func (t *term) startCommitThrottle(ctx context.Context, config source.Config, timeout time.Duration) *commitThrottle {
+func (c *leaderController) startCommitThrottle(ctx context.Context, config source.Config, timeout time.Duration) *commitThrottle {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	throttle := &commitThrottle{term: t, stop: func() {
+	throttle := &commitThrottle{controller: c, stop: func() {
 		cancel()
 		running.Wait()
 	}}
@@ -108,7 +108,7 @@ func (c *commitThrottle) adaptLimit(ctx context.Context, config source.Config, t
 func (c *commitThrottle) readSample(ctx context.Context, conn *source.Conn) (reverseSample, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxThrottleSampleCount*throttleInterval)
 	defer cancel()
-	required := c.term.machine.State().ExecutedGTIDSet()
+	required := c.controller.machine.State().ExecutedGTIDSet()
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
 	lagCount := required.Subtract(executed).Count()
 	return reverseSample{time.Now(), float64(required.Count() - lagCount), float64(lagCount)}, err
@@ -118,9 +118,9 @@ func (c *commitThrottle) setLimiter(limiter *rate.Limiter) {
 	isActive := limiter != nil
 	wasActive := c.isActive.Swap(isActive)
 	if isActive || wasActive { // A concurrent request may have set a limiter.
-		c.term.epoch.SetClientLimiter(limiter)
+		c.controller.epoch.SetClientLimiter(limiter)
 	}
 	if isActive != wasActive {
-		c.term.logger.Info("a rollback has changed the limit on commits", "is_throttled", isActive)
+		c.controller.logger.Info("a rollback has changed the limit on commits", "is_throttled", isActive)
 	}
 }

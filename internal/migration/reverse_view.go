@@ -24,56 +24,56 @@ const untilCondition = "SQL_BEFORE_GTIDS"
 var errApplierFailed = errors.New("the reverse stream is not running")
 
 // openReverseViewAt is verify.Options.ViewAt while the source follows the cluster.
-func (t *term) openReverseViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (view *statemachine.View, err error) {
-	t.waitForReverseBacklog(ctx)
+func (c *leaderController) openReverseViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (view *statemachine.View, err error) {
+	c.waitForReverseBacklog(ctx)
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*reverseStepTimeout, fmt.Errorf("the reverse stream is not running, or lags: %w", source.ErrRetry))
 	defer cancel()
-	if err := poll.WaitUntil(ctx, t.checkRefillHasEnded); err != nil {
+	if err := poll.WaitUntil(ctx, c.checkResyncHasEnded); err != nil {
 		return nil, err
 	}
-	requestError := t.runOnReverseSession(ctx, func(sessionContext context.Context, session controlSession) error {
+	requestError := c.runOnReverseSession(ctx, func(sessionContext context.Context, session controlSession) error {
 		sessionContext, cancel := context.WithTimeoutCause(sessionContext, reverseStepTimeout,
 			fmt.Errorf("the source did not reach the cluster's GTID set within %s: %w", reverseStepTimeout, source.ErrRetry))
 		defer cancel()
-		if t.checkRefillHasEnded() != nil { // This session may be the first after a restart.
-			err = fmt.Errorf("%w: %w", errRefilling, source.ErrRetry)
+		if c.checkResyncHasEnded() != nil { // This session may be the first after a restart.
+			err = fmt.Errorf("%w: %w", errResyncing, source.ErrRetry)
 			return nil
 		}
 		stream := channel{session.Conn, reverseChannel}
-		if view, err = t.stopApplierAtView(sessionContext, stream); err != nil {
+		if view, err = c.stopApplierAtView(sessionContext, stream); err != nil {
 			return err
 		}
 		failpoint.Trigger("reverse-view-applier-stopped")
 		if _, err = openSnapshot(ctx); err != nil {
 			view.Close()
 		}
-		return t.restartApplier(sessionContext, stream)
+		return c.restartApplier(sessionContext, stream)
 	})
 	return view, cmp.Or(requestError, err)
 }
 
 // waitForReverseBacklog waits, without a timeout, until the source has the transactions before the call. It also returns if the
 // reverse stream stops or fails, which the caller's next step reports.
-func (t *term) waitForReverseBacklog(ctx context.Context) {
+func (c *leaderController) waitForReverseBacklog(ctx context.Context) {
 	ctx, cancel := cancelWhen(ctx, errApplierFailed, func() bool {
-		status := t.reverseStatus.Load()
+		status := c.reverseStatus.Load()
 		return status != nil && !status.Running
 	})
 	defer cancel()
-	if current, err := readRecord(t.machine.State()); err == nil {
-		_ = waitUntilSourceHasState(ctx, current, t.machine.State())
+	if current, err := readRecord(c.machine.State()); err == nil {
+		_ = waitUntilSourceHasState(ctx, current, c.machine.State())
 	}
 }
 
 // runOnReverseSession lends the session of runCompletedPhase to run, whose error ends that session. It fails only if run did not start.
-func (t *term) runOnReverseSession(ctx context.Context, run func(context.Context, controlSession) error) error {
+func (c *leaderController) runOnReverseSession(ctx context.Context, run func(context.Context, controlSession) error) error {
 	done := make(chan struct{})
 	request := func(sessionContext context.Context, session controlSession) error {
 		defer close(done)
 		return run(sessionContext, session)
 	}
 	select {
-	case t.reverseViewRequests <- request:
+	case c.reverseViewRequests <- request:
 		<-done
 		return nil
 	case <-ctx.Done():
@@ -83,11 +83,11 @@ func (t *term) runOnReverseSession(ctx context.Context, run func(context.Context
 
 // serveReverseView waits for reverseStatusInterval, or serves one call of runOnReverseSession. After an error the
 // applier may be stopped, and the caller must start the stream again.
-func (t *term) serveReverseView(ctx context.Context, session controlSession) error {
+func (c *leaderController) serveReverseView(ctx context.Context, session controlSession) error {
 	interval, cancel := context.WithTimeout(ctx, reverseStatusInterval)
 	defer cancel()
 	select {
-	case request := <-t.reverseViewRequests:
+	case request := <-c.reverseViewRequests:
 		return request(ctx, session)
 	case <-interval.Done():
 		return context.Cause(ctx)
@@ -95,15 +95,15 @@ func (t *term) serveReverseView(ctx context.Context, session controlSession) err
 }
 
 // stopApplierAtView returns a view once the source has its transactions and can apply no later one.
-func (t *term) stopApplierAtView(ctx context.Context, stream channel) (*statemachine.View, error) {
-	if err := t.stopApplier(ctx, stream); err != nil {
+func (c *leaderController) stopApplierAtView(ctx context.Context, stream channel) (*statemachine.View, error) {
+	if err := c.stopApplier(ctx, stream); err != nil {
 		return nil, err
 	}
 	// The source may follow a node that has applied more than this one.
-	if err := t.epoch.Barrier(ctx); err != nil {
+	if err := c.epoch.Barrier(ctx); err != nil {
 		return nil, err
 	}
-	view := t.machine.View()
+	view := c.machine.View()
 	next := view.LastClientGTID()
 	next.Number++
 	err := stream.execute(ctx, "START REPLICA SQL_THREAD UNTIL "+untilCondition+" = "+catalog.QuoteString(next.String()))
@@ -119,12 +119,12 @@ func (t *term) stopApplierAtView(ctx context.Context, stream channel) (*statemac
 
 // clearUntilCondition restarts an applier that an interrupted stopApplierAtView has left with its condition,
 // which START REPLICA removes only from a stopped applier.
-func (t *term) clearUntilCondition(ctx context.Context, stream channel) error {
+func (c *leaderController) clearUntilCondition(ctx context.Context, stream channel) error {
 	rows, err := stream.conn.Query(ctx, stream.conn.Dialect().Translate("SHOW REPLICA STATUS FOR CHANNEL ")+catalog.QuoteString(stream.name))
 	if err != nil || len(rows) == 0 || !slices.Contains(rows[0], untilCondition) {
 		return err
 	}
-	return t.restartApplier(ctx, stream)
+	return c.restartApplier(ctx, stream)
 }
 
 // waitUntilSourceHas returns when the reverse stream has applied required, or its applier has failed.

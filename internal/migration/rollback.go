@@ -30,14 +30,14 @@ func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status
 		return m.Status(), err
 	}
 	var warnings []string
-	status, err := m.runAndGetStatus(ctx, func(ctx context.Context, t *term) error {
+	status, err := m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) error {
 		// The wait for the source and the comparisons each have timeout.
 		checkContext, cancel := context.WithTimeoutCause(ctx, 2*timeout-request.ElapsedTime, fmt.Errorf("timeout of %s expired", timeout))
 		defer cancel()
-		if err := t.beginRollback(ctx, checkContext, timeout, request.AttemptNumber); err != nil {
+		if err := c.beginRollback(ctx, checkContext, timeout, request.AttemptNumber); err != nil {
 			return err
 		}
-		current, err := t.waitForAttemptEnd(ctx)
+		current, err := c.waitForAttemptEnd(ctx)
 		if err == nil && current.Phase != PhaseRolledBack {
 			return fmt.Errorf("the rollback was aborted, and the cluster accepts writes again: %s", current.AttemptFailure)
 		}
@@ -48,60 +48,60 @@ func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status
 	return status, err
 }
 
-func (t *term) beginRollback(ctx, checkContext context.Context, timeout time.Duration, attemptNumber uint64) error {
-	checked, err := readRecord(t.machine.State())
+func (c *leaderController) beginRollback(ctx, checkContext context.Context, timeout time.Duration, attemptNumber uint64) error {
+	checked, err := readRecord(c.machine.State())
 	if err != nil {
 		return err
 	}
 	if needsAttempt, err := checked.needsRollbackAttempt(attemptNumber); errors.Is(err, errLeftoverFence) {
-		return t.addEventRemedy(checkContext, checked, err)
+		return c.addEventHint(checkContext, checked, err)
 	} else if !needsAttempt {
 		return err
 	}
-	t.rollbackWaiterCount.Add(1)
-	defer t.rollbackWaiterCount.Add(-1)
-	throttle := t.startCommitThrottle(ctx, checked.Source, timeout)
+	c.rollbackWaiterCount.Add(1)
+	defer c.rollbackWaiterCount.Add(-1)
+	throttle := c.startCommitThrottle(ctx, checked.Source, timeout)
 	defer throttle.stop()
 	for isRepeated := true; isRepeated; {
-		err = t.waitForReverseStream(checkContext, checked, timeout, throttle)
+		err = c.waitForReverseStream(checkContext, checked, timeout, throttle)
 		if errors.Is(err, errSuperseded) {
 			return nil // A concurrent request began an attempt, and this one joins it.
 		} else if err == nil {
-			err = t.checkTablesBeforeFreeze(checkContext, checked, timeout)
+			err = c.checkTablesBeforeFreeze(checkContext, checked, timeout)
 		}
 		// recoverWorkers restarts such an applier.
-		current, readError := readRecord(t.machine.State())
+		current, readError := readRecord(c.machine.State())
 		isRepeated = errors.Is(err, errApplierFailed) && readError == nil && current.hasAddedWorkers() && poll.Sleep(checkContext, minimumRetryDelay) == nil
 	}
 	if err == nil {
-		err = t.validateSettingsForSource(checkContext, checked)
+		err = c.validateSettingsForSource(checkContext, checked)
 	}
 	var resumeEvents func()
 	if err == nil {
-		resumeEvents, err = t.pauseEvents(ctx, checkContext)
+		resumeEvents, err = c.pauseEvents(ctx, checkContext)
 	}
 	if err != nil {
 		return fmt.Errorf("cannot roll back: %w", err)
 	}
 	defer resumeEvents()
 	if checked.Proxy != nil {
-		t.waitForLowReverseLag(ctx, checked)
+		c.waitForLowReverseLag(ctx, checked)
 	}
 	throttle.stop() // The drain waits for commits.
-	t.drainProxies(ctx, checked, proxy.DrainRequest{AttemptNumber: checked.AttemptNumber + 1})
-	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		return beginRollbackAttempt(current, transaction, checked.AttemptNumber, timeout, t.epoch.State().Gate.Mode)
+	c.drainProxies(ctx, checked, proxy.DrainRequest{AttemptNumber: checked.AttemptNumber + 1})
+	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
+		return beginRollbackAttempt(current, transaction, checked.AttemptNumber, timeout, c.epoch.State().AccessPolicy.Mode)
 	})
 }
 
 // pauseEvents waits, until checkContext ends, for the event runs that have committed. The fence would end such a body, and neither side would
 // run the rest. A pause delays the other events, whose times the source may skip, so they catch up between pauses of growing length.
-func (t *term) pauseEvents(ctx, checkContext context.Context) (resume func(), err error) {
+func (c *leaderController) pauseEvents(ctx, checkContext context.Context) (resume func(), err error) {
 	const catchUpTime = 2 * time.Second
 	for timeout := time.Second; ; timeout = min(2*timeout, time.Minute) {
 		pause, resume := context.WithCancel(ctx)
 		timer := time.AfterFunc(timeout, resume)
-		if err = t.manager.config.PauseEvents(pause); timer.Stop() && err == nil {
+		if err = c.manager.config.PauseEvents(pause); timer.Stop() && err == nil {
 			return resume, nil
 		}
 		if resume(); poll.Sleep(checkContext, catchUpTime) != nil {
@@ -112,37 +112,37 @@ func (t *term) pauseEvents(ctx, checkContext context.Context) (resume func(), er
 
 // waitForReverseStream keeps a broken or lagging stream from causing a useless freeze.
 // It measures the stream once more, so that the comparison after a recent restart or error of the source precedes the freeze.
-func (t *term) waitForReverseStream(ctx context.Context, checked record, timeout time.Duration, throttle *commitThrottle) error {
+func (c *leaderController) waitForReverseStream(ctx context.Context, checked record, timeout time.Duration, throttle *commitThrottle) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %s expired", timeout))
 	defer cancel()
-	ctx, cancelOnAttempt := cancelWhen(ctx, errSuperseded, func() bool { return t.hasAttemptAfter(checked) })
+	ctx, cancelOnAttempt := cancelWhen(ctx, errSuperseded, func() bool { return c.hasAttemptAfter(checked) })
 	defer cancelOnAttempt()
 	err := poll.WaitUntil(ctx, func() error {
-		if err := checkReverseStatus(t.reverseStatus.Load()); err != nil {
+		if err := checkReverseStatus(c.reverseStatus.Load()); err != nil {
 			return err
 		}
 		var measurementError, lockError error
-		err := t.runOnReverseSession(ctx, func(sessionContext context.Context, session controlSession) error {
-			if _, measurementError = t.measureReverseStream(sessionContext, session); measurementError == nil {
-				lockError = t.endRowLockHolders(sessionContext, session, false)
+		err := c.runOnReverseSession(ctx, func(sessionContext context.Context, session controlSession) error {
+			if _, measurementError = c.measureReverseStream(sessionContext, session); measurementError == nil {
+				lockError = c.endRowLockHolders(sessionContext, session, false)
 			}
 			return measurementError
 		})
-		return cmp.Or(checkReverseStatus(t.reverseStatus.Load()), measurementError, lockError, err, t.checkRefillHasEnded())
+		return cmp.Or(checkReverseStatus(c.reverseStatus.Load()), measurementError, lockError, err, c.checkResyncHasEnded())
 	})
 	// On a slow source, even maxReverseLag would make a long freeze.
 	for err == nil && throttle.isActive.Load() && ctx.Err() == nil {
 		_ = poll.Sleep(ctx, minimumRetryDelay)
 	}
-	if t.hasAttemptAfter(checked) {
+	if c.hasAttemptAfter(checked) {
 		return errSuperseded
 	}
 	return err
 }
 
 // hasAttemptAfter reports whether an attempt has begun since the record was checked.
-func (t *term) hasAttemptAfter(checked record) bool {
-	current, err := readRecord(t.machine.State())
+func (c *leaderController) hasAttemptAfter(checked record) bool {
+	current, err := readRecord(c.machine.State())
 	return err == nil && current.AttemptNumber != checked.AttemptNumber
 }
 
@@ -159,47 +159,47 @@ func checkReverseStatus(status *ReverseStreamStatus) error {
 	}
 }
 
-func (t *term) runRollbackAttempt(ctx context.Context, current record) error {
-	err := t.runAttempt(ctx, current.Attempt, func(ctx context.Context) error {
-		if err := t.drainReverseStream(ctx, current); err != nil {
+func (c *leaderController) runRollbackAttempt(ctx context.Context, current record) error {
+	err := c.runAttempt(ctx, current.Attempt, func(ctx context.Context) error {
+		if err := c.drainReverseStream(ctx, current); err != nil {
 			return err
 		}
-		return t.checkTablesInFreeze(ctx, current)
+		return c.checkTablesInFreeze(ctx, current)
 	})
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	failpoint.Trigger("rollback-after-drain")
-	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
+	return c.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
 		endRollbackDrain(updated, transaction, err)
-		state := t.machine.State()
+		state := c.machine.State()
 		if _, hasChanged := updated.Reverse.listChangedSettings(state)[eventSchedulerVariable]; hasChanged && updated.Phase == PhaseRestoringSource && !updated.Fence.IsExternal {
-			updated.Fence.StopsEventScheduler = t.manager.config.Engine.IsEventSchedulerOn(state)
+			updated.Fence.StopsEventScheduler = c.manager.config.Engine.IsEventSchedulerOn(state)
 		}
 		return nil
 	})
 }
 
-func (t *term) drainReverseStream(ctx context.Context, current record) error {
+func (c *leaderController) drainReverseStream(ctx context.Context, current record) error {
 	const pollInterval = 2 * time.Millisecond
-	session, err := t.openControlSession(ctx, current)
+	session, err := c.openControlSession(ctx, current)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
 	failpoint.Trigger("rollback-before-drain")
-	if err := t.detectSourceRestart(ctx, session); err != nil {
+	if err := c.detectSourceRestart(ctx, session); err != nil {
 		return err
 	}
-	if err := t.checkRefillHasEnded(); err != nil {
+	if err := c.checkResyncHasEnded(); err != nil {
 		return fmt.Errorf("%w; repeat the command", err)
 	}
 	for isRestarted, unblockTime := false, time.Now(); ; {
 		if time.Since(unblockTime) > reverseStatusInterval {
-			t.endApplierBlockers(ctx, session)
+			c.endApplierBlockers(ctx, session)
 			unblockTime = time.Now()
 		}
-		status, err := t.measureReverseStream(ctx, session)
+		status, err := c.measureReverseStream(ctx, session)
 		switch {
 		case err != nil:
 			return err
@@ -207,18 +207,18 @@ func (t *term) drainReverseStream(ctx context.Context, current record) error {
 			if err := checkUnfencePrivileges(ctx, current); err != nil {
 				return err
 			}
-			if err := t.endRowLockHolders(ctx, session, true); err != nil {
+			if err := c.endRowLockHolders(ctx, session, true); err != nil {
 				return err
 			}
-			if _, err := t.endNamedLockHolders(ctx, session, current); err != nil {
+			if _, err := c.endNamedLockHolders(ctx, session, current); err != nil {
 				return err
 			}
-			return t.confirmReverseStreamEnd(ctx, session)
+			return c.confirmReverseStreamEnd(ctx, session)
 		case !status.Running && isRestarted:
 			return errors.New("the reverse stream is not running: " + status.Error)
 		case !status.Running:
 			// It may still point at the previous leader.
-			err, isRestarted = t.startReverseStream(ctx, session, current), true
+			err, isRestarted = c.startReverseStream(ctx, session, current), true
 		case poll.Sleep(ctx, pollInterval) != nil:
 			err = fmt.Errorf("%w: the source lacks %d transactions", context.Cause(ctx), status.LagTransactions)
 		}
@@ -230,13 +230,13 @@ func (t *term) drainReverseStream(ctx context.Context, current record) error {
 
 // restoreSource makes the source writable but keeps the persisted super_read_only, so that a source that dies in this
 // phase restarts fenced, and Promote is safe.
-func (t *term) restoreSource(ctx context.Context, current record) error {
-	session, err := t.openControlSession(ctx, current)
+func (c *leaderController) restoreSource(ctx context.Context, current record) error {
+	session, err := c.openControlSession(ctx, current)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	err = t.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
+	err = c.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
 		if updated.Attempt.UnfenceStep != unfenceNotSent {
 			return errNoChange
 		}
@@ -246,7 +246,7 @@ func (t *term) restoreSource(ctx context.Context, current record) error {
 	if err != nil {
 		return err
 	}
-	warnings, err := session.copyChangedSettings(ctx, current.Reverse.listChangedSettings(t.machine.State()))
+	warnings, err := session.copyChangedSettings(ctx, current.Reverse.listChangedSettings(c.machine.State()))
 	if err != nil {
 		return err
 	}
@@ -254,10 +254,10 @@ func (t *term) restoreSource(ctx context.Context, current record) error {
 		return err
 	}
 	failpoint.Trigger("after-unfence")
-	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
+	return c.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
 		updated.Attempt.OriginalValues, updated.Attempt.Notes = updated.getOriginalValues(), warnings
 		updated.Phase, updated.Reverse = PhaseRolledBack, nil
-		return changeAccounts(transaction, t.machine.State(), formatDropUser(reverseUser))
+		return changeAccounts(transaction, c.machine.State(), formatDropUser(reverseUser))
 	})
 }
 
@@ -274,8 +274,8 @@ func (s controlSession) liftFenceWithoutEvents(ctx context.Context, current reco
 
 // finishRollback follows the freeze, and starts the stream again. The persisted fence outlasts the events that
 // the cluster has completed, which a restart of the source would otherwise run again.
-func (t *term) finishRollback(ctx context.Context, current record) error {
-	session, err := t.openControlSession(ctx, current)
+func (c *leaderController) finishRollback(ctx context.Context, current record) error {
+	session, err := c.openControlSession(ctx, current)
 	if err != nil {
 		return err
 	}
@@ -283,7 +283,7 @@ func (t *term) finishRollback(ctx context.Context, current record) error {
 	if err := session.liftFenceWithoutEvents(ctx, current); err != nil {
 		return err
 	}
-	warnings, lastEventTime, err := session.restoreEvents(ctx, t.machine.State(), current)
+	warnings, lastEventTime, err := session.restoreEvents(ctx, c.machine.State(), current)
 	if err == nil {
 		err = session.liftFence(ctx, current, permanently)
 	}
@@ -298,21 +298,21 @@ func (t *term) finishRollback(ctx context.Context, current record) error {
 	if err := session.waitForClock(ctx, lastEventTime); err != nil {
 		return err
 	}
-	skipWarnings, err := t.resumeSourceEvents(ctx, session, current)
+	skipWarnings, err := c.resumeSourceEvents(ctx, session, current)
 	if err != nil {
 		return err
 	}
-	skips, err := session.skipUnrecordedEventRuns(ctx, t.machine.State(), current)
+	skips, err := session.skipUnrecordedEventRuns(ctx, c.machine.State(), current)
 	if err != nil {
 		return err
 	}
 	if warnings = slices.Concat(current.Attempt.Notes, warnings, skipWarnings); current.Fence.WasReadOnly && !current.Fence.IsExternal {
 		warnings = append(warnings, "The source keeps read_only = ON, which it had before the cutover.")
 	}
-	return t.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
+	return c.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
 		updated.Attempt, updated.RollbackWarnings = nil, warnings
 		transaction.Records = append(transaction.Records, skips...)
-		followAfterRollback(updated, transaction, t.machine.State())
+		followAfterRollback(updated, transaction, c.machine.State())
 		return nil
 	})
 }

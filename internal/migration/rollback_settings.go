@@ -51,8 +51,8 @@ func planSettingsForSource(ctx context.Context, conn *source.Conn, changed map[s
 }
 
 // validateSettingsForSource rejects a rollback to a source that cannot have a changed value. It assigns only session variables.
-func (t *term) validateSettingsForSource(ctx context.Context, current record) error {
-	changed := current.Reverse.listChangedSettings(t.machine.State())
+func (c *leaderController) validateSettingsForSource(ctx context.Context, current record) error {
+	changed := current.Reverse.listChangedSettings(c.machine.State())
 	if len(changed) == 0 {
 		return nil
 	}
@@ -76,7 +76,7 @@ func (s controlSession) copyChangedSettings(ctx context.Context, changed map[str
 	planned, err := planSettingsForSource(ctx, s.Conn, changed)
 	for _, name := range slices.Sorted(maps.Keys(planned)) {
 		statement := "SET " + getDurableScope(s.Conn) + " " + formatAssignment(name, planned[name])
-		if err := s.Execute(ctx, statement); isRefusal(err) {
+		if err := s.Execute(ctx, statement); isRejection(err) {
 			warnings = append(warnings, fmt.Sprintf("The source lacks a setting of the cluster; run %s there (%s).", statement, describeError(err)))
 		} else if err != nil {
 			return nil, err

@@ -54,7 +54,7 @@ func prepareSchemaFence(ctx context.Context, conn *source.Conn, current record) 
 	if finding, err := preflight.CheckSchemaFence(ctx, conn, databases); err != nil {
 		return nil, err
 	} else if finding != nil {
-		return nil, fmt.Errorf("%w: %s. Remedy: %s", errNoSchemaFence, finding.Problem, finding.Remedy)
+		return nil, fmt.Errorf("%w: %s. Remedy: %s", errNoSchemaFence, finding.Problem, finding.Hint)
 	}
 	readOnly, err := listReadOnlyDatabases(ctx, conn)
 	return &schemaFence{AlreadyReadOnly: readOnly}, err

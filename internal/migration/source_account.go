@@ -15,7 +15,7 @@ import (
 // The reverse stream also carries the statements on the migration's own account to the old source.
 
 // replaceCredentials makes a completed migration reach the same old source with config.
-func (t *term) replaceCredentials(ctx context.Context, checked record, config source.Config) error {
+func (c *leaderController) replaceCredentials(ctx context.Context, checked record, config source.Config) error {
 	uuid, _, err := readSourceIdentity(ctx, config)
 	if err != nil {
 		return err
@@ -23,10 +23,10 @@ func (t *term) replaceCredentials(ctx context.Context, checked record, config so
 	if config.Address != checked.Source.Address && uuid != cmp.Or(checked.ComparedServerUUID, checked.SourceUUID) {
 		return fmt.Errorf("cannot resume: %s is not the old source %s", config, checked.Source)
 	}
-	defer t.reconcileTasks()
-	t.tasksMutex.Lock()
-	defer t.tasksMutex.Unlock()
-	err = t.advancePhase(checked, func(current *record, _ *logentry.Transaction) error {
+	defer c.reconcileTasks()
+	c.tasksMutex.Lock()
+	defer c.tasksMutex.Unlock()
+	err = c.advancePhase(checked, func(current *record, _ *logentry.Transaction) error {
 		if current.IsFinished {
 			return errSuperseded
 		}
@@ -35,7 +35,7 @@ func (t *term) replaceCredentials(ctx context.Context, checked record, config so
 		return nil
 	})
 	if err == nil {
-		t.switchTask.ensure(t, taskKey{}, nil)
+		c.switchTask.ensure(c, taskKey{}, nil)
 	}
 	return err
 }

@@ -19,8 +19,8 @@ type SourceConfirmation struct {
 
 // ConfirmSource checks with a new login that the lag is that of the server at the source's address. If it is not, the stream moves there.
 func (m *Manager) ConfirmSource(ctx context.Context) (result SourceConfirmation, err error) {
-	err = m.runOperation(ctx, func(ctx context.Context, t *term) error {
-		address := t.sourceAddress.Load()
+	err = m.runOperation(ctx, func(ctx context.Context, c *leaderController) error {
+		address := c.sourceAddress.Load()
 		if address == nil {
 			return errors.New("the leader has not connected to the source yet")
 		}
@@ -31,20 +31,20 @@ func (m *Manager) ConfirmSource(ctx context.Context) (result SourceConfirmation,
 	return result, err
 }
 
-// refuseOwnCluster detects that the source's address has moved to this cluster, which has a copy of the migration's account.
-func (t *term) refuseOwnCluster(ctx context.Context, conn *source.Conn) error {
+// rejectOwnCluster detects that the source's address has moved to this cluster, which has a copy of the migration's account.
+func (c *leaderController) rejectOwnCluster(ctx context.Context, conn *source.Conn) error {
 	if conn.Dialect() != source.Transload {
 		return nil
 	}
 	uuid, err := conn.ReadVariable(ctx, "server_uuid")
-	if err == nil && uuid == gtid.FormatUUID(t.machine.State().ServerUUID) {
+	if err == nil && uuid == gtid.FormatUUID(c.machine.State().ServerUUID) {
 		return fmt.Errorf("the source's address leads to this cluster; make it lead to the source for the nodes: %w", source.ErrRetry)
 	}
 	return err
 }
 
 // detectSourceRestore fails if the source has reused applied GTIDs. The stream notices that only at its next connection.
-func (t *term) detectSourceRestore(ctx context.Context, current record) error {
-	follower := stream.New(t.epoch, stream.Options{Source: current.Source, Selection: current.Selection, Logger: t.logger})
+func (c *leaderController) detectSourceRestore(ctx context.Context, current record) error {
+	follower := stream.New(c.epoch, stream.Options{Source: current.Source, Selection: current.Selection, Logger: c.logger})
 	return retry(ctx, func(err error) bool { return errors.Is(err, statemachine.ErrConditionFailed) }, follower.CheckBinlogEnd)
 }

@@ -59,7 +59,7 @@ func (s controlSession) endUndrainedSessions(ctx context.Context, ownUser string
 
 // endApplierBlockers ends the client sessions for whose locks the source's applier waits. Such a transaction was open
 // at the fence, and can commit no write. Without the privileges for this, the applier waits until the client ends it.
-func (t *term) endApplierBlockers(ctx context.Context, session controlSession) {
+func (c *leaderController) endApplierBlockers(ctx context.Context, session controlSession) {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
 	waits := "performance_schema.data_lock_waits w JOIN performance_schema.threads waiter ON waiter.THREAD_ID = w.REQUESTING_THREAD_ID " +
@@ -72,18 +72,18 @@ func (t *term) endApplierBlockers(ctx context.Context, session controlSession) {
 	rows, _ := session.Query(ctx, "SELECT DISTINCT holder.PROCESSLIST_ID FROM "+waits+" WHERE waiter.NAME RLIKE '^thread/sql/(slave|replica)_' AND holder.CONNECTION_TYPE IS NOT NULL")
 	for _, row := range rows {
 		if id, err := strconv.ParseUint(row[0], 10, 64); err == nil && killSession(ctx, session.Conn, id) == nil {
-			t.logger.Warn("ended a session of the old source whose row lock blocked the reverse stream", "connection_id", id)
+			c.logger.Warn("ended a session of the old source whose row lock blocked the reverse stream", "connection_id", id)
 		}
 	}
-	t.endMetadataLockBlockers(ctx, session)
+	c.endMetadataLockBlockers(ctx, session)
 }
 
 // endMetadataLockBlockers ends the idle sessions for whose metadata locks the applier waits. A backup is idle only briefly.
-func (t *term) endMetadataLockBlockers(ctx context.Context, session controlSession) {
+func (c *leaderController) endMetadataLockBlockers(ctx context.Context, session controlSession) {
 	const isWaiting = "waiter.NAME RLIKE '^thread/sql/(slave|replica)_' AND waiter.PROCESSLIST_STATE LIKE 'Waiting for%metadata lock'"
 	const idleSecondsInRollback, idleSecondsOtherwise = 3, 300
-	current, _ := readRecord(t.machine.State()) // The caller reports this error.
-	isRollingBack, idleSeconds := t.rollbackWaiterCount.Load() > 0 || current.Phase == PhaseRollingBack, idleSecondsOtherwise
+	current, _ := readRecord(c.machine.State()) // The caller reports this error.
+	isRollingBack, idleSeconds := c.rollbackWaiterCount.Load() > 0 || current.Phase == PhaseRollingBack, idleSecondsOtherwise
 	if isRollingBack {
 		idleSeconds = idleSecondsInRollback
 	}
@@ -98,7 +98,7 @@ func (t *term) endMetadataLockBlockers(ctx context.Context, session controlSessi
 		holders = "information_schema.INNODB_TRX ON trx_mysql_thread_id = holder.PROCESSLIST_ID"
 	}
 	if rows, _ := session.Query(ctx, "SELECT 1 FROM performance_schema.threads waiter WHERE "+isWaiting); len(rows) > 0 {
-		_ = t.endClientSessions(ctx, session, "a metadata lock that blocks the reverse stream",
+		_ = c.endClientSessions(ctx, session, "a metadata lock that blocks the reverse stream",
 			"SELECT holder.PROCESSLIST_ID FROM performance_schema.threads holder JOIN "+holders+" WHERE holder.PROCESSLIST_COMMAND = 'Sleep' AND holder.PROCESSLIST_TIME >= "+strconv.Itoa(idleSeconds))
 	}
 }
@@ -106,7 +106,7 @@ func (t *term) endMetadataLockBlockers(ctx context.Context, session controlSessi
 // endRowLockHolders precedes the freeze of a rollback. The cluster has ignored the row locks of the source's sessions, so a
 // later write of their holders could overwrite its commits. Under the fence, no session takes an exclusive row lock.
 // It can take a shared one, so a second call, with isInFreeze, follows the source's last transaction from the cluster.
-func (t *term) endRowLockHolders(ctx context.Context, session controlSession, isInFreeze bool) error {
+func (c *leaderController) endRowLockHolders(ctx context.Context, session controlSession, isInFreeze bool) error {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
 	isInstrumented, err := session.ReadVariable(ctx, "performance_schema")
@@ -123,18 +123,18 @@ func (t *term) endRowLockHolders(ctx context.Context, session controlSession, is
 			return err
 		}
 	}
-	return t.endClientSessions(ctx, session, "a lock that the cluster has ignored", query)
+	return c.endClientSessions(ctx, session, "a lock that the cluster has ignored", query)
 }
 
 // endClientSessions ends the applications' sessions whose connection IDs query returns, if the account may run it. They hold heldLock.
-func (t *term) endClientSessions(ctx context.Context, session controlSession, heldLock, query string) error {
+func (c *leaderController) endClientSessions(ctx context.Context, session controlSession, heldLock, query string) error {
 	rows, err := session.Query(ctx, query)
 	if source.IsAccessDenied(err) {
 		return nil
 	} else if err != nil || len(rows) == 0 {
 		return err
 	}
-	current, err := readRecord(t.machine.State())
+	current, err := readRecord(c.machine.State())
 	if err != nil {
 		return err
 	}
@@ -151,18 +151,18 @@ func (t *term) endClientSessions(ctx context.Context, session controlSession, he
 		if err := killSession(ctx, session.Conn, client.connectionID); err != nil {
 			return fmt.Errorf("connection %d of the source holds %s; end it with KILL: %w", client.connectionID, heldLock, err)
 		}
-		t.logger.Warn("ended a session of the old source", "connection_id", client.connectionID, "held", heldLock)
+		c.logger.Warn("ended a session of the old source", "connection_id", client.connectionID, "held", heldLock)
 	}
 	return err
 }
 
 // describeDirectClients returns a sentence that names the clients that are connected to the source, or none. The
 // operation that asks does not depend on the answer.
-func (t *term) describeDirectClients(ctx context.Context, current record) []string {
+func (c *leaderController) describeDirectClients(ctx context.Context, current record) []string {
 	const timeout, maxListedClients = 5 * time.Second, 20
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	counts, err := t.countDirectClients(ctx, current)
+	counts, err := c.countDirectClients(ctx, current)
 	if err != nil {
 		return []string{"The clients of the source could not be listed: " + describeError(err)}
 	}
@@ -179,7 +179,7 @@ func (t *term) describeDirectClients(ctx context.Context, current record) []stri
 }
 
 // countDirectClients returns the number of connections of each USER@HOST.
-func (t *term) countDirectClients(ctx context.Context, current record) (map[string]int, error) {
+func (c *leaderController) countDirectClients(ctx context.Context, current record) (map[string]int, error) {
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
 		return nil, err
@@ -187,7 +187,7 @@ func (t *term) countDirectClients(ctx context.Context, current record) (map[stri
 	defer conn.Close()
 	clients, err := listDirectClients(ctx, newSourceServer(conn), current.Source.User, func() (responses map[string]proxy.Response) {
 		if current.Proxy != nil {
-			responses, _ = t.manager.config.CallProxies(ctx, proxy.Request{})
+			responses, _ = c.manager.config.CallProxies(ctx, proxy.Request{})
 		}
 		return responses
 	})

@@ -27,7 +27,7 @@ type task struct {
 	retryError atomic.Pointer[string]
 }
 
-func (k *task) ensure(t *term, key taskKey, run func(context.Context) error) {
+func (k *task) ensure(c *leaderController, key taskKey, run func(context.Context) error) {
 	if key == k.key {
 		return
 	}
@@ -39,7 +39,7 @@ func (k *task) ensure(t *term, key taskKey, run func(context.Context) error) {
 	if key == (taskKey{}) {
 		return
 	}
-	ctx, cancel := context.WithCancel(t.ctx)
+	ctx, cancel := context.WithCancel(c.ctx)
 	done := make(chan struct{})
 	k.stop = func() {
 		cancel()
@@ -52,7 +52,7 @@ func (k *task) ensure(t *term, key taskKey, run func(context.Context) error) {
 				return false
 			}
 			if describeError(err) != k.getRetryError() {
-				t.logger.Warn("migration step failed; retrying", "error", err)
+				c.logger.Warn("migration step failed; retrying", "error", err)
 				k.setRetryError(err)
 			}
 			return true

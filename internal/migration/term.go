@@ -21,9 +21,9 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-// term is the manager during one term of leadership. Operations only change the record; the term
+// leaderController is the manager during one term of leadership. Operations only change the record; the term
 // runs the tasks that the record calls for. A new leader therefore has no separate recovery path.
-type term struct {
+type leaderController struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	manager *Manager
@@ -57,80 +57,80 @@ type term struct {
 	freezeDuration atomic.Int64
 }
 
-func newTerm(ctx context.Context, manager *Manager, epoch *commit.Epoch) *term {
-	t := &term{manager: manager, epoch: epoch, machine: manager.config.Machine, logger: manager.config.Logger, recordChanged: make(chan struct{}, 1)}
-	t.ctx, t.cancel = context.WithCancel(ctx)
-	t.throttle, t.probeLock = rate.NewLimiter(rate.Inf, 1), semaphore.NewWeighted(1)
-	t.rehearsal.Store(rehearsal.New())
-	t.initializeChecks()
-	return t
+func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Epoch) *leaderController {
+	c := &leaderController{manager: manager, epoch: epoch, machine: manager.config.Machine, logger: manager.config.Logger, recordChanged: make(chan struct{}, 1)}
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	c.throttle, c.probeLock = rate.NewLimiter(rate.Inf, 1), semaphore.NewWeighted(1)
+	c.shadowValidation.Store(rehearsal.New())
+	c.initializeChecks()
+	return c
 }
 
-func (t *term) run() {
-	defer t.cancel()
-	defer context.AfterFunc(t.epoch.Context(), t.cancel)()
-	if err := retry(t.ctx, stream.IsTransient, func(context.Context) error { return t.detachRestoredRecord() }); err != nil {
-		if t.ctx.Err() == nil {
-			t.logger.Error("migration cannot run", "error", err)
+func (c *leaderController) run() {
+	defer c.cancel()
+	defer context.AfterFunc(c.epoch.Context(), c.cancel)()
+	if err := retry(c.ctx, stream.IsTransient, func(context.Context) error { return c.detachRestoredRecord() }); err != nil {
+		if c.ctx.Err() == nil {
+			c.logger.Error("migration cannot run", "error", err)
 		}
-		<-t.ctx.Done()
+		<-c.ctx.Done()
 		return
 	}
-	t.manager.term.Store(t)
-	defer t.manager.term.Store(nil)
-	for t.reconcileTasks(); t.ctx.Err() == nil; t.reconcileTasks() {
+	c.manager.controller.Store(c)
+	defer c.manager.controller.Store(nil)
+	for c.reconcileTasks(); c.ctx.Err() == nil; c.reconcileTasks() {
 		select {
-		case <-t.recordChanged:
-		case <-t.ctx.Done():
+		case <-c.recordChanged:
+		case <-c.ctx.Done():
 		}
 	}
 	// The last pass may have seen the context end only after it started a task.
-	t.reconcileTasks()
+	c.reconcileTasks()
 }
 
 // reconcileTasks returns when exactly the tasks that the applied record calls for are running.
-func (t *term) reconcileTasks() {
-	t.tasksMutex.Lock()
-	defer t.tasksMutex.Unlock()
-	current, _ := readRecord(t.machine.State()) // run has decoded it once, and only this term writes it.
+func (c *leaderController) reconcileTasks() {
+	c.tasksMutex.Lock()
+	defer c.tasksMutex.Unlock()
+	current, _ := readRecord(c.machine.State()) // run has decoded it once, and only this term writes it.
 	var copyKey, monitorKey, switchKey taskKey
-	if t.ctx.Err() == nil && current.isMigrating() && !current.IsDetached {
+	if c.ctx.Err() == nil && current.isMigrating() && !current.IsDetached {
 		if monitorKey.number = current.RunNumber; !current.Paused && current.Failure == "" {
 			copyKey.number = current.RunNumber
 		}
 	}
-	if t.ctx.Err() == nil && (current.Attempt != nil || (current.Phase == PhaseCompleted && !current.IsFinished)) {
+	if c.ctx.Err() == nil && (current.Attempt != nil || (current.Phase == PhaseCompleted && !current.IsFinished)) {
 		switchKey = taskKey{current.Phase, current.AttemptNumber}
 	}
-	if t.ctx.Err() == nil && current.isCleanupDue() {
+	if c.ctx.Err() == nil && current.isCleanupDue() {
 		switchKey = taskKey{PhaseNone, current.AttemptNumber}
 	}
-	t.setThrottle(current.MaxBytesPerSecond)
-	t.switchTask.ensure(t, switchKey, func(ctx context.Context) error { return t.runSwitchPhase(ctx, current) })
-	t.copyTask.ensure(t, copyKey, func(ctx context.Context) error { return t.runCopy(ctx, current) })
-	t.monitorTask.ensure(t, monitorKey, func(ctx context.Context) error { return t.monitorLag(ctx, current) })
-	t.reconcileProxyTasks(current)
-	t.reconcileCheckTask(current)
+	c.setThrottle(current.MaxBytesPerSecond)
+	c.switchTask.ensure(c, switchKey, func(ctx context.Context) error { return c.runSwitchPhase(ctx, current) })
+	c.copyTask.ensure(c, copyKey, func(ctx context.Context) error { return c.runCopy(ctx, current) })
+	c.monitorTask.ensure(c, monitorKey, func(ctx context.Context) error { return c.monitorLag(ctx, current) })
+	c.reconcileProxyTasks(current)
+	c.reconcileCheckTask(current)
 }
 
 // runSwitchPhase does the work of one phase of a cutover or rollback.
-func (t *term) runSwitchPhase(ctx context.Context, current record) error {
+func (c *leaderController) runSwitchPhase(ctx context.Context, current record) error {
 	if current.isCleanupDue() {
-		return t.runCleanup(ctx, current)
+		return c.runCleanup(ctx, current)
 	}
 	switch current.Phase {
 	case PhaseCuttingOver:
-		return t.runCutoverAttempt(ctx, current)
+		return c.runCutoverAttempt(ctx, current)
 	case PhaseUnfencing:
-		return t.finishAbortedCutover(ctx, current)
+		return c.finishAbortedCutover(ctx, current)
 	case PhaseCompleted:
-		return t.runCompletedPhase(ctx, current)
+		return c.runCompletedPhase(ctx, current)
 	case PhaseRollingBack:
-		return t.runRollbackAttempt(ctx, current)
+		return c.runRollbackAttempt(ctx, current)
 	case PhaseRestoringSource:
-		return t.restoreSource(ctx, current)
+		return c.restoreSource(ctx, current)
 	case PhaseRolledBack:
-		return t.finishRollback(ctx, current)
+		return c.finishRollback(ctx, current)
 	default:
 		return nil
 	}
@@ -144,10 +144,10 @@ var errSuperseded = errors.New("the migration has moved to another phase or atte
 
 // updateRecord commits the record as modify leaves it, together with what modify adds to the
 // transaction. The wait ends only with the term, so the applied record is current when it returns.
-func (t *term) updateRecord(modify func(*record, *logentry.Transaction) error) error {
-	t.updateMutex.Lock()
-	defer t.updateMutex.Unlock()
-	state := t.machine.State()
+func (c *leaderController) updateRecord(modify func(*record, *logentry.Transaction) error) error {
+	c.updateMutex.Lock()
+	defer c.updateMutex.Unlock()
+	state := c.machine.State()
 	updated, err := readRecord(state)
 	if err != nil {
 		return err
@@ -162,14 +162,14 @@ func (t *term) updateRecord(modify func(*record, *logentry.Transaction) error) e
 	if err := updated.addToTransaction(&transaction, state); err != nil {
 		return err
 	}
-	if err := t.epoch.Commit(t.ctx, &transaction); err != nil {
+	if err := c.epoch.Commit(c.ctx, &transaction); err != nil {
 		return err
 	}
 	if updated.Phase != previousPhase {
-		t.logger.Info("migration phase changed", "from", previousPhase, "to", updated.Phase)
+		c.logger.Info("migration phase changed", "from", previousPhase, "to", updated.Phase)
 	}
 	select {
-	case t.recordChanged <- struct{}{}:
+	case c.recordChanged <- struct{}{}:
 	default:
 	}
 	return nil
@@ -177,8 +177,8 @@ func (t *term) updateRecord(modify func(*record, *logentry.Transaction) error) e
 
 // advancePhase is updateRecord on the condition that phase and attempt are still those of expected.
 // It is why an attempt is either aborted or completed, never both.
-func (t *term) advancePhase(expected record, modify func(*record, *logentry.Transaction) error) error {
-	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
+func (c *leaderController) advancePhase(expected record, modify func(*record, *logentry.Transaction) error) error {
+	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
 		if current.Phase != expected.Phase || current.AttemptNumber != expected.AttemptNumber {
 			return errSuperseded
 		}
@@ -187,13 +187,13 @@ func (t *term) advancePhase(expected record, modify func(*record, *logentry.Tran
 }
 
 // waitForState returns when check reports true, or fails, for an applied state.
-func (t *term) waitForState(ctx context.Context, check func(*statemachine.State) (bool, error)) error {
-	for state := t.machine.State(); ; {
+func (c *leaderController) waitForState(ctx context.Context, check func(*statemachine.State) (bool, error)) error {
+	for state := c.machine.State(); ; {
 		isMet, err := check(state)
 		if isMet || err != nil {
 			return err
 		}
-		if state, err = t.machine.WaitForChange(ctx, state.AppliedIndex); err != nil {
+		if state, err = c.machine.WaitForChange(ctx, state.AppliedIndex); err != nil {
 			return err
 		}
 	}
@@ -201,10 +201,10 @@ func (t *term) waitForState(ctx context.Context, check func(*statemachine.State)
 
 // waitForAttemptEnd returns the record once no cutover or rollback attempt is running. The leader retries the
 // unfencing of the source without limit, so the wait for it fails after another timeout of the attempt.
-func (t *term) waitForAttemptEnd(ctx context.Context) (current record, err error) {
+func (c *leaderController) waitForAttemptEnd(ctx context.Context) (current record, err error) {
 	const minimumUnfenceTimeout = 5 * time.Second
 	waitForRecord := func(ctx context.Context, isExpected func() bool) error {
-		return t.waitForState(ctx, func(state *statemachine.State) (bool, error) {
+		return c.waitForState(ctx, func(state *statemachine.State) (bool, error) {
 			current, err = readRecord(state)
 			return isExpected(), err
 		})
@@ -216,18 +216,18 @@ func (t *term) waitForAttemptEnd(ctx context.Context) (current record, err error
 		defer cancel()
 		if err = waitForRecord(unfenceContext, func() bool { return current.Attempt == nil }); err != nil && unfenceContext.Err() != nil && ctx.Err() == nil {
 			err = fmt.Errorf("the source was not unfenced within %s, and the migration stays in phase %s; %s",
-				timeout, current.Phase, describeLostSourceRemedy(current.Phase))
+				timeout, current.Phase, describeLostSourceHint(current.Phase))
 		}
 	}
-	if retryError := t.switchTask.getRetryError(); err != nil && retryError != "" {
+	if retryError := c.switchTask.getRetryError(); err != nil && retryError != "" {
 		err = errors.Join(err, errors.New("the leader keeps retrying: "+retryError))
 	}
 	return current, err
 }
 
-func (t *term) addMeasurements(status *Status, current *record, state *statemachine.State) {
-	if status.RecopyCount = t.recopyCount.Load(); current.Phase == PhaseLoading || status.IsRecopying {
-		status.Load = t.getLoadStatus(state)
+func (c *leaderController) addMeasurements(status *Status, current *record, state *statemachine.State) {
+	if status.RecopyCount = c.recopyCount.Load(); current.Phase == PhaseLoading || status.IsRecopying {
+		status.Load = c.getLoadStatus(state)
 	}
 	if status.WaitingFor = source.DescribeLongestWait(current.Source); status.WaitingFor == "" && current.Replica != nil {
 		status.WaitingFor = source.DescribeLongestWait(*current.Replica)
@@ -235,24 +235,24 @@ func (t *term) addMeasurements(status *Status, current *record, state *statemach
 	if status.WaitingFor == "" && current.Phase == PhaseLoading {
 		status.WaitingFor = dump.DescribeLongestWait(source.MinimumReportedWait)
 	}
-	measurement := t.streamProgress.Measure()
-	if monitor := t.lagMonitor.Load(); monitor != nil && current.isMigrating() {
-		status.Stream = monitor.getStatus(state.UpstreamGTIDSet(), measurement, time.Now())
-		status.Stream.IsLagUnknown = !t.sourceAddress.Load().IsConfirmed()
-		status.Stream.BlockingConnectionIDs = t.manager.config.Engine.GetTransactionManager().ListStreamBlockers()
+	measurement := c.streamProgress.Measure()
+	if monitor := c.lagMonitor.Load(); monitor != nil && current.isMigrating() {
+		status.Stream = monitor.getStatus(state.SourceGTIDSet(), measurement, time.Now())
+		status.Stream.IsLagUnknown = !c.sourceAddress.Load().IsConfirmed()
+		status.Stream.BlockingConnectionIDs = c.manager.config.Engine.GetTransactionManager().ListStreamBlockers()
 	}
-	if measured := t.proxyStatus.Load(); measured != nil && current.Proxy != nil {
-		status.Proxy, status.Rehearsal = measured, t.rehearsal.Load().GetReport()
+	if measured := c.proxyStatus.Load(); measured != nil && current.Proxy != nil {
+		status.Proxy, status.ShadowValidation = measured, c.shadowValidation.Load().GetReport()
 	}
 	if current.Reverse != nil {
-		status.ReverseStream = t.reverseStatus.Load()
+		status.ReverseStream = c.reverseStatus.Load()
 	}
-	if status.RetryError = t.switchTask.getRetryError(); status.RetryError == "" && current.isMigrating() && !current.Paused && current.Failure == "" {
+	if status.RetryError = c.switchTask.getRetryError(); status.RetryError == "" && current.isMigrating() && !current.Paused && current.Failure == "" {
 		if status.RetryError = measurement.RetryError; status.RetryError == "" {
-			status.RetryError = t.copyTask.getRetryError()
+			status.RetryError = c.copyTask.getRetryError()
 		}
 	}
 	if status.RetryError == "" {
-		status.RetryError = t.checkTask.getRetryError()
+		status.RetryError = c.checkTask.getRetryError()
 	}
 }

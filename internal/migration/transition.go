@@ -98,14 +98,14 @@ func enableWrites(current *record, transaction *logentry.Transaction, cluster dr
 		current.Reverse = &reverseStream{Password: reversePassword, Skipped: cluster.executed.Subtract(final), Tuning: cluster.tuning, CutoverSettings: cluster.settings}
 		current.Reverse.ServerStart, current.Reverse.HasExactLocalAccounts = current.Attempt.SourceStart, true
 	}
-	transaction.Conditions.UpstreamGTIDs, transaction.Gate = &final, &logentry.Gate{Mode: logentry.GateOpen}
+	transaction.Conditions.SourceGTIDs, transaction.AccessPolicy = &final, &logentry.AccessPolicy{Mode: logentry.AccessOpen}
 	current.IsProxySuspended = false
 	current.Phase, current.Cutover = PhaseCompleted, &CutoverResult{FinalGTIDSet: final.String(), Notes: current.Attempt.Notes}
 	return nil
 }
 
 func abortCutover(current *record, transaction *logentry.Transaction, cause string) {
-	current.Phase, current.AttemptFailure, transaction.Gate = PhaseUnfencing, cause, current.newGate(logentry.GateFollowing)
+	current.Phase, current.AttemptFailure, transaction.AccessPolicy = PhaseUnfencing, cause, current.newAccessPolicy(logentry.AccessFollowing)
 }
 
 // needsRollbackAttempt is needsCutoverAttempt for a rollback.
@@ -134,7 +134,7 @@ func (r *record) needsRollbackAttempt(attemptNumber uint64) (bool, error) {
 }
 
 // beginRollbackAttempt fences the cluster. checkedAttemptNumber is the record's AttemptNumber before the checks.
-func beginRollbackAttempt(current *record, transaction *logentry.Transaction, checkedAttemptNumber uint64, timeout time.Duration, mode logentry.GateMode) error {
+func beginRollbackAttempt(current *record, transaction *logentry.Transaction, checkedAttemptNumber uint64, timeout time.Duration, mode logentry.AccessMode) error {
 	if current.AttemptNumber != checkedAttemptNumber {
 		return errNoChange // A concurrent request began an attempt, and this one joins it.
 	}
@@ -142,8 +142,8 @@ func beginRollbackAttempt(current *record, transaction *logentry.Transaction, ch
 		return errors.New("cannot roll back: the migration was finished during the checks")
 	}
 	current.beginAttempt(PhaseRollingBack, timeout)
-	current.Attempt.ClusterWasReadOnly, current.Attempt.SourceStart = mode == logentry.GateReadOnly, current.Reverse.ServerStart
-	transaction.Gate = &logentry.Gate{Mode: logentry.GateReadOnly}
+	current.Attempt.ClusterWasReadOnly, current.Attempt.SourceStart = mode == logentry.AccessReadOnly, current.Reverse.ServerStart
+	transaction.AccessPolicy = &logentry.AccessPolicy{Mode: logentry.AccessReadOnly}
 	return nil
 }
 
@@ -161,7 +161,7 @@ func endRollbackDrain(current *record, transaction *logentry.Transaction, drainE
 
 func abortRollback(current *record, transaction *logentry.Transaction, cause string) {
 	if !current.Attempt.ClusterWasReadOnly {
-		transaction.Gate = &logentry.Gate{Mode: logentry.GateOpen}
+		transaction.AccessPolicy = &logentry.AccessPolicy{Mode: logentry.AccessOpen}
 	}
 	current.Phase, current.Attempt, current.AttemptFailure = PhaseCompleted, nil, cause
 }

@@ -22,8 +22,8 @@ func requireErrorText(t *testing.T, expected string, actual error, caseIndex int
 	}
 }
 
-func opensGate(transaction *logentry.Transaction) bool {
-	return transaction.Gate != nil && transaction.Gate.Mode == logentry.GateOpen
+func opensAccess(transaction *logentry.Transaction) bool {
+	return transaction.AccessPolicy != nil && transaction.AccessPolicy.Mode == logentry.AccessOpen
 }
 
 func TestRequestBeginsJoinsOrRefusesAnAttempt(t *testing.T) {
@@ -82,26 +82,26 @@ func TestCutoverBeginsOnlyOnTheCheckedRecord(t *testing.T) {
 
 func TestRollbackMakesAtMostOneSideWritable(t *testing.T) {
 	for index, test := range []struct {
-		mode           logentry.GateMode
+		mode           logentry.AccessMode
 		reverseFailure string
 		drainError     error
 		expectedPhase  Phase
-		opensGate      bool
+		opensAccess    bool
 	}{
-		{logentry.GateOpen, "", nil, PhaseRestoringSource, false},
-		{logentry.GateOpen, "filter", nil, PhaseCompleted, true},
-		{logentry.GateOpen, "", errors.New("timeout"), PhaseCompleted, true},
-		{logentry.GateReadOnly, "", errors.New("timeout"), PhaseCompleted, false},
+		{logentry.AccessOpen, "", nil, PhaseRestoringSource, false},
+		{logentry.AccessOpen, "filter", nil, PhaseCompleted, true},
+		{logentry.AccessOpen, "", errors.New("timeout"), PhaseCompleted, true},
+		{logentry.AccessReadOnly, "", errors.New("timeout"), PhaseCompleted, false},
 	} {
 		current := record{Phase: PhaseCompleted, AttemptNumber: 1, Reverse: &reverseStream{}}
 		var begin, end logentry.Transaction
 		require.NoError(t, beginRollbackAttempt(&current, &begin, 1, time.Second, test.mode))
-		require.Equal(t, logentry.GateReadOnly, begin.Gate.Mode)
-		require.ErrorIs(t, beginRollbackAttempt(&current, &end, 1, time.Second, logentry.GateReadOnly), errNoChange)
+		require.Equal(t, logentry.AccessReadOnly, begin.AccessPolicy.Mode)
+		require.ErrorIs(t, beginRollbackAttempt(&current, &end, 1, time.Second, logentry.AccessReadOnly), errNoChange)
 		current.Reverse.Failure = test.reverseFailure
 		endRollbackDrain(&current, &end, test.drainError)
 		require.Equal(t, test.expectedPhase, current.Phase, "case %d", index)
-		require.Equal(t, test.opensGate, opensGate(&end), "case %d", index)
+		require.Equal(t, test.opensAccess, opensAccess(&end), "case %d", index)
 	}
 }
 
@@ -127,7 +127,7 @@ func TestAbortEnablesWritesOnlyWhileTheSourceIsFenced(t *testing.T) {
 		var transaction logentry.Transaction
 		requireErrorText(t, test.expectedError, applyAbortRequest(&current, &transaction, test.discards), index)
 		require.Equal(t, test.expectedPhase, current.Phase, "case %d", index)
-		require.Equal(t, test.phase == PhaseRollingBack && !test.discards, opensGate(&transaction), "case %d", index)
+		require.Equal(t, test.phase == PhaseRollingBack && !test.discards, opensAccess(&transaction), "case %d", index)
 	}
 }
 
@@ -188,11 +188,11 @@ func TestWritesAreEnabledOnlyAtTheFinalGTIDSet(t *testing.T) {
 		current, transaction := record{Phase: PhaseCuttingOver, Attempt: &attempt{StartsReverseStream: test.startsReverseStream}}, logentry.Transaction{}
 		err := enableWrites(&current, &transaction, test.cluster, final, "password")
 		requireErrorText(t, test.expectedError, err, index)
-		require.Equal(t, err == nil, opensGate(&transaction), "case %d", index)
+		require.Equal(t, err == nil, opensAccess(&transaction), "case %d", index)
 		require.Equal(t, err == nil, current.Phase == PhaseCompleted, "case %d", index)
 		require.Equal(t, err == nil && test.startsReverseStream, current.Reverse != nil, "case %d", index)
 		if err == nil {
-			require.Equal(t, finalText, transaction.Conditions.UpstreamGTIDs.String())
+			require.Equal(t, finalText, transaction.Conditions.SourceGTIDs.String())
 		}
 		if current.Reverse != nil {
 			require.Equal(t, ownText, current.Reverse.Skipped.String())

@@ -22,8 +22,8 @@ import (
 // Verify compares the cluster with the source at one GTID set, while both keep running. A difference
 // blocks cutover and rollback until a later call finds none.
 func (m *Manager) Verify(ctx context.Context, request VerifyRequest) (result *verify.Report, err error) {
-	err = m.runOperation(ctx, func(ctx context.Context, t *term) error {
-		initial := t.machine.State()
+	err = m.runOperation(ctx, func(ctx context.Context, c *leaderController) error {
+		initial := c.machine.State()
 		current, err := readRecord(initial)
 		if err != nil {
 			return err
@@ -32,7 +32,7 @@ func (m *Manager) Verify(ctx context.Context, request VerifyRequest) (result *ve
 			if err := checkStreamIsRunning("verify", &current); err != nil {
 				return err
 			}
-			if err := t.waitForRecopy(ctx, current); err != nil {
+			if err := c.waitForRecopy(ctx, current); err != nil {
 				return err
 			}
 		}
@@ -42,32 +42,32 @@ func (m *Manager) Verify(ctx context.Context, request VerifyRequest) (result *ve
 			replica = current.Replica.String()
 		} else {
 			current.Replica = nil
-			t.verificationCount.Add(1)
-			defer t.verificationCount.Add(-1)
+			c.verificationCount.Add(1)
+			defer c.verificationCount.Add(-1)
 		}
 		if progress.Replica != replica {
 			progress.Replica, progress.Comparison = replica, nil
 		}
-		revisions := listRowsRevisions(t.machine.State(), &current)
-		if result, err = t.runResumableVerification(ctx, current, &progress, revisions); err != nil {
+		revisions := listRowsRevisions(c.machine.State(), &current)
+		if result, err = c.runResumableVerification(ctx, current, &progress, revisions); err != nil {
 			return err
 		}
-		if err := t.resolveInconclusiveObjects(ctx, current, result); err != nil {
+		if err := c.resolveInconclusiveObjects(ctx, current, result); err != nil {
 			return err
 		}
 		result.Replica = replica
 		if current.Reverse == nil {
 			result.RecopyCommand = m.formatRecopyCommand(result.DifferingTables)
 		}
-		return t.recordVerification(progress.InitialResult, revisions, result)
+		return c.recordVerification(progress.InitialResult, revisions, result)
 	})
 	return result, err
 }
 
 // recordVerification records the report of a verification at whose start verifyRecordName was initialResult, and the tables had revisions.
-func (t *term) recordVerification(initialResult []byte, revisions map[uint32]string, report *verify.Report) error {
-	return t.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		state := t.machine.State()
+func (c *leaderController) recordVerification(initialResult []byte, revisions map[uint32]string, report *verify.Report) error {
+	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
+		state := c.machine.State()
 		if current.Phase == PhaseNone || current.Phase == PhaseLoading {
 			return errNoChange // The compared data has been discarded.
 		}
@@ -129,27 +129,27 @@ func recordEqualRows(transaction *logentry.Transaction, state *statemachine.Stat
 	return nil
 }
 
-func (t *term) newVerifyOptions(current record) verify.Options {
-	options := verify.Options{Source: current.Source, Selection: current.Selection, Throttle: t.throttle, ViewAt: t.openViewAt, Evaluator: t.manager.config.Evaluator}
+func (c *leaderController) newVerifyOptions(current record) verify.Options {
+	options := verify.Options{Source: current.Source, Selection: current.Selection, Throttle: c.throttle, ViewAt: c.openViewAt, Evaluator: c.manager.config.Evaluator}
 	options.MayLackEvents = !current.HasEvents
 	options.ReadFreeBytes = func() (uint64, error) {
-		usage, err := vfs.Default.GetDiskUsage(t.manager.config.DataDirectory)
+		usage, err := vfs.Default.GetDiskUsage(c.manager.config.DataDirectory)
 		return usage.AvailBytes, err
 	}
 	if current.Reverse != nil {
-		options.IsReverse, options.ViewAt = true, t.openReverseViewAt
+		options.IsReverse, options.ViewAt = true, c.openReverseViewAt
 		// current may precede the start of the reverse stream, which sets IsUnlogged.
-		if latest, _ := readRecord(t.machine.State()); latest.Reverse != nil && latest.Reverse.IsUnlogged {
-			options.Followed = t.machine
+		if latest, _ := readRecord(c.machine.State()); latest.Reverse != nil && latest.Reverse.IsUnlogged {
+			options.Followed = c.machine
 		}
 	}
 	return options
 }
 
-func (t *term) openViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
+func (c *leaderController) openViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
 	// During a recopy, the load runs the stream.
-	follower := t.follower.Load()
-	for ; follower == nil && isRecopying(t.machine.State()) && t.checkCopyIsRunning() == nil; follower = t.follower.Load() {
+	follower := c.follower.Load()
+	for ; follower == nil && isRecopying(c.machine.State()) && c.checkCopyIsRunning() == nil; follower = c.follower.Load() {
 		if err := poll.Sleep(ctx, minimumRetryDelay); err != nil {
 			return nil, err
 		}
@@ -166,9 +166,9 @@ func (t *term) openViewAt(ctx context.Context, openSnapshot func(context.Context
 }
 
 // openFrozenView is verify.Options.ViewAt while neither side commits.
-func (t *term) openFrozenView(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
+func (c *leaderController) openFrozenView(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
 	if _, err := openSnapshot(ctx); err != nil {
 		return nil, err
 	}
-	return t.machine.View(), nil
+	return c.machine.View(), nil
 }

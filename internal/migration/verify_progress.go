@@ -46,23 +46,23 @@ func readVerifyProgress(state *statemachine.State, request VerifyRequest) (progr
 	return progress
 }
 
-func (t *term) runResumableVerification(ctx context.Context, current record, progress *verifyProgress, revisions map[uint32]string) (*verify.Report, error) {
-	options := t.newVerifyOptions(current)
+func (c *leaderController) runResumableVerification(ctx context.Context, current record, progress *verifyProgress, revisions map[uint32]string) (*verify.Report, error) {
+	options := c.newVerifyOptions(current)
 	if current.Replica != nil {
 		redirectToReplica(&options, *current.Replica)
 	}
 	options.Progress, options.Revisions = progress.Comparison, revisions
 	options.SaveProgress = func(comparison []byte) {
 		progress.Comparison = comparison
-		t.saveComparisonProgress(verifyProgressRecordName, progress)
+		c.saveComparisonProgress(verifyProgressRecordName, progress)
 		failpoint.Trigger("verify-after-save")
 	}
 	return verify.Run(ctx, options)
 }
 
 // saveComparisonProgress stores progress as JSON in the record name. A failure only means that more rows are compared again.
-func (t *term) saveComparisonProgress(name string, progress any) {
-	_ = t.updateRecord(func(updated *record, transaction *logentry.Transaction) error {
+func (c *leaderController) saveComparisonProgress(name string, progress any) {
+	_ = c.updateRecord(func(updated *record, transaction *logentry.Transaction) error {
 		if !updated.hasSecondCopy() {
 			return errNoChange
 		}

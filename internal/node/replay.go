@@ -26,7 +26,7 @@ func (n *node) replayBinlog(ctx context.Context, replay Replay) (result stream.R
 	n.memory.limitRuntime()
 	backup, directory := n.machine.State(), n.getPath(restoreDirectory)
 	config := consensus.Config{
-		Directory: filepath.Join(directory, consensusDirectory), WitnessDirectory: filepath.Join(directory, "witness"),
+		Directory: filepath.Join(directory, consensusDirectory), WatermarkDirectory: filepath.Join(directory, "witness"),
 		LogCacheBytes: n.memory.logCache, Logger: n.Logger,
 	}
 	if _, err := consensus.ForceNewCluster(config, n.machine); err != nil {

@@ -66,8 +66,8 @@ func (s *session) executeAccountStatement(ctx context.Context, parsed *accounts.
 	} else if account := set.Lookup(s.process.Account); account != nil && s.server.isProxiedAccount(account) {
 		// The gate passes account statements, but those of a proxied client belong on the side that accepts writes.
 		ctx = commit.WithPrecondition(ctx, func() error {
-			if mode := epoch.State().Gate.Mode; mode.AcceptsUpstream() {
-				return statemachine.GateError{Mode: mode}
+			if mode := epoch.State().AccessPolicy.Mode; mode.AcceptsSource() {
+				return statemachine.AccessPolicyError{Mode: mode}
 			}
 			return nil
 		})

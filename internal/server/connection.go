@@ -76,8 +76,8 @@ type connection struct {
 	proxyState
 }
 
-func (s *Server) refuseConnection() *sqlerror.Error {
-	s.refusedConnectionCount.Add(1)
+func (s *Server) rejectConnection() *sqlerror.Error {
+	s.rejectedConnectionCount.Add(1)
 	return sqlerror.New(sqlerror.TooManyConnections, "Too many connections")
 }
 
@@ -95,7 +95,7 @@ func (s *Server) serveClient(socket net.Conn) {
 	s.acceptedConnectionCount.Add(1)
 	defer s.connectionCount.Add(-1)
 	if s.connectionCount.Add(1) > int64(s.config.MaxConnections+reservedConnectionCount) {
-		c.reply(s.refuseConnection())
+		c.reply(s.rejectConnection())
 		return
 	}
 	if !c.reply(c.runLogin(c.runHandshake)) {

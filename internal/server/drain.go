@@ -159,7 +159,7 @@ func (c *connection) serveUnlessDraining(payload []byte) bool {
 	if c.server.isDraining.Load() && wasIdle || !c.reply(c.runCommand(c.beginCommand(), payload)) {
 		return false
 	}
-	if !c.inTransaction() && c.session.getObstacle() == "" || c.isAtChainBoundary {
+	if !c.inTransaction() && c.session.getPinReason() == "" || c.isAtChainBoundary {
 		c.activity.end()
 	}
 	return true

@@ -40,7 +40,7 @@ func (s *Server) serveForwardedSession(socket net.Conn) {
 	}
 	defer s.forwardedSessionCount.Add(-1)
 	if limit := int64(s.config.MaxForwardedSessions); s.forwardedSessionCount.Add(1) > limit && limit > 0 {
-		f.refuseRequest(s.refuseConnection())
+		f.rejectRequest(s.rejectConnection())
 		return
 	}
 	f.session = s.newSession(owner, f.openLocalFile)
@@ -51,8 +51,8 @@ func (s *Server) serveForwardedSession(socket net.Conn) {
 	}
 }
 
-// refuseRequest answers the first request with cause, which closes the client's connection and so the link.
-func (f *forwardedSession) refuseRequest(cause error) {
+// rejectRequest answers the first request with cause, which closes the client's connection and so the link.
+func (f *forwardedSession) rejectRequest(cause error) {
 	if _, err := f.receive(messageRequest); err != nil {
 		return
 	}

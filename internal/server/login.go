@@ -117,7 +117,7 @@ func (c *connection) logIn(login wire.Login) error {
 	}
 	if c.server.connectionCount.Load() > int64(c.server.config.MaxConnections) &&
 		!set.GetAccess(account.Name).HasGlobal(accounts.Super, "CONNECTION_ADMIN") {
-		return c.server.refuseConnection()
+		return c.server.rejectConnection()
 	}
 	if !account.IsReserved() && !account.IsLocal {
 		if err := c.server.config.Proxy.CheckSuspension(account.User); err != nil {

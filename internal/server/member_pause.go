@@ -52,7 +52,7 @@ func (s *Server) PauseMember(ctx context.Context, member consensus.Member, scope
 func (s *Server) requestPause(ctx context.Context, member consensus.Member, scope PauseScope) error {
 	dialContext, cancel := context.WithTimeout(ctx, pauseDialTimeout)
 	defer cancel()
-	var refusal string
+	var rejection string
 	if socket, err := s.config.Cluster.Dial(dialContext, member, pauseService); err == nil {
 		context.AfterFunc(ctx, func() { socket.Close() })
 		timeout := 2 * s.config.DrainTimeout
@@ -60,11 +60,11 @@ func (s *Server) requestPause(ctx context.Context, member consensus.Member, scop
 			timeout += eventDrainTimeout
 		}
 		if socket.SetDeadline(time.Now().Add(timeout)) == nil && json.NewEncoder(socket).Encode(scope) == nil {
-			_ = json.NewDecoder(io.LimitReader(socket, maxPauseMessageSize)).Decode(&refusal) // A failure leaves refusal empty.
+			_ = json.NewDecoder(io.LimitReader(socket, maxPauseMessageSize)).Decode(&rejection) // A failure leaves refusal empty.
 		}
 	}
-	if refusal != "" {
-		return errors.New(refusal)
+	if rejection != "" {
+		return errors.New(rejection)
 	}
 	return nil
 }
@@ -76,11 +76,11 @@ func (s *Server) servePause(socket net.Conn) {
 	if socket.SetDeadline(time.Now().Add(maxPauseDuration)) != nil || json.NewDecoder(io.LimitReader(socket, maxPauseMessageSize)).Decode(&scope) != nil {
 		return
 	}
-	var refusal string
+	var rejection string
 	if err := s.pauseLocally(ctx, scope); err != nil {
-		refusal = err.Error()
+		rejection = err.Error()
 	}
-	if json.NewEncoder(socket).Encode(refusal) == nil {
+	if json.NewEncoder(socket).Encode(rejection) == nil {
 		_, _ = io.Copy(io.Discard, socket) // Any end of the socket ends the pause.
 	}
 }
@@ -101,7 +101,7 @@ func (s *Server) pauseLocally(ctx context.Context, scope PauseScope) error {
 
 // waitForRemoval delays the start of a transaction during PauseClients. If the node is removed, the connection closes meanwhile.
 func (c *connection) waitForRemoval(ctx context.Context, parsed *statement) error {
-	if pause := c.server.clientPause.Load(); pause == nil || (*pause).Err() != nil || c.session.getObstacle() != "" {
+	if pause := c.server.clientPause.Load(); pause == nil || (*pause).Err() != nil || c.session.getPinReason() != "" {
 		return nil
 	}
 	if !c.isAtChainBoundary && (c.inTransaction() || !c.session.needsLeader(parsed)) {

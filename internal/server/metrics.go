@@ -89,7 +89,7 @@ func newDescription(name, help string, labels ...string) *prometheus.Desc {
 
 var (
 	connectionsMetric  = newDescription("connections", "Open client connections.")
-	refusedMetric      = newDescription("refused_connections_total", "Connections refused because of the connection limit.")
+	rejectedMetric     = newDescription("refused_connections_total", "Connections refused because of the connection limit.")
 	failedLoginsMetric = newDescription("failed_logins_total", "Logins that were denied.")
 	preparedMetric     = newDescription("prepared_statements", "Open prepared statements.")
 	queuedMetric       = newDescription("queued_statements", "Long statements that wait for a processor.")
@@ -113,7 +113,7 @@ func (s *Server) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(preparedMetric, prometheus.GaugeValue, float64(s.preparedCount.Load()))
 	metrics <- prometheus.MustNewConstMetric(queuedMetric, prometheus.GaugeValue, float64(s.config.Scheduler.GetWaiterCount()))
 	metrics <- prometheus.MustNewConstMetric(lockWaitersMetric, prometheus.GaugeValue, float64(s.config.Transactions.GetWaiterCount()))
-	metrics <- prometheus.MustNewConstMetric(refusedMetric, prometheus.CounterValue, float64(s.refusedConnectionCount.Load()))
+	metrics <- prometheus.MustNewConstMetric(rejectedMetric, prometheus.CounterValue, float64(s.rejectedConnectionCount.Load()))
 	metrics <- prometheus.MustNewConstMetric(failedLoginsMetric, prometheus.CounterValue, float64(s.failedLoginCount.Load()))
 	metrics <- prometheus.MustNewConstMetric(forwardedMetric, prometheus.CounterValue, float64(total.forwardedCount))
 	planCache := s.config.Engine.GetPlanCacheStatus()

@@ -192,7 +192,7 @@ func (c *proxiedConnection) SetLastStatementID(id uint32) { c.prepared.lastID = 
 
 func (c *proxiedConnection) GetStatusFlags() uint16 { return c.getStatusFlags() }
 
-func (c *proxiedConnection) GetObstacle() string { return c.session.getObstacle() }
+func (c *proxiedConnection) GetPinReason() string { return c.session.getPinReason() }
 
 func (c *proxiedConnection) GetInventory() proxy.Inventory {
 	state := c.session.describeState()

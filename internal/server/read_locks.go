@@ -104,9 +104,9 @@ func (p *readLockPeers) AcquireReadLocks(ctx context.Context, request txn.ReadLo
 	if cancel(); ctx.Err() != nil {
 		return txn.ReadGrant{}, context.Cause(ctx)
 	}
-	for _, refusal := range []error{txn.ErrLockNotAvailable, txn.ErrLockWaitTimeout, txn.ErrDeadlock} {
-		if errors.Is(err, transport.RemoteError(refusal.Error())) {
-			return txn.ReadGrant{}, refusal
+	for _, rejection := range []error{txn.ErrLockNotAvailable, txn.ErrLockWaitTimeout, txn.ErrDeadlock} {
+		if errors.Is(err, transport.RemoteError(rejection.Error())) {
+			return txn.ReadGrant{}, rejection
 		}
 	}
 	return txn.ReadGrant{}, consensus.ErrNotLeader

@@ -30,7 +30,7 @@ func (p *readLockPeers) OpenRemoteLocks(ctx context.Context, options txn.Delegat
 	case err == nil:
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
-	case errors.Is(err, transport.ErrRefused): // A leader of release 637b8e9 can only execute the whole statement.
+	case errors.Is(err, transport.ErrRejected): // A leader of release 637b8e9 can only execute the whole statement.
 		return nil, consensus.ErrNotLeader
 	default:
 		return nil, commit.ErrNoQuorum

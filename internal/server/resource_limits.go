@@ -35,8 +35,8 @@ func (s *Server) recordConnection(account *accounts.Account) error {
 	if err := s.config.Accounts.RecordConnection(account, time.Now()); err != nil || account.HourlyLimits.Connections == 0 {
 		return err
 	}
-	if refusal := s.reportUsage(newUsageReport(usageConnection, account)).Refusal; refusal != nil {
-		return refusal
+	if rejection := s.reportUsage(newUsageReport(usageConnection, account)).Rejection; rejection != nil {
+		return rejection
 	}
 	return nil
 }

@@ -26,9 +26,9 @@ func writeTable(writer engine.ResultWriter, columns []column, rows ...[]string) 
 	err := writer.WriteFields(fields)
 	values := make([]wire.Value, len(columns))
 	for index := 0; index < len(rows) && err == nil; index++ {
-		for position, text := range rows[index] {
-			if values[position] = wire.NewValue(columns[position].valueType, []byte(text)); text == "" && columns[position].isEmptyNull {
-				values[position] = wire.Value{}
+		for columnIndex, text := range rows[index] {
+			if values[columnIndex] = wire.NewValue(columns[columnIndex].valueType, []byte(text)); text == "" && columns[columnIndex].isEmptyNull {
+				values[columnIndex] = wire.Value{}
 			}
 		}
 		err = writer.WriteRow(values)

@@ -45,7 +45,7 @@ func startServer(t testing.TB, config Config, initialPeers ...string) testServer
 	directory, discard := t.TempDir(), slog.New(slog.DiscardHandler)
 	machine, err := statemachine.Open(filepath.Join(directory, "state"), statemachine.Options{Logger: discard})
 	require.NoError(t, err)
-	consensusConfig := consensus.Config{Directory: filepath.Join(directory, "log"), WitnessDirectory: t.TempDir(), Secret: "secret", Logger: discard}
+	consensusConfig := consensus.Config{Directory: filepath.Join(directory, "log"), WatermarkDirectory: t.TempDir(), Secret: "secret", Logger: discard}
 	if consensusConfig.InitialPeers = initialPeers; len(initialPeers) > 0 {
 		consensusConfig.PeerAddress = initialPeers[0]
 	}

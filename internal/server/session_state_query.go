@@ -10,11 +10,11 @@ import (
 	"github.com/transload/transload/internal/sql/engine"
 )
 
-const obstacleSessionLocks = "a named lock, a table lock or a temporary table"
+const pinReasonSessionLocks = "a named lock, a table lock or a temporary table"
 
-func (s *session) getObstacle() string {
+func (s *session) getPinReason() string {
 	if s.engine.HoldsLocks() || s.holdsRemoteLocks != nil && s.holdsRemoteLocks() {
-		return obstacleSessionLocks
+		return pinReasonSessionLocks
 	}
 	return ""
 }
@@ -23,7 +23,7 @@ func (s *session) describeState() proxy.SessionState {
 	description := s.engine.DescribeState()
 	return proxy.SessionState{
 		UserVariables: description.UserVariables, SystemVariables: description.SystemVariables, NamedStatements: description.NamedStatements,
-		NamedSettings: description.NamedSettings, HasNextTransaction: description.HasNextTransaction, Obstacle: s.getObstacle(),
+		NamedSettings: description.NamedSettings, HasNextTransaction: description.HasNextTransaction, Obstacle: s.getPinReason(),
 	}
 }
 

@@ -50,7 +50,7 @@ type usageReport struct {
 }
 
 type usageOutcome struct {
-	Refusal      *sqlerror.Error       `json:"refusal"`
+	Rejection    *sqlerror.Error       `json:"refusal"`
 	FailedLogins accounts.FailedLogins `json:"failed_logins"`
 	// ConnectionCount is that of the account of a usageConnectionCount report.
 	ConnectionCount int `json:"connection_count"`
@@ -82,7 +82,7 @@ func (s *Server) recordUsage(reports ...usageReport) (outcome usageOutcome) {
 			usage.MergeFailedLogins(report.Account, report.FailedLogins)
 			outcome.FailedLogins = usage.GetFailedLogins(report.Account)
 		case usageConnection:
-			outcome.Refusal, _ = sqlerror.As(usage.RecordConnection(account, now))
+			outcome.Rejection, _ = sqlerror.As(usage.RecordConnection(account, now))
 		case usageConnectionCount:
 			outcome.ConnectionCount = s.processes.countConnections(report.Account)
 		case usageStatements:
@@ -110,7 +110,7 @@ func (s *Server) reportUsage(reports ...usageReport) (total usageOutcome) {
 	}
 	for range members {
 		outcome := <-outcomes
-		total.Refusal, total.ConnectionCount = cmp.Or(total.Refusal, outcome.Refusal), total.ConnectionCount+outcome.ConnectionCount
+		total.Rejection, total.ConnectionCount = cmp.Or(total.Rejection, outcome.Rejection), total.ConnectionCount+outcome.ConnectionCount
 		total.FailedLogins = total.FailedLogins.Merge(outcome.FailedLogins)
 	}
 	return total

@@ -48,7 +48,7 @@ func (s *session) ReadStatusCounters(isGlobal bool) map[string]uint64 {
 	}
 	counters := map[string]uint64{
 		"Aborted_connects":                  uint64(server.failedLoginCount.Load()),
-		"Connection_errors_max_connections": uint64(server.refusedConnectionCount.Load()),
+		"Connection_errors_max_connections": uint64(server.rejectedConnectionCount.Load()),
 		"Connections":                       server.acceptedConnectionCount.Load(),
 		"Innodb_deadlocks":                  locks.DeadlockCount.Load(),
 		"Innodb_row_lock_current_waits":     uint64(len(waitingSessions)),

@@ -18,8 +18,8 @@ const (
 	maximumHandshakeSize = 4 << 10
 )
 
-// ErrRefused means that the peer was reached, and does not accept the stream or lacks its service.
-var ErrRefused = errors.New("refused")
+// ErrRejected means that the peer was reached, and does not accept the stream or lacks its service.
+var ErrRejected = errors.New("refused")
 
 // Hello says who opens a stream, and what for.
 type Hello struct {
@@ -48,8 +48,8 @@ type greeting struct {
 }
 
 type handshakeResult struct {
-	Refusal string `json:"refusal,omitempty"`
-	Proof   []byte `json:"proof,omitempty"`
+	Rejection string `json:"refusal,omitempty"`
+	Proof     []byte `json:"proof,omitempty"`
 }
 
 func (t *Transport) computeProof(side string, sent challenge, received greeting) []byte {
@@ -82,8 +82,8 @@ func (t *Transport) runClientHandshake(connection net.Conn, hello Hello) error {
 	switch {
 	case err != nil:
 		return err
-	case result.Refusal != "":
-		return fmt.Errorf("%w: %s", ErrRefused, result.Refusal)
+	case result.Rejection != "":
+		return fmt.Errorf("%w: %s", ErrRejected, result.Rejection)
 	case !hmac.Equal(result.Proof, t.computeProof("server", received, sent)):
 		return errors.New("the peer does not know the cluster secret")
 	}
@@ -105,7 +105,7 @@ func (t *Transport) runServerHandshake(connection net.Conn) (hello Hello, handle
 		handler, err = t.findHandler(hello)
 	}
 	if err != nil {
-		_ = WriteJSON(connection, handshakeResult{Refusal: err.Error()})
+		_ = WriteJSON(connection, handshakeResult{Rejection: err.Error()})
 		return hello, nil, err
 	}
 	return hello, handler, WriteJSON(connection, handshakeResult{Proof: t.computeProof("server", sent, received)})

@@ -15,9 +15,9 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-func (f *fixture) setGateModes(modes ...logentry.GateMode) {
+func (f *fixture) setAccessModes(modes ...logentry.AccessMode) {
 	for _, mode := range modes {
-		f.commitInternally(&logentry.Transaction{Gate: &logentry.Gate{Mode: mode}})
+		f.commitInternally(&logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: mode}})
 	}
 }
 
@@ -28,21 +28,21 @@ func TestNamedLockEndsWhenTheWritesReturnAfterARollback(t *testing.T) {
 	isAcquired, err := session.AcquireNamedLock(t.Context(), "job", 0)
 	require.NoError(t, err)
 	require.True(t, isAcquired)
-	f.setGateModes(logentry.GateLoading, logentry.GateFollowing, logentry.GateFrozen, logentry.GateFollowing, logentry.GateFrozen, logentry.GateOpen)
-	f.setGateModes(logentry.GateReadOnly, logentry.GateOpen)
+	f.setAccessModes(logentry.AccessLoading, logentry.AccessFollowing, logentry.AccessFrozen, logentry.AccessFollowing, logentry.AccessFrozen, logentry.AccessOpen)
+	f.setAccessModes(logentry.AccessReadOnly, logentry.AccessOpen)
 	require.NoError(t, session.Err(), "after a takeover and an aborted rollback")
-	f.setGateModes(logentry.GateReadOnly, logentry.GateFollowing, logentry.GateFrozen, logentry.GateOpen)
+	f.setAccessModes(logentry.AccessReadOnly, logentry.AccessFollowing, logentry.AccessFrozen, logentry.AccessOpen)
 	require.ErrorIs(t, session.Err(), txn.ErrSessionLocksLost)
 }
 
 func TestSnapshotAfterASwitchEndsATransactionWithRowLocks(t *testing.T) {
 	f := newFixture(t, twoRows...)
-	for _, mode := range []logentry.GateMode{logentry.GateFollowing, logentry.GateOpen} {
+	for _, mode := range []logentry.AccessMode{logentry.AccessFollowing, logentry.AccessOpen} {
 		withoutSnapshot, withSnapshot := f.begin(repeatableRead), f.begin(repeatableRead)
 		require.NoError(t, withoutSnapshot.lock(10, txn.LockShared))
 		require.NoError(t, withSnapshot.lock(10, txn.LockShared))
 		require.NoError(t, withSnapshot.lock(20, txn.LockNone))
-		f.setGateModes(mode)
+		f.setAccessModes(mode)
 		require.ErrorIs(t, withoutSnapshot.lock(20, txn.LockNone), commit.ErrAuthorityChanged)
 		require.NoError(t, withSnapshot.lock(20, txn.LockNone))
 		require.NoError(t, withSnapshot.commit())
@@ -60,7 +60,7 @@ func TestRollbackDuringARowLockWaitEndsTheTransaction(t *testing.T) {
 			holder, reader := f.begin(repeatableRead), f.begin(repeatableRead)
 			require.NoError(t, cmp.Or(holder.lock(20, txn.LockExclusive), reader.lock(10, txn.LockShared)))
 			result := f.startBlocked(func() error { return read(reader) })
-			f.setGateModes(logentry.GateReadOnly, logentry.GateFollowing)
+			f.setAccessModes(logentry.AccessReadOnly, logentry.AccessFollowing)
 			holder.Rollback()
 			require.ErrorIs(t, <-result, commit.ErrAuthorityChanged)
 			require.False(t, reader.IsActive())
@@ -70,19 +70,19 @@ func TestRollbackDuringARowLockWaitEndsTheTransaction(t *testing.T) {
 
 func TestSwitchDuringATableLockWaitEndsTheTransaction(t *testing.T) {
 	for name, test := range map[string]struct {
-		before, after  logentry.GateMode
+		before, after  logentry.AccessMode
 		mode           txn.LockMode
 		hasEarlierLock bool
 	}{
-		"first exclusive lock at a rollback": {logentry.GateOpen, logentry.GateFollowing, txn.LockExclusive, false},
-		"second shared lock at a rollback":   {logentry.GateOpen, logentry.GateFollowing, txn.LockShared, true},
-		"second shared lock at a cutover":    {logentry.GateFollowing, logentry.GateOpen, txn.LockShared, true},
+		"first exclusive lock at a rollback": {logentry.AccessOpen, logentry.AccessFollowing, txn.LockExclusive, false},
+		"second shared lock at a rollback":   {logentry.AccessOpen, logentry.AccessFollowing, txn.LockShared, true},
+		"second shared lock at a cutover":    {logentry.AccessFollowing, logentry.AccessOpen, txn.LockShared, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, other := newFixture(t, twoRows...), newTable()
 			other.ID, other.Name, other.AutoIncrementCounterID, other.Primary.ID, other.Indexes = 11, "other", 12, 13, nil
 			f.commitInternally(&logentry.Transaction{Catalog: &catalog.Change{BaseVersion: 1, PutTables: []*catalog.Table{other}}})
-			f.setGateModes(test.before)
+			f.setAccessModes(test.before)
 			release, err := f.manager.NewSession(1).LockForSchemaChange(t.Context(), []txn.TableLock{{Database: "d", Name: "t", Exclusive: true}}, time.Minute)
 			require.NoError(t, err)
 			reader := f.begin(repeatableRead)
@@ -93,7 +93,7 @@ func TestSwitchDuringATableLockWaitEndsTheTransaction(t *testing.T) {
 				}))
 			}
 			result := f.startBlocked(func() error { return reader.lock(10, test.mode) })
-			f.setGateModes(test.after)
+			f.setAccessModes(test.after)
 			release()
 			require.ErrorIs(t, <-result, commit.ErrAuthorityChanged)
 		})

@@ -35,7 +35,7 @@ func getDifferingTableRecordName(table *catalog.Table) string {
 
 // rejectDifferingTable keeps clients from reading rows that are known not to be the source's. s may be nil.
 func (s *Session) rejectDifferingTable(state *statemachine.State, table *catalog.Table) error {
-	if !state.Gate.Mode.AcceptsUpstream() || s == nil || s.ReadsDifferingTables || !IsDifferingTable(state, table) {
+	if !state.AccessPolicy.Mode.AcceptsSource() || s == nil || s.ReadsDifferingTables || !IsDifferingTable(state, table) {
 		return nil
 	}
 	return sqlerror.New(sqlerror.OptionPrevents, "Table %s differs from its source, so only root can read it; see `transload migrate status`", table.QualifiedName())
@@ -69,7 +69,7 @@ func MarkDifferingObjects(state *statemachine.State, objects []*catalog.Object) 
 
 // RejectDifferingObjects keeps clients from using a view or routine that is known not to be the source's.
 func (s *Session) RejectDifferingObjects(state *statemachine.State, objects ...*catalog.Object) error {
-	if !state.Gate.Mode.AcceptsUpstream() || s.ReadsDifferingTables {
+	if !state.AccessPolicy.Mode.AcceptsSource() || s.ReadsDifferingTables {
 		return nil
 	}
 	for _, object := range objects {

@@ -185,9 +185,9 @@ func (c *client) update(id int, change func(*row)) error {
 func (c *client) add(id, amount int) error { return c.update(id, func(r *row) { r.value += amount }) }
 
 // visitRange calls visit for the rows whose column of the index is in [lower, upper).
-func (c *client) visitRange(indexPosition, lower, upper int, options txn.ScanOptions, visit func(context.Context, *txn.Cursor, row) error) error {
+func (c *client) visitRange(indexOrdinal, lower, upper int, options txn.ScanOptions, visit func(context.Context, *txn.Cursor, row) error) error {
 	return c.runStatement(func(ctx context.Context) error {
-		index := c.f.table.ListStoredIndexes()[indexPosition]
+		index := c.f.table.ListStoredIndexes()[indexOrdinal]
 		if index.Kind != catalog.IndexRowID {
 			options.Lower = rowcodec.AppendIndexPrefix(nil, c.f.table, index, encodeInteger(lower))
 			options.Upper = rowcodec.AppendIndexPrefix(nil, c.f.table, index, encodeInteger(upper))
@@ -210,23 +210,23 @@ func (c *client) visitRange(indexPosition, lower, upper int, options txn.ScanOpt
 	})
 }
 
-func (c *client) scan(indexPosition, lower, upper int, options txn.ScanOptions) (rows []row, err error) {
-	err = c.visitRange(indexPosition, lower, upper, options, func(_ context.Context, _ *txn.Cursor, r row) error {
+func (c *client) scan(indexOrdinal, lower, upper int, options txn.ScanOptions) (rows []row, err error) {
+	err = c.visitRange(indexOrdinal, lower, upper, options, func(_ context.Context, _ *txn.Cursor, r row) error {
 		rows = append(rows, r)
 		return nil
 	})
 	return rows, err
 }
 
-func (c *client) mustScan(indexPosition, lower, upper int, options txn.ScanOptions) []row {
+func (c *client) mustScan(indexOrdinal, lower, upper int, options txn.ScanOptions) []row {
 	c.f.t.Helper()
-	rows, err := c.scan(indexPosition, lower, upper, options)
+	rows, err := c.scan(indexOrdinal, lower, upper, options)
 	require.NoError(c.f.t, err)
 	return rows
 }
 
-func (c *client) deleteRange(indexPosition, lower, upper int) error {
-	return c.visitRange(indexPosition, lower, upper, txn.ScanOptions{ReadOptions: forWrite}, func(ctx context.Context, cursor *txn.Cursor, _ row) error {
+func (c *client) deleteRange(indexOrdinal, lower, upper int) error {
+	return c.visitRange(indexOrdinal, lower, upper, txn.ScanOptions{ReadOptions: forWrite}, func(ctx context.Context, cursor *txn.Cursor, _ row) error {
 		return c.Delete(ctx, c.f.table, cursor.PrimaryKey())
 	})
 }

@@ -90,17 +90,17 @@ func (s *lockScope) addGap(state *tableState, start, end string) {
 		return
 	}
 	table := state.locks
-	position := slices.IndexFunc(table.gaps, func(gaps *gapSet) bool { return gaps.scope == s })
-	if position < 0 {
-		position = len(table.gaps)
+	index := slices.IndexFunc(table.gaps, func(gaps *gapSet) bool { return gaps.scope == s })
+	if index < 0 {
+		index = len(table.gaps)
 		table.gaps = append(table.gaps, &gapSet{scope: s, table: table})
-		s.gapSets = append(s.gapSets, table.gaps[position])
+		s.gapSets = append(s.gapSets, table.gaps[index])
 	}
 	if s.completion == nil {
 		s.completion = &lock{}
 		s.completion.addHolder(s, modeExclusive)
 	}
-	gaps := table.gaps[position]
+	gaps := table.gaps[index]
 	s.gapCount -= gaps.ends.Len()
 	gaps.addRange(start, end)
 	s.gapCount += gaps.ends.Len()

@@ -55,7 +55,7 @@ func TestRefusedLargeTransactionLeavesNothing(t *testing.T) {
 
 	fenced := f.begin(repeatableRead)
 	require.NoError(t, fenced.add(10, 1))
-	f.commitInternally(&logentry.Transaction{Gate: &logentry.Gate{Mode: logentry.GateReadOnly, Databases: []string{"d"}}})
+	f.commitInternally(&logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessReadOnly, Databases: []string{"d"}}})
 	require.True(t, sqlerror.HasNumber(fenced.commit(), sqlerror.OptionPrevents))
 	require.Equal(t, twoRows, f.listRows())
 	require.Empty(t, f.listTemporaryFiles())

@@ -49,7 +49,7 @@ func TestLocksAreReleasedOnceTheCommitIsOrdered(t *testing.T) {
 }
 
 // answers lists statements whose answer depends on row 5 or row 10 and that propose nothing by themselves.
-var answers = map[string]func(*client) error{
+var responses = map[string]func(*client) error{
 	"duplicate key":   func(c *client) error { return c.insert(row{id: 5}) },
 	"duplicate code":  func(c *client) error { return c.insert(row{id: 6, code: 55}) },
 	"zero-row update": func(c *client) error { return c.add(10, 1) },
@@ -66,7 +66,7 @@ var answers = map[string]func(*client) error{
 	},
 }
 
-func (f *fixture) prepareAnswers() *client {
+func (f *fixture) prepareResponses() *client {
 	writer := f.begin(repeatableRead)
 	require.NoError(f.t, writer.insert(row{id: 5, code: 55}))
 	require.NoError(f.t, writer.deleteRange(byID, 10, 11))
@@ -74,17 +74,17 @@ func (f *fixture) prepareAnswers() *client {
 }
 
 func TestAnswerWaitsForThePendingRowsThatItRead(t *testing.T) {
-	for name, answer := range answers {
+	for name, response := range responses {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, twoRows...)
 			f.Log.SetPaused(true)
-			committed := startCommit(f.prepareAnswers())
+			committed := startCommit(f.prepareResponses())
 			f.waitForProposals(1)
 			c, result := f.begin(txn.Options{Autocommit: true}), make(chan error, 1)
 			_, err := c.CatalogForWrite()
 			require.NoError(t, err)
-			go func() { result <- answer(c) }()
+			go func() { result <- response(c) }()
 			require.Never(t, func() bool { return len(result) > 0 }, 100*time.Millisecond, 5*time.Millisecond)
 			f.ChangeLeader(t)
 			require.ErrorIs(t, <-result, txn.ErrLeaderChanged)
@@ -95,11 +95,11 @@ func TestAnswerWaitsForThePendingRowsThatItRead(t *testing.T) {
 
 func TestIsolatedLeaderGivesNoAnswer(t *testing.T) {
 	f := newFixture(t, twoRows...)
-	require.NoError(t, f.prepareAnswers().commit())
+	require.NoError(t, f.prepareResponses().commit())
 	f.Log.SetIsolated(true)
-	for name, answer := range answers {
+	for name, response := range responses {
 		c := f.begin(repeatableRead)
-		require.True(t, sqlerror.HasNumber(answer(c), sqlerror.OptionPrevents), name)
+		require.True(t, sqlerror.HasNumber(response(c), sqlerror.OptionPrevents), name)
 		c.Rollback()
 	}
 	_, err := f.begin(repeatableRead).get(20, txn.ReadOptions{})
@@ -150,30 +150,30 @@ func TestAutoIncrementNeverReusesACommittedValue(t *testing.T) {
 
 func TestGateStopsClients(t *testing.T) {
 	f := newFixture(t, twoRows...)
-	setGate := func(mode logentry.GateMode, databases ...string) {
-		f.commitInternally(&logentry.Transaction{Gate: &logentry.Gate{Mode: mode, Databases: databases}})
+	setAccessPolicy := func(mode logentry.AccessMode, databases ...string) {
+		f.commitInternally(&logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: mode, Databases: databases}})
 	}
-	isRefused := func(err error) bool { return sqlerror.HasNumber(err, sqlerror.OptionPrevents) }
+	isRejected := func(err error) bool { return sqlerror.HasNumber(err, sqlerror.OptionPrevents) }
 	open := f.begin(repeatableRead)
 	require.NoError(t, open.add(10, 1))
-	setGate(logentry.GateReadOnly)
-	require.True(t, isRefused(open.commit()), "a transaction that began before the fence committed")
+	setAccessPolicy(logentry.AccessReadOnly)
+	require.True(t, isRejected(open.commit()), "a transaction that began before the fence committed")
 
-	setGate(logentry.GateLoading, "d")
-	require.True(t, isRefused(f.begin(repeatableRead).lock(10, txn.LockNone)))
-	require.True(t, isRefused(f.begin(repeatableRead).lock(10, txn.LockShared)))
-	setGate(logentry.GateFollowing, "d")
-	require.True(t, isRefused(f.begin(repeatableRead).add(10, 1)))
+	setAccessPolicy(logentry.AccessLoading, "d")
+	require.True(t, isRejected(f.begin(repeatableRead).lock(10, txn.LockNone)))
+	require.True(t, isRejected(f.begin(repeatableRead).lock(10, txn.LockShared)))
+	setAccessPolicy(logentry.AccessFollowing, "d")
+	require.True(t, isRejected(f.begin(repeatableRead).add(10, 1)))
 	require.Equal(t, twoRows, f.listRows())
-	setGate(logentry.GateFollowing, "other")
+	setAccessPolicy(logentry.AccessFollowing, "other")
 	require.NoError(t, f.begin(repeatableRead).add(20, 1))
 
-	setGate(logentry.GateFrozen)
-	require.True(t, isRefused(f.begin(txn.Options{LockWaitTimeout: time.Millisecond}).add(10, 1)))
+	setAccessPolicy(logentry.AccessFrozen)
+	require.True(t, isRejected(f.begin(txn.Options{LockWaitTimeout: time.Millisecond}).add(10, 1)))
 	c, result := f.begin(repeatableRead), make(chan error, 1)
 	go func() { result <- c.add(10, 1) }()
 	require.Never(t, func() bool { return len(result) > 0 }, 100*time.Millisecond, 5*time.Millisecond)
-	setGate(logentry.GateOpen)
+	setAccessPolicy(logentry.AccessOpen)
 	require.NoError(t, <-result)
 	require.NoError(t, c.commit())
 	require.Equal(t, 101, f.listRows()[0].value)

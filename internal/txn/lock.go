@@ -105,7 +105,7 @@ type lockScope struct {
 	// isRevoked is set before the stream of a migration writes despite the scope's locks.
 	isRevoked atomic.Bool
 	// period is that in which LockTables has granted the scope, or nil.
-	period atomic.Pointer[commit.GatePeriod]
+	period atomic.Pointer[commit.AccessPeriod]
 }
 
 func (l *lock) findHolder(scope *lockScope) int {
@@ -132,8 +132,8 @@ func (l *lock) addHolder(scope *lockScope, mode modeSet) {
 }
 
 func (l *lock) addModes(scope *lockScope, mode modeSet) {
-	if position := l.findHolder(scope); position >= 0 {
-		l.holders[position].modes |= mode
+	if index := l.findHolder(scope); index >= 0 {
+		l.holders[index].modes |= mode
 		return
 	}
 	if l.holders == nil {
@@ -146,11 +146,11 @@ func (l *lock) addModes(scope *lockScope, mode modeSet) {
 
 // addWaiter queues w. As in MySQL, an exclusive request for a table precedes the statements that wait to use it.
 func (l *lock) addWaiter(w *waiter) {
-	position := len(l.waiters)
-	for w.mode == modeExclusive && strings.HasPrefix(l.key, tableLockPrefix) && position > 0 && l.waiters[position-1].mode < modeShared {
-		position--
+	index := len(l.waiters)
+	for w.mode == modeExclusive && strings.HasPrefix(l.key, tableLockPrefix) && index > 0 && l.waiters[index-1].mode < modeShared {
+		index--
 	}
-	l.waiters = slices.Insert(l.waiters, position, w)
+	l.waiters = slices.Insert(l.waiters, index, w)
 }
 
 // updateBlockedCounts is called after l.waiters has changed.
@@ -221,8 +221,8 @@ func (t *lockTable) getLock(key []byte) *lock {
 // acquireAndUnlock is entered with the table's mutex held, and returns without it.
 func (s *lockScope) acquireAndUnlock(ctx context.Context, l *lock, mode modeSet, timeout time.Duration) (grant, error) {
 	table, result := s.table, grant{lock: l}
-	if position := l.findHolder(s); position >= 0 {
-		if result.previous = l.holders[position].modes; result.previous.covers(mode) {
+	if index := l.findHolder(s); index >= 0 {
+		if result.previous = l.holders[index].modes; result.previous.covers(mode) {
 			table.mutex.Unlock()
 			return grant{}, nil
 		}
@@ -309,13 +309,13 @@ func (t *lockTable) grantWaiters(l *lock) {
 // setModes replaces the modes that the scope holds on l; 0 releases it. The caller holds the mutex
 // and maintains s.held.
 func (s *lockScope) setModes(l *lock, modes modeSet) {
-	position := l.findHolder(s)
+	index := l.findHolder(s)
 	if s.future != nil && l.history != nil {
-		l.history.recordRelease(l.holders[position].modes, s.future)
+		l.history.recordRelease(l.holders[index].modes, s.future)
 	}
-	if l.holders[position].modes = modes; modes == 0 {
+	if l.holders[index].modes = modes; modes == 0 {
 		last := len(l.holders) - 1
-		l.holders[position], l.holders[last] = l.holders[last], holder{}
+		l.holders[index], l.holders[last] = l.holders[last], holder{}
 		l.holders = l.holders[:last]
 		s.blockedCount -= l.countedWaiters
 	}
@@ -329,11 +329,11 @@ func (s *lockScope) revert(g grant, retained modeSet) {
 	}
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	position := g.lock.findHolder(s)
-	if position < 0 {
+	index := g.lock.findHolder(s)
+	if index < 0 {
 		return
 	}
-	modes := g.previous | retained | g.lock.holders[position].spilledModes
+	modes := g.previous | retained | g.lock.holders[index].spilledModes
 	for i := len(s.held) - 1; modes == 0 && i >= 0; i-- {
 		if s.held[i] == g.lock {
 			s.held = slices.Delete(s.held, i, i+1)

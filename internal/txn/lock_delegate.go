@@ -24,7 +24,7 @@ type LockDelegate struct{ transaction *Transaction }
 
 // NewLockDelegate returns a delegate that must be closed.
 func (m *Manager) NewLockDelegate(options DelegateOptions) LockDelegate {
-	return LockDelegate{m.Begin(Options{Session: m.NewSession(options.SessionID), Isolation: options.Isolation, ReadOnly: true, RefusesSnapshotReads: true})}
+	return LockDelegate{m.Begin(Options{Session: m.NewSession(options.SessionID), Isolation: options.Isolation, ReadOnly: true, RejectsSnapshotReads: true})}
 }
 
 // Close releases the locks.

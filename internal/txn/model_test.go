@@ -26,10 +26,10 @@ import (
 // model is a table by id.
 type model map[int]row
 
-func (m model) selectRange(indexPosition, lower, upper int, reverse bool) (rows []row) {
-	getColumn := func(r row) int { return [...]int{r.id, r.value, r.code}[indexPosition] }
+func (m model) selectRange(indexOrdinal, lower, upper int, reverse bool) (rows []row) {
+	getColumn := func(r row) int { return [...]int{r.id, r.value, r.code}[indexOrdinal] }
 	for _, r := range m {
-		if column := getColumn(r); column >= lower && column < upper && (indexPosition != byCode || column != 0) {
+		if column := getColumn(r); column >= lower && column < upper && (indexOrdinal != byCode || column != 0) {
 			rows = append(rows, r)
 		}
 	}
@@ -51,10 +51,10 @@ func (m model) insert(r row) bool {
 
 // statement is a random statement. Its result is the rows that it read, and whether it met a duplicate.
 type statement struct {
-	kind, indexPosition, lower, upper int
-	reverse                           bool
-	lock                              txn.LockMode
-	operands                          [2]row
+	kind, indexOrdinal, lower, upper int
+	reverse                          bool
+	lock                             txn.LockMode
+	operands                         [2]row
 }
 
 type result struct {
@@ -73,8 +73,8 @@ const (
 
 func newStatement(random *rand.Rand) statement {
 	s := statement{
-		kind:          [...]int{kindScan, kindScan, kindGet, kindInsert, kindInsert, kindInsert, kindUpdate, kindUpdate, kindDelete}[random.IntN(9)],
-		indexPosition: random.IntN(3), lower: 1 + random.IntN(keyRange), reverse: random.IntN(2) == 0, lock: txn.LockMode(random.IntN(3)),
+		kind:         [...]int{kindScan, kindScan, kindGet, kindInsert, kindInsert, kindInsert, kindUpdate, kindUpdate, kindDelete}[random.IntN(9)],
+		indexOrdinal: random.IntN(3), lower: 1 + random.IntN(keyRange), reverse: random.IntN(2) == 0, lock: txn.LockMode(random.IntN(3)),
 	}
 	s.upper = s.lower + random.IntN(7)
 	for i := range s.operands {
@@ -98,7 +98,7 @@ func (s statement) runOnModel(m model) (next model, r result) {
 	case kindInsert:
 		r.isDuplicate = !next.insert(s.operands[0]) || !next.insert(s.operands[1])
 	default:
-		r.rows = m.selectRange(s.indexPosition, s.lower, s.upper, s.reverse)
+		r.rows = m.selectRange(s.indexOrdinal, s.lower, s.upper, s.reverse)
 		for i := 0; i < len(r.rows) && s.kind != kindScan && !r.isDuplicate; i++ {
 			delete(next, r.rows[i].id)
 			r.isDuplicate = s.kind == kindUpdate && !next.insert(s.changeRow(r.rows[i]))
@@ -119,10 +119,10 @@ func (s statement) runOnClient(c *client) (r result, err error) {
 	case kindInsert:
 		err = c.insert(s.operands[:]...)
 	case kindScan:
-		r.rows, err = c.scan(s.indexPosition, s.lower, s.upper, options)
+		r.rows, err = c.scan(s.indexOrdinal, s.lower, s.upper, options)
 	default:
 		options.ReadOptions = forWrite
-		err = c.visitRange(s.indexPosition, s.lower, s.upper, options, func(ctx context.Context, cursor *txn.Cursor, current row) error {
+		err = c.visitRange(s.indexOrdinal, s.lower, s.upper, options, func(ctx context.Context, cursor *txn.Cursor, current row) error {
 			if r.rows = append(r.rows, current); s.kind == kindDelete {
 				return c.Delete(ctx, c.f.table, cursor.PrimaryKey())
 			}
@@ -259,8 +259,8 @@ func compareWithSerialExecution(t *testing.T, maxLockCount, transactionCount int
 		require.True(t, r.err != nil || isApplied[number], "acknowledged transaction %d is lost", number)
 	}
 	reader := f.begin(repeatableRead)
-	for _, indexPosition := range []int{byID, byValue, byCode} {
-		require.Equal(t, serial.selectRange(indexPosition, 0, firstMarker, false), reader.mustScan(indexPosition, 0, firstMarker, txn.ScanOptions{}))
+	for _, indexOrdinal := range []int{byID, byValue, byCode} {
+		require.Equal(t, serial.selectRange(indexOrdinal, 0, firstMarker, false), reader.mustScan(indexOrdinal, 0, firstMarker, txn.ScanOptions{}))
 	}
 	require.Greater(t, len(observer.markers), len(records)/10)
 	require.Zero(t, f.manager.GetWaiterCount())

@@ -23,7 +23,7 @@ var errNamedLocksFenced = sqlerror.New(sqlerror.OptionPrevents, "The migration w
 
 func areNamedLocksFenced(epoch *commit.Epoch) bool {
 	state := epoch.State()
-	return state.Gate.Mode != logentry.GateOpen && state.Record(NamedLockFenceRecordName) != nil
+	return state.AccessPolicy.Mode != logentry.AccessOpen && state.Record(NamedLockFenceRecordName) != nil
 }
 
 type namedLock struct {
@@ -68,7 +68,7 @@ func (s *Session) AcquireNamedLock(ctx context.Context, name string, timeout tim
 	}
 	if held == nil {
 		if len(s.namedLocks) == 0 {
-			s.namedLocks, s.namedPeriod = map[string]*namedLock{}, s.named.table.epoch.GatePeriod()
+			s.namedLocks, s.namedPeriod = map[string]*namedLock{}, s.named.table.epoch.AccessPeriod()
 		}
 		held = &namedLock{grant: granted}
 		s.namedLocks[key] = held

@@ -112,7 +112,7 @@ func (t *Transaction) openForRead(ctx context.Context, table *catalog.Table, ind
 		return nil, snapshot, ConvertError(err)
 	}
 	state, err := t.openTable(ctx, table, options.Lock)
-	if err != nil || options.Lock == LockExclusive || !state.period.AcceptsUpstream(table.Database) {
+	if err != nil || options.Lock == LockExclusive || !state.period.AcceptsSource(table.Database) {
 		return state, nil, t.handleError(err)
 	}
 	view, err := t.openStreamedView(ctx, table, index)

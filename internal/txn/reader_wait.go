@@ -109,7 +109,7 @@ func (w *waiter) canPassLock() bool {
 }
 
 // findWriteLock returns the period in which LOCK TABLES ... WRITE was granted on name, or nil.
-func (t *lockTable) findWriteLock(name TableLock) *commit.GatePeriod {
+func (t *lockTable) findWriteLock(name TableLock) *commit.AccessPeriod {
 	if scope := t.findExclusiveHolder(name.getReadKey()); scope != nil {
 		return scope.period.Load()
 	}
@@ -127,7 +127,7 @@ func (t *lockTable) findExclusiveHolder(key []byte) *lockScope {
 
 // conflictsWithReads is false in a database that clients cannot write, so that no reader delays a migration through another session.
 func (t *lockTable) conflictsWithReads(name TableLock) bool {
-	return name.Exclusive && t.epoch.State().Gate.GetMode(name.Database) == logentry.GateOpen
+	return name.Exclusive && t.epoch.State().AccessPolicy.GetMode(name.Database) == logentry.AccessOpen
 }
 
 func (t *lockTable) listReadConflicts(names []TableLock) []TableLock {

@@ -51,7 +51,7 @@ type RemoteRows struct {
 func (t *Transaction) IsBoundToNode() bool { return t.snapshot != nil || t.remoteLocks != nil }
 
 func (t *Transaction) isRemoteRead(options ReadOptions) bool {
-	if options.Lock != LockShared || !t.options.ReadOnly || t.options.Autocommit || t.options.LocalReads || t.options.RefusesSnapshotReads ||
+	if options.Lock != LockShared || !t.options.ReadOnly || t.options.Autocommit || t.options.LocalReads || t.options.RejectsSnapshotReads ||
 		t.err != nil || t.scope != nil || t.options.Session == nil || t.options.Session.shared != nil || t.manager.peers.Load() == nil {
 		return false
 	}

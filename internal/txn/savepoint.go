@@ -56,11 +56,11 @@ func (t *Transaction) RollbackTo(mark Mark) {
 }
 
 func (t *Transaction) findSavepoint(name string) (int, error) {
-	position := slices.IndexFunc(t.savepoints, func(s savepoint) bool { return s.hasName(name) })
-	if position < 0 {
+	index := slices.IndexFunc(t.savepoints, func(s savepoint) bool { return s.hasName(name) })
+	if index < 0 {
 		return 0, sqlerror.New(sqlerror.RoutineDoesNotExist, "SAVEPOINT %s does not exist", name)
 	}
-	return position, nil
+	return index, nil
 }
 
 // ListSavepoints returns the names of the savepoints, oldest first.
@@ -79,20 +79,20 @@ func (t *Transaction) SetSavepoint(name string) {
 
 // RollbackToSavepoint is ROLLBACK TO SAVEPOINT. It removes the later savepoints and, as in MySQL, the metadata locks of later plain reads.
 func (t *Transaction) RollbackToSavepoint(name string) error {
-	position, err := t.findSavepoint(name)
+	index, err := t.findSavepoint(name)
 	if err == nil {
-		t.RollbackTo(t.savepoints[position].mark)
-		t.options.Session.truncateReadLocks(t.savepoints[position].readLockCount)
-		t.savepoints = t.savepoints[:position+1]
+		t.RollbackTo(t.savepoints[index].mark)
+		t.options.Session.truncateReadLocks(t.savepoints[index].readLockCount)
+		t.savepoints = t.savepoints[:index+1]
 	}
 	return err
 }
 
 // ReleaseSavepoint is RELEASE SAVEPOINT. It also removes the later savepoints.
 func (t *Transaction) ReleaseSavepoint(name string) error {
-	position, err := t.findSavepoint(name)
+	index, err := t.findSavepoint(name)
 	if err == nil {
-		t.savepoints = t.savepoints[:position]
+		t.savepoints = t.savepoints[:index]
 	}
 	return err
 }

@@ -28,7 +28,7 @@ type Session struct {
 	// named, tables and global are nil until they are first used in an epoch.
 	named, tables, global *lockScope
 	// namedPeriod is the period in which named got its first lock.
-	namedPeriod *commit.GatePeriod
+	namedPeriod *commit.AccessPeriod
 	// lockedTables are the arguments of LockTables.
 	lockedTables []TableLock
 	// followingTables is the result of listFollowingTables at that time. The catalog of checkedCatalogVersion has the same rows for them.
@@ -106,7 +106,7 @@ func (s *Session) Err() error {
 
 func (s *Session) hasMovedTable() bool {
 	period := s.tables.period.Load()
-	return period != s.tables.table.epoch.GatePeriod() &&
+	return period != s.tables.table.epoch.AccessPeriod() &&
 		slices.ContainsFunc(s.lockedTables, func(table TableLock) bool { return period.CheckAuthority(table.Database) != nil })
 }
 
@@ -213,7 +213,7 @@ func (s *Session) LockTables(ctx context.Context, tables []TableLock, timeout ti
 		globalMode = modeIntentExclusive
 	}
 	if s.tables, err = s.acquireScope(ctx, globalMode, tables, true, timeout); err == nil {
-		s.tables.period.Store(s.tables.table.epoch.GatePeriod())
+		s.tables.period.Store(s.tables.table.epoch.AccessPeriod())
 		s.lockedTables = slices.Clone(tables)
 		s.followingTables = s.listFollowingTables()
 	}

@@ -136,7 +136,7 @@ func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, in
 	if t.options.Session.isChangedOnLeader(table.ID) {
 		return nil, commit.ErrNotLeader
 	}
-	if t.options.RefusesSnapshotReads {
+	if t.options.RejectsSnapshotReads {
 		return nil, errSnapshotOnFollower
 	}
 	snapshot, err := t.Snapshot(ctx)
@@ -157,11 +157,11 @@ func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, in
 
 // checkView fails unless view can show index as table defines it. isFresh is true if view was opened during the statement.
 func (t *Transaction) checkView(view *statemachine.View, isFresh bool, table *catalog.Table, index *catalog.Index) error {
-	if view.Gate.GetMode(table.Database) == logentry.GateLoading {
-		return statemachine.GateError{Mode: logentry.GateLoading}
+	if view.AccessPolicy.GetMode(table.Database) == logentry.AccessLoading {
+		return statemachine.AccessPolicyError{Mode: logentry.AccessLoading}
 	}
 	stored := view.Catalog.TableByID(table.ID)
-	if err := cmp.Or(refuseRecopiedTable(table, stored), t.options.Session.rejectDifferingTable(view.State, table)); err != nil {
+	if err := cmp.Or(rejectRecopiedTable(table, stored), t.options.Session.rejectDifferingTable(view.State, table)); err != nil {
 		return err
 	}
 	switch {
@@ -183,8 +183,8 @@ func hasReassignedName(earlier *catalog.Catalog, table *catalog.Table) bool {
 	if named == nil || named.ID != table.ID {
 		return named != nil
 	}
-	for position := range table.Columns {
-		if other := named.FindColumn(table.Columns[position].Name); other >= 0 && findCell(named, other) != findCell(table, position) {
+	for columnIndex := range table.Columns {
+		if other := named.FindColumn(table.Columns[columnIndex].Name); other >= 0 && findCell(named, other) != findCell(table, columnIndex) {
 			return true
 		}
 	}
@@ -192,11 +192,11 @@ func hasReassignedName(earlier *catalog.Catalog, table *catalog.Table) bool {
 }
 
 // findCell returns the index in a stored row of the column at position.
-func findCell(table *catalog.Table, position int) int {
+func findCell(table *catalog.Table, columnIndex int) int {
 	if table.CellColumns == nil {
-		return position
+		return columnIndex
 	}
-	return slices.Index(table.CellColumns, position)
+	return slices.Index(table.CellColumns, columnIndex)
 }
 
 // ExposeRow makes plain reads show the current version of a row that the caller has locked exclusively. If the snapshot has

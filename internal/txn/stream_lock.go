@@ -121,7 +121,7 @@ func (m *Manager) ListStreamBlockers() (sessionIDs []uint64) {
 func (s *Session) listFollowingTables() (tables []*catalog.Table) {
 	state := s.tables.table.epoch.State()
 	for _, locked := range s.lockedTables {
-		if table := state.Catalog.Table(locked.Database, locked.Name); table != nil && state.Gate.GetMode(table.Database) != logentry.GateOpen {
+		if table := state.Catalog.Table(locked.Database, locked.Name); table != nil && state.AccessPolicy.GetMode(table.Database) != logentry.AccessOpen {
 			tables = append(tables, table)
 		}
 	}

@@ -124,7 +124,7 @@ func (r *streamedReads) closeView() {
 // checkStreamedReads returns errLockedRowChanged if a locking read would return other rows in view, unless that is an earlier state.
 func (t *Transaction) checkStreamedReads(ctx context.Context, view *statemachine.View) (err error) {
 	earlier := t.streamed.view
-	if earlier == nil || view.AppliedIndex <= earlier.AppliedIndex || view.Catalog == earlier.Catalog && view.UpstreamGTIDSet().Equal(earlier.UpstreamGTIDSet()) {
+	if earlier == nil || view.AppliedIndex <= earlier.AppliedIndex || view.Catalog == earlier.Catalog && view.SourceGTIDSet().Equal(earlier.SourceGTIDSet()) {
 		return nil
 	}
 	for i := 0; i < len(t.streamed.spans) && err == nil; i++ {

@@ -16,7 +16,7 @@ type tableState struct {
 	locks             *tableLocks
 	referencedIndexes []*catalog.Index
 	// period is that of the first lock.
-	period *commit.GatePeriod
+	period *commit.AccessPeriod
 	// modes are held on the table itself.
 	modes      modeSet
 	hasChanges bool
@@ -97,7 +97,7 @@ func (t *Transaction) openTable(ctx context.Context, table *catalog.Table, mode 
 			return nil, err
 		}
 	}
-	if err := t.passGate(ctx, table, mode); err != nil {
+	if err := t.checkAccessPolicy(ctx, table, mode); err != nil {
 		return nil, err
 	}
 	if err := t.checkAuthority(); err != nil {
@@ -116,8 +116,8 @@ func (t *Transaction) openTable(ctx context.Context, table *catalog.Table, mode 
 		return nil, err
 	}
 	if state == nil {
-		state = &tableState{table: table, locks: t.scope.table.getTableLocks(table.ID), period: t.scope.table.epoch.GatePeriod()}
-		if mode == LockExclusive && state.period.AcceptsUpstream(table.Database) { // A rollback has followed passGate.
+		state = &tableState{table: table, locks: t.scope.table.getTableLocks(table.ID), period: t.scope.table.epoch.AccessPeriod()}
+		if mode == LockExclusive && state.period.AcceptsSource(table.Database) { // A rollback has followed checkAccessPolicy.
 			return nil, commit.ErrAuthorityChanged
 		}
 		t.tables = append(t.tables, state)

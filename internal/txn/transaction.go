@@ -44,8 +44,8 @@ type Options struct {
 	Autocommit bool
 	// LocalReads takes snapshots without asking the leader. They show a committed prefix.
 	LocalReads bool
-	// RefusesSnapshotReads is for a transaction that takes the locks of a READ ONLY one whose snapshot is on another node.
-	RefusesSnapshotReads bool
+	// RejectsSnapshotReads is for a transaction that takes the locks of a READ ONLY one whose snapshot is on another node.
+	RejectsSnapshotReads bool
 	// LockWaitTimeout bounds each wait for a row or gap lock or for the end of a write freeze.
 	LockWaitTimeout time.Duration
 	// MetadataLockTimeout bounds each wait for a table lock or the global read lock. Zero means LockWaitTimeout.
@@ -73,8 +73,8 @@ type Transaction struct {
 	// hasReadLaterNames is true once a plain read has used a table whose column names or partitions differ in the snapshot.
 	hasReadLaterNames bool
 	streamed          streamedReads
-	// hasUnconfirmedAnswer is true if a write has answered the client since leadership was last confirmed.
-	hasUnconfirmedAnswer bool
+	// hasUnconfirmedResponse is true if a write has answered the client since leadership was last confirmed.
+	hasUnconfirmedResponse bool
 	// iterators reads snapshot for the current statement. It is nil until the first read.
 	iterators *storage.IteratorPool
 	// remoteLocks is nil until the first locking read on a follower.
@@ -208,7 +208,7 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 	case t.changes.count == t.statement.start.count, t.statement.requiresConfirmation:
 		err = t.confirmReads(ctx)
 	case !t.options.Autocommit:
-		t.hasUnconfirmedAnswer, err = true, t.waitForDependency(ctx)
+		t.hasUnconfirmedResponse, err = true, t.waitForDependency(ctx)
 	}
 	err = cmp.Or(err, t.checkStreamedReadsAtStatementEnd(ctx, statementErr != nil || err != nil))
 	if err != nil {
@@ -225,7 +225,7 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 
 // discardEmptyScope lets a READ ONLY transaction that has locked no table survive a leader change.
 func (t *Transaction) discardEmptyScope() {
-	if t.options.ReadOnly && t.err == nil && t.scope != nil && len(t.tables) == 0 && !t.HasChanges() && !t.hasUnconfirmedAnswer {
+	if t.options.ReadOnly && t.err == nil && t.scope != nil && len(t.tables) == 0 && !t.HasChanges() && !t.hasUnconfirmedResponse {
 		t.scope.release()
 		t.scope = nil
 		t.publishedScope.Store(nil)
@@ -258,7 +258,7 @@ func (t *Transaction) confirmReads(ctx context.Context) error {
 	}
 	err := t.scope.table.epoch.ConfirmLeadership(ctx)
 	if err == nil {
-		t.statement.isConfirmed, t.hasUnconfirmedAnswer = true, false
+		t.statement.isConfirmed, t.hasUnconfirmedResponse = true, false
 	}
 	return err
 }
@@ -292,7 +292,7 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return err
 	}
 	if t.changes.count == 0 {
-		if t.hasUnconfirmedAnswer {
+		if t.hasUnconfirmedResponse {
 			if err := t.scope.table.epoch.ConfirmLeadership(ctx); err != nil {
 				return t.handleError(err)
 			}

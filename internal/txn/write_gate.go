@@ -33,24 +33,24 @@ func (t *Transaction) lockGlobally(ctx context.Context, isCommit bool) error {
 	return err
 }
 
-// passGate refuses what the Gate forbids, and makes a lock of any mode wait for the end of a freeze. The state
+// checkAccessPolicy refuses what the Gate forbids, and makes a lock of any mode wait for the end of a freeze. The state
 // machine checks the Gate again at commit.
-func (t *Transaction) passGate(ctx context.Context, table *catalog.Table, mode LockMode) error {
+func (t *Transaction) checkAccessPolicy(ctx context.Context, table *catalog.Table, mode LockMode) error {
 	epoch, database := t.scope.table.epoch, table.Database
-	gateMode := epoch.State().Gate.GetMode(database)
-	if gateMode == logentry.GateFrozen {
+	accessMode := epoch.State().AccessPolicy.GetMode(database)
+	if accessMode == logentry.AccessFrozen {
 		var err error
-		if gateMode, err = WaitWhileFrozen(ctx, epoch, database, t.options.LockWaitTimeout); err != nil {
+		if accessMode, err = WaitWhileFrozen(ctx, epoch, database, t.options.LockWaitTimeout); err != nil {
 			return err
 		}
 	}
-	if gateMode == logentry.GateLoading || gateMode != logentry.GateOpen && mode == LockExclusive {
-		return statemachine.GateError{Mode: gateMode}
+	if accessMode == logentry.AccessLoading || accessMode != logentry.AccessOpen && mode == LockExclusive {
+		return statemachine.AccessPolicyError{Mode: accessMode}
 	}
-	if gateMode == logentry.GateOpen {
-		return refuseRecopiedTable(table, nil)
+	if accessMode == logentry.AccessOpen {
+		return rejectRecopiedTable(table, nil)
 	}
-	return cmp.Or(refuseRecopiedTable(table, epoch.State().Catalog.TableByID(table.ID)), t.options.Session.rejectDifferingTable(epoch.State(), table))
+	return cmp.Or(rejectRecopiedTable(table, epoch.State().Catalog.TableByID(table.ID)), t.options.Session.rejectDifferingTable(epoch.State(), table))
 }
 
 // checkAuthority fails if the stream of a migration may have written under one of the transaction's locks.
@@ -64,8 +64,8 @@ func (t *Transaction) checkAuthority() (err error) {
 	return err
 }
 
-// WaitWhileFrozen returns the mode of database once it is not GateFrozen, or GateFrozen after timeout.
-func WaitWhileFrozen(ctx context.Context, epoch *commit.Epoch, database string, timeout time.Duration) (logentry.GateMode, error) {
+// WaitWhileFrozen returns the mode of database once it is not AccessFrozen, or AccessFrozen after timeout.
+func WaitWhileFrozen(ctx context.Context, epoch *commit.Epoch, database string, timeout time.Duration) (logentry.AccessMode, error) {
 	errTimeout := errors.New("the freeze did not end")
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -73,8 +73,8 @@ func WaitWhileFrozen(ctx context.Context, epoch *commit.Epoch, database string, 
 	defer context.AfterFunc(epoch.Context(), func() { cancel(commit.ErrNotLeader) })()
 	for {
 		appliedIndex := epoch.Machine().State().AppliedIndex
-		mode := epoch.State().Gate.GetMode(database)
-		if mode != logentry.GateFrozen {
+		mode := epoch.State().AccessPolicy.GetMode(database)
+		if mode != logentry.AccessFrozen {
 			return mode, nil
 		}
 		if _, err := epoch.Machine().WaitForChange(ctx, appliedIndex); errors.Is(err, errTimeout) {

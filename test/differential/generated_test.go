@@ -75,9 +75,9 @@ func TestGeneratedStatements(t *testing.T) {
 	both, total := startServers(t), &tally{}
 	t.Cleanup(func() {
 		t.Logf("%d statements in all, %d refused, %d with other diagnostics, %d on which MySQL contradicts itself, %d differences",
-			total.totalCount, total.refusedCount, len(total.diagnostics), len(total.contradictions), len(total.differences))
+			total.totalCount, total.rejectedCount, len(total.diagnostics), len(total.contradictions), len(total.differences))
 		require.LessOrEqual(t, len(total.diagnostics), total.totalCount/500)
-		require.LessOrEqual(t, total.refusedCount, total.totalCount/200)
+		require.LessOrEqual(t, total.rejectedCount, total.totalCount/200)
 	})
 	for index, current := range families {
 		t.Run(current.symbol, func(t *testing.T) {
@@ -107,7 +107,7 @@ func TestGeneratedStatements(t *testing.T) {
 			total.differences = append(total.differences, counts.differences...)
 			total.contradictions = append(total.contradictions, counts.contradictions...)
 			total.diagnostics = append(total.diagnostics, counts.diagnostics...)
-			total.totalCount, total.refusedCount = total.totalCount+counts.totalCount, total.refusedCount+counts.refusedCount
+			total.totalCount, total.rejectedCount = total.totalCount+counts.totalCount, total.rejectedCount+counts.rejectedCount
 		})
 	}
 }

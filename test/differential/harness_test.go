@@ -48,9 +48,9 @@ func startServers(t *testing.T) servers {
 
 // tally counts the outcomes of a run. It is safe for concurrent use.
 type tally struct {
-	mutex                                sync.Mutex
-	totalCount, refusedCount, errorCount int
-	differences                          []string
+	mutex                                 sync.Mutex
+	totalCount, rejectedCount, errorCount int
+	differences                           []string
 	// toleratesDiagnostics is for generated statements. Whether one warns, or which of its two errors comes first, may
 	// depend on MySQL's plan. Such statements are listed in diagnostics, and their share is limited.
 	toleratesDiagnostics bool
@@ -66,7 +66,7 @@ func (l *tally) addContradiction(label, statement string, expected, actual outco
 	l.totalCount, l.contradictions = l.totalCount+1, append(l.contradictions, fmt.Sprintf("contradiction: %s\t%s\t%s", statement, details, label))
 }
 
-func (l *tally) add(label, statement string, expected, actual outcome) (isRefused bool) {
+func (l *tally) add(label, statement string, expected, actual outcome) (isRejected bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.totalCount++
@@ -75,7 +75,7 @@ func (l *tally) add(label, statement string, expected, actual outcome) (isRefuse
 		l.errorCount++
 	case kind == "":
 	case actual.errorNumber == errorNotSupported:
-		l.refusedCount++
+		l.rejectedCount++
 		if testing.Verbose() {
 			fmt.Printf("refused: %s\t%s\n", actual.message, statement)
 		}
@@ -90,7 +90,7 @@ func (l *tally) add(label, statement string, expected, actual outcome) (isRefuse
 
 func (l *tally) report(t *testing.T) {
 	t.Logf("%d statements: %d equal results, %d equal errors, %d refused, %d with other diagnostics, %d contradictions, %d differences\n%s", l.totalCount,
-		l.totalCount-l.errorCount-l.refusedCount-len(l.diagnostics)-len(l.contradictions)-len(l.differences), l.errorCount, l.refusedCount,
+		l.totalCount-l.errorCount-l.rejectedCount-len(l.diagnostics)-len(l.contradictions)-len(l.differences), l.errorCount, l.rejectedCount,
 		len(l.diagnostics), len(l.contradictions), len(l.differences), strings.Join(slices.Concat(l.diagnostics, l.contradictions), "\n"))
 	if len(l.differences) > 0 {
 		t.Errorf("differences from MySQL:\n%s", strings.Join(l.differences, "\n"))
@@ -151,11 +151,11 @@ func TestScripts(t *testing.T) {
 			if line == "" || strings.HasPrefix(line, "--") {
 				continue
 			}
-			statement, mustBeRefused := strings.CutPrefix(line, "refused: ")
+			statement, mustBeRejected := strings.CutPrefix(line, "refused: ")
 			expected, actual := current.run(statement)
 			label := fmt.Sprintf("%s:%d", path, index+1)
-			if isRefused := counts.add(label, statement, expected, actual); isRefused != mustBeRefused {
-				t.Errorf("%s: %s: expected refused=%t, actual %q", label, statement, mustBeRefused, actual.message)
+			if isRejected := counts.add(label, statement, expected, actual); isRejected != mustBeRejected {
+				t.Errorf("%s: %s: expected refused=%t, actual %q", label, statement, mustBeRejected, actual.message)
 			}
 		}
 	}

@@ -93,13 +93,13 @@ func extractParameters(statement string) (text string, parameters []any) {
 func execute(connection *client.Conn, statement string) (outcome, error) {
 	text, parameters := extractParameters(statement)
 	result, err := connection.Execute(text, parameters...)
-	if serverError, isAnswer := errors.AsType[*mysql.MyError](err); isAnswer {
+	if serverError, isResponse := errors.AsType[*mysql.MyError](err); isResponse {
 		return outcome{errorNumber: serverError.Code, message: serverError.Message}, nil
 	} else if err != nil {
 		return outcome{}, err
 	}
 	defer result.Close()
-	answer := outcome{affectedRows: result.AffectedRows, lastInsertID: result.InsertId}
+	response := outcome{affectedRows: result.AffectedRows, lastInsertID: result.InsertId}
 	// The client library does not expose a result set's warning count.
 	warnings, err := connection.Execute("SHOW WARNINGS")
 	if err != nil {
@@ -107,13 +107,13 @@ func execute(connection *client.Conn, statement string) (outcome, error) {
 	}
 	defer warnings.Close()
 	for _, row := range warnings.Values {
-		answer.warnings = append(answer.warnings, fmt.Sprintf("%v %s", row[1].Value(), row[2].AsString()))
+		response.warnings = append(response.warnings, fmt.Sprintf("%v %s", row[1].Value(), row[2].AsString()))
 	}
 	if !result.HasResultset() {
-		return answer, nil
+		return response, nil
 	}
 	for _, field := range result.Fields {
-		answer.names, answer.types = append(answer.names, string(field.Name)), append(answer.types, describeType(field))
+		response.names, response.types = append(response.names, string(field.Name)), append(response.types, describeType(field))
 	}
 	for i, data := range result.RowDatas {
 		var cells []string
@@ -124,12 +124,12 @@ func execute(connection *client.Conn, statement string) (outcome, error) {
 		} else if cells, err = decodeTextRow(data); err != nil {
 			return outcome{}, err
 		}
-		answer.rows = append(answer.rows, strings.Join(cells, " "))
+		response.rows = append(response.rows, strings.Join(cells, " "))
 	}
 	if !isOrdered(statement) {
-		slices.Sort(answer.rows)
+		slices.Sort(response.rows)
 	}
-	return answer, nil
+	return response, nil
 }
 
 // decodeTextRow returns the quoted cells of a row of the text protocol.

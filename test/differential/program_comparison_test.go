@@ -24,8 +24,8 @@ import (
 func observeResults(connection *client.Conn, statement string) (lines []string, err error) {
 	var readErr error
 	_, err = connection.ExecuteMultiple(statement, func(result *mysql.Result, err error) {
-		switch failure, isAnswer := errors.AsType[*mysql.MyError](err); {
-		case isAnswer:
+		switch failure, isResponse := errors.AsType[*mysql.MyError](err); {
+		case isResponse:
 			if lines = append(lines, fmt.Sprintf("error %d (%s)", failure.Code, failure.State)); strings.HasPrefix(failure.Message, "signaled") {
 				lines = append(lines, failure.Message)
 			}
@@ -121,9 +121,9 @@ func (s *programSession) openConnections() {
 
 // programComparison is the result of a case, which ends at its first refusal or difference.
 type programComparison struct {
-	equalCount                 int
-	isRefused, hasMySQLCrashed bool
-	difference                 string
+	equalCount                  int
+	isRejected, hasMySQLCrashed bool
+	difference                  string
 }
 
 // compareStatements sends one statement to each server. Only the test of the checker gives them different ones.
@@ -139,7 +139,7 @@ func (s *programSession) compareStatements(mysqlStatement, transloadStatement st
 	}
 	actual, err := observeStatement(s.transload, transloadStatement)
 	if require.NoError(s, err, transloadStatement); slices.Contains(actual, fmt.Sprintf("error %d (42000)", errorNotSupported)) {
-		return programComparison{isRefused: true}
+		return programComparison{isRejected: true}
 	}
 	return programComparison{difference: findObservedDifference(expected, actual)}
 }

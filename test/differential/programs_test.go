@@ -107,11 +107,11 @@ func generateProgramCase(random *rand.Rand) (statements []string) {
 func TestGeneratedPrograms(t *testing.T) {
 	cluster := clustertest.Start(t, 3, "--election-timeout=3s")
 	endpoints := []sqlclient.Endpoint{cluster.Leader().Endpoint, cluster.Followers()[0].Endpoint}
-	var equalCount, refusedCount, crashCount, differenceCount atomic.Int64
+	var equalCount, rejectedCount, crashCount, differenceCount atomic.Int64
 	t.Cleanup(func() {
 		t.Logf("%d cases: %d equal statements, %d refused, %d that crash MySQL, %d different",
-			*programCaseCount, equalCount.Load(), refusedCount.Load(), crashCount.Load(), differenceCount.Load())
-		require.LessOrEqual(t, refusedCount.Load()+crashCount.Load(), equalCount.Load()/200)
+			*programCaseCount, equalCount.Load(), rejectedCount.Load(), crashCount.Load(), differenceCount.Load())
+		require.LessOrEqual(t, rejectedCount.Load()+crashCount.Load(), equalCount.Load()/200)
 	})
 	for index := range *programSessionCount {
 		t.Run(fmt.Sprint([]string{"leader ", "follower "}[index%2], index), func(t *testing.T) {
@@ -122,8 +122,8 @@ func TestGeneratedPrograms(t *testing.T) {
 				statements := generateProgramCase(rand.New(rand.NewPCG(*seed, uint64(number))))
 				comparison := s.compareProgramCase(statements)
 				switch equalCount.Add(int64(comparison.equalCount)); {
-				case comparison.isRefused:
-					refusedCount.Add(1)
+				case comparison.isRejected:
+					rejectedCount.Add(1)
 				case comparison.hasMySQLCrashed:
 					crashCount.Add(1)
 				case comparison.difference == "":

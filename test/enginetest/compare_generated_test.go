@@ -27,19 +27,19 @@ var (
 	stringFolder = strings.NewReplacer("A", "a", "á", "a", "Á", "a", "B", "b", " ", "")
 )
 
-func hasEqualStrings(statement string, expected, actual answer) bool {
-	foldRows := func(a answer) answer {
+func hasEqualStrings(statement string, expected, actual response) bool {
+	foldRows := func(a response) response {
 		a.rows = slices.Clone(a.rows)
 		for i, row := range a.rows {
 			a.rows[i] = stringFolder.Replace(row)
 		}
 		return a
 	}
-	return deduplicationPattern.MatchString(statement) && compareAnswers(statement, foldRows(expected), foldRows(actual)) == verdictEqual
+	return deduplicationPattern.MatchString(statement) && compareResponses(statement, foldRows(expected), foldRows(actual)) == verdictEqual
 }
 
 // createUnindexedCopy copies the rows of the tables and views of mydb into tables without keys in the database unindexed.
-func createUnindexedCopy(t *testing.T, onMySQL func(string) answer) {
+func createUnindexedCopy(t *testing.T, onMySQL func(string) response) {
 	require.Zero(t, onMySQL("CREATE DATABASE unindexed").errorNumber)
 	for _, name := range onMySQL("SHOW TABLES").rows {
 		if name != "target_view" {
@@ -83,7 +83,7 @@ func listEquivalentStatements(statement string) []string {
 
 // findContradiction describes the conditions under which MySQL gives the answer actual for statement, or returns "" if it finds none.
 // None of them may change the result of a statement.
-func findContradiction(statement string, actual answer, onMySQL func(string) answer) string {
+func findContradiction(statement string, actual response, onMySQL func(string) response) string {
 	defer onMySQL("USE mydb")
 	defer onMySQL("SET optimizer_switch = DEFAULT")
 	for _, database := range []string{"mydb", "unindexed"} {
@@ -91,7 +91,7 @@ func findContradiction(statement string, actual answer, onMySQL func(string) ans
 		for _, switches := range optimizerSwitches {
 			onMySQL("SET optimizer_switch = DEFAULT, optimizer_switch = '" + switches + "'")
 			for index, equivalent := range listEquivalentStatements(statement) {
-				if other := executeAndRollBack(equivalent, onMySQL); compareAnswers(statement, other, actual) == verdictEqual || hasEqualStrings(statement, other, actual) {
+				if other := executeAndRollBack(equivalent, onMySQL); compareResponses(statement, other, actual) == verdictEqual || hasEqualStrings(statement, other, actual) {
 					return fmt.Sprintf("database %s, optimizer_switch %s, equivalent statement %d", database, switches, index)
 				}
 			}
@@ -101,7 +101,7 @@ func findContradiction(statement string, actual answer, onMySQL func(string) ans
 }
 
 // executeAndRollBack adds the rows of the table target to the answer for a write.
-func executeAndRollBack(statement string, execute func(string) answer) answer {
+func executeAndRollBack(statement string, execute func(string) response) response {
 	result := execute(statement)
 	if changePattern.MatchString(statement) {
 		if result.errorNumber == 0 {
@@ -115,10 +115,10 @@ func executeAndRollBack(statement string, execute func(string) answer) answer {
 // compareGenerated returns the number of statements for each verdict. It fails the test unless a verdict is among tolerated.
 func compareGenerated(t *testing.T, setup []string, statementCount int, generate func() string, tolerated ...verdict) map[verdict]int {
 	connection, client := resetMySQL(t, startMySQL(t)), enginetest.Start(t).Connect(t)
-	onMySQL := func(statement string) answer { return executeOnMySQL(t, connection, statement) }
-	onTransload := func(statement string) answer { return executeOnTransload(t, client, statement) }
+	onMySQL := func(statement string) response { return executeOnMySQL(t, connection, statement) }
+	onTransload := func(statement string) response { return executeOnTransload(t, client, statement) }
 	for _, statement := range append(setup, "SET autocommit = 0") {
-		require.Equal(t, verdictEqual, compareAnswers(statement, onMySQL(statement), onTransload(statement)), statement)
+		require.Equal(t, verdictEqual, compareResponses(statement, onMySQL(statement), onTransload(statement)), statement)
 	}
 	createUnindexedCopy(t, onMySQL)
 	tolerated = append(tolerated, verdictEqualStrings, verdictContradiction)
@@ -127,7 +127,7 @@ func compareGenerated(t *testing.T, setup []string, statementCount int, generate
 	for range statementCount {
 		query := generate()
 		expected, actual := executeAndRollBack(query, onMySQL), executeAndRollBack(query, onTransload)
-		result := compareAnswers(query, expected, actual)
+		result := compareResponses(query, expected, actual)
 		if result != verdictEqual && !slices.Contains(tolerated, result) {
 			if hasEqualStrings(query, expected, actual) {
 				result = verdictEqualStrings
@@ -150,7 +150,9 @@ func compareGenerated(t *testing.T, setup []string, statementCount int, generate
 
 func TestContradictionRequiresAnEqualAnswerOfMySQL(t *testing.T) {
 	const statement = "SELECT a FROM t GROUP BY a"
-	onMySQL := func(text string) answer { return answer{rows: []string{fmt.Sprint(strings.Contains(text, "RAND"))}} }
-	require.NotEmpty(t, findContradiction(statement, answer{rows: []string{"true"}}, onMySQL))
-	require.Empty(t, findContradiction(statement, answer{rows: []string{"other"}}, onMySQL))
+	onMySQL := func(text string) response {
+		return response{rows: []string{fmt.Sprint(strings.Contains(text, "RAND"))}}
+	}
+	require.NotEmpty(t, findContradiction(statement, response{rows: []string{"true"}}, onMySQL))
+	require.Empty(t, findContradiction(statement, response{rows: []string{"other"}}, onMySQL))
 }

@@ -33,15 +33,15 @@ var (
 	orderedPattern     = regexp.MustCompile(`(?is)order\s+by[^)]*$`)
 )
 
-// answer is what a server returned for a statement.
-type answer struct {
+// response is what a server returned for a statement.
+type response struct {
 	errorNumber  uint16
 	message      string
 	rows         []string
 	affectedRows int64
 }
 
-func (a answer) String() string {
+func (a response) String() string {
 	if a.errorNumber != 0 {
 		return fmt.Sprintf("error %d: %.150s", a.errorNumber, a.message)
 	}
@@ -53,8 +53,8 @@ type verdict string
 
 const (
 	verdictEqual verdict = "equal"
-	// verdictRefused is error 1235 where MySQL answers.
-	verdictRefused verdict = "refused with 1235"
+	// verdictRejected is error 1235 where MySQL answers.
+	verdictRejected verdict = "refused with 1235"
 	// verdictOtherNumber is an error on both sides.
 	verdictOtherNumber verdict = "another error number"
 	// verdictInvalid is an answer to a statement that MySQL rejects. The suites use many extensions of go-mysql-server.
@@ -63,7 +63,7 @@ const (
 	verdictDifferent verdict = "different"
 )
 
-func compareAnswers(statement string, expected, actual answer) verdict {
+func compareResponses(statement string, expected, actual response) verdict {
 	switch {
 	case expected.errorNumber != 0 && actual.errorNumber == expected.errorNumber:
 		return verdictEqual
@@ -72,7 +72,7 @@ func compareAnswers(statement string, expected, actual answer) verdict {
 	case expected.errorNumber != 0:
 		return verdictInvalid
 	case actual.errorNumber == sqlerror.NotSupportedYet:
-		return verdictRefused
+		return verdictRejected
 	case actual.errorNumber != 0, changePattern.MatchString(statement) && expected.affectedRows != actual.affectedRows,
 		!slices.Equal(slices.Sorted(slices.Values(expected.rows)), slices.Sorted(slices.Values(actual.rows))):
 		return verdictDifferent
@@ -82,7 +82,7 @@ func compareAnswers(statement string, expected, actual answer) verdict {
 	return verdictEqual
 }
 
-func executeOnMySQL(t *testing.T, connection *sql.Conn, statement string) (result answer) {
+func executeOnMySQL(t *testing.T, connection *sql.Conn, statement string) (result response) {
 	ctx, cancel := context.WithTimeout(t.Context(), statementTimeout)
 	defer cancel()
 	var err error
@@ -93,8 +93,8 @@ func executeOnMySQL(t *testing.T, connection *sql.Conn, statement string) (resul
 	} else {
 		err = execErr
 	}
-	if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
-		return answer{errorNumber: refusal.Number, message: refusal.Message}
+	if rejection, ok := errors.AsType[*mysql.MySQLError](err); ok {
+		return response{errorNumber: rejection.Number, message: rejection.Message}
 	}
 	require.NoError(t, err, statement)
 	return result
@@ -142,16 +142,16 @@ func normalizeValue(text string) string {
 	return text
 }
 
-func executeOnTransload(t *testing.T, client *enginetest.Client, statement string) answer {
+func executeOnTransload(t *testing.T, client *enginetest.Client, statement string) response {
 	ctx, cancel := context.WithTimeout(t.Context(), statementTimeout)
 	defer cancel()
 	result, err := client.Run(ctx, statement)
 	if err != nil {
-		refusal, ok := sqlerror.As(err)
+		rejection, ok := sqlerror.As(err)
 		require.True(t, ok, "%s: %v has no MySQL number", statement, err)
-		return answer{errorNumber: refusal.Number, message: refusal.Message}
+		return response{errorNumber: rejection.Number, message: rejection.Message}
 	}
-	converted := answer{affectedRows: int64(result.AffectedRows)}
+	converted := response{affectedRows: int64(result.AffectedRows)}
 	for _, row := range result.Rows {
 		texts := make([]string, len(row))
 		for i, value := range row {
@@ -213,10 +213,10 @@ func runScript(t *testing.T, server *mysqltest.Server, current script, counts ma
 			continue
 		}
 		actual := executeOnTransload(t, client, statement)
-		result, expected := verdictRefused, answer{}
+		result, expected := verdictRejected, response{}
 		if isRead || actual.errorNumber != sqlerror.NotSupportedYet {
 			expected = executeOnMySQL(t, connection, statement)
-			result = compareAnswers(statement, expected, actual)
+			result = compareResponses(statement, expected, actual)
 		} else {
 			hasSkippedWrite = true
 		}
@@ -228,7 +228,7 @@ func runScript(t *testing.T, server *mysqltest.Server, current script, counts ma
 			continue
 		}
 		reason := findReason(knownDifferences[result], statement)
-		if reason == "" && result != verdictRefused {
+		if reason == "" && result != verdictRejected {
 			t.Errorf("%s without a reason: %s\nexpected %s\nactual   %s", result, statement, expected, actual)
 		}
 		t.Logf("%s | %s | %.400s | %s | %s", result, reason, strings.Join(strings.Fields(statement), " "), expected, actual)
@@ -257,9 +257,9 @@ func TestSuitesAgreeWithMySQL(t *testing.T) {
 }
 
 func TestComparisonDetectsDifferences(t *testing.T) {
-	rows := answer{rows: []string{"1", "2"}}
-	require.Equal(t, verdictDifferent, compareAnswers("SELECT a FROM t", rows, answer{rows: []string{"1", "3"}}))
-	require.Equal(t, verdictDifferent, compareAnswers("SELECT a FROM t", rows, answer{errorNumber: sqlerror.UnknownError}))
-	require.Equal(t, verdictDifferent, compareAnswers("DELETE FROM t", answer{affectedRows: 1}, answer{}))
-	require.Equal(t, verdictTies, compareAnswers("SELECT a FROM t ORDER BY a", rows, answer{rows: []string{"2", "1"}}))
+	rows := response{rows: []string{"1", "2"}}
+	require.Equal(t, verdictDifferent, compareResponses("SELECT a FROM t", rows, response{rows: []string{"1", "3"}}))
+	require.Equal(t, verdictDifferent, compareResponses("SELECT a FROM t", rows, response{errorNumber: sqlerror.UnknownError}))
+	require.Equal(t, verdictDifferent, compareResponses("DELETE FROM t", response{affectedRows: 1}, response{}))
+	require.Equal(t, verdictTies, compareResponses("SELECT a FROM t ORDER BY a", rows, response{rows: []string{"2", "1"}}))
 }

@@ -33,9 +33,9 @@ func (s nameScope) withOwn(own []string) nameScope {
 
 func (g *nameGenerator) writeName(s nameScope) string {
 	if len(s.outer) > 0 && g.IntN(3) == 0 {
-		return g.chooseRandom(s.outer...)
+		return g.selectRandom(s.outer...)
 	}
-	return g.chooseRandom(s.own...)
+	return g.selectRandom(s.own...)
 }
 
 func (g *nameGenerator) writeOperand(s nameScope) string {
@@ -43,7 +43,7 @@ func (g *nameGenerator) writeOperand(s nameScope) string {
 	case choice == 0:
 		return fmt.Sprintf("(%d + 0)", g.IntN(4))
 	case choice < 3:
-		return "(" + g.writeName(s) + g.chooseRandom(" + ", " - ") + g.chooseRandom("1", g.writeName(s)) + ")"
+		return "(" + g.writeName(s) + g.selectRandom(" + ", " - ") + g.selectRandom("1", g.writeName(s)) + ")"
 	case choice < 5 && s.depth > 0:
 		inner, from := g.writeFrom(s.enterSubquery())
 		return "(SELECT " + g.writeAggregate(inner) + " FROM " + from + g.writeWhere(inner) + ")"
@@ -52,20 +52,20 @@ func (g *nameGenerator) writeOperand(s nameScope) string {
 }
 
 func (g *nameGenerator) writeAggregate(s nameScope) string {
-	argument := g.chooseRandom(s.own...) + g.chooseRandom("", "", " + "+g.writeName(s))
-	return g.chooseRandom("COUNT(*)", "COUNT(1)", "SUM("+argument+")", "MAX("+argument+")", "MIN("+argument+")", "COUNT(DISTINCT "+argument+")")
+	argument := g.selectRandom(s.own...) + g.selectRandom("", "", " + "+g.writeName(s))
+	return g.selectRandom("COUNT(*)", "COUNT(1)", "SUM("+argument+")", "MAX("+argument+")", "MIN("+argument+")", "COUNT(DISTINCT "+argument+")")
 }
 
 func (g *nameGenerator) writePredicate(s nameScope) string {
 	switch choice := g.IntN(10); {
 	case choice == 0:
-		return "(" + g.writePredicate(s) + g.chooseRandom(" AND ", " OR ") + g.writePredicate(s) + ")"
+		return "(" + g.writePredicate(s) + g.selectRandom(" AND ", " OR ") + g.writePredicate(s) + ")"
 	case choice == 1 && s.depth > 0:
-		return g.chooseRandom("", "NOT ") + "EXISTS (" + g.writeBlock(s.enterSubquery(), 1) + ")"
+		return g.selectRandom("", "NOT ") + "EXISTS (" + g.writeBlock(s.enterSubquery(), 1) + ")"
 	case choice == 2 && s.depth > 0:
-		return g.writeName(s) + g.chooseRandom(" IN (", " NOT IN (") + g.writeBlock(s.enterSubquery(), 1) + ")"
+		return g.writeName(s) + g.selectRandom(" IN (", " NOT IN (") + g.writeBlock(s.enterSubquery(), 1) + ")"
 	}
-	return g.writeName(s) + g.chooseRandom(" = ", " < ", " >= ", " <> ") + g.writeOperand(s)
+	return g.writeName(s) + g.selectRandom(" = ", " < ", " >= ", " <> ") + g.writeOperand(s)
 }
 
 func (g *nameGenerator) writeWhere(s nameScope) string {
@@ -81,7 +81,7 @@ func (g *nameGenerator) writeRelation(s nameScope) string {
 	if s.depth > 0 && g.IntN(6) == 0 {
 		return "(" + g.writeBlock(nameScope{outer: s.outer, depth: s.depth - 1}, 3) + ")"
 	}
-	return g.chooseRandom("keyed", "composite", "unkeyed", "plain_view", "join_view")
+	return g.selectRandom("keyed", "composite", "unkeyed", "plain_view", "join_view")
 }
 
 // writeFrom returns the scope with the columns of the clause. Its aliases may hide those of enclosing blocks.
@@ -91,7 +91,7 @@ func (g *nameGenerator) writeFrom(s nameScope) (_ nameScope, text string) {
 	text, s.own = g.writeRelation(s)+" "+aliases[0], listColumns(aliases[0])
 	unqualified := []string{"a", "b", "c"}
 	for i := 1; i < 3 && g.IntN(5) < 2; i++ {
-		kind, right := g.chooseRandom(" JOIN ", " LEFT JOIN ", " RIGHT JOIN "), g.writeRelation(s)+" "+aliases[i]
+		kind, right := g.selectRandom(" JOIN ", " LEFT JOIN ", " RIGHT JOIN "), g.writeRelation(s)+" "+aliases[i]
 		left := s.own
 		s.own = slices.Concat(s.own, listColumns(aliases[i]))
 		switch choice := g.IntN(6); {
@@ -102,7 +102,7 @@ func (g *nameGenerator) writeFrom(s nameScope) (_ nameScope, text string) {
 			unqualified = unqualified[:min(len(unqualified), 1+g.IntN(2))]
 			text += kind + right + " USING (" + strings.Join(unqualified, ", ") + ")"
 		default:
-			text, unqualified = text+kind+right+" ON "+g.chooseRandom(left...)+" = "+g.chooseRandom(listColumns(aliases[i])...), nil
+			text, unqualified = text+kind+right+" ON "+g.selectRandom(left...)+" = "+g.selectRandom(listColumns(aliases[i])...), nil
 		}
 	}
 	s.own = slices.Concat(s.own, unqualified, unqualified)
@@ -117,7 +117,7 @@ func (g *nameGenerator) writeBlock(s nameScope, columnCount int) string {
 	// After grouping, visible holds what the groups determine.
 	visible, groupBy := s, ""
 	if shape < 3 {
-		keys := []string{g.chooseRandom(s.own...), g.chooseRandom(s.own...)}[:1+g.IntN(2)]
+		keys := []string{g.selectRandom(s.own...), g.selectRandom(s.own...)}[:1+g.IntN(2)]
 		visible, groupBy = s.withOwn(append(keys, g.writeAggregate(s))), " GROUP BY "+strings.Join(keys, ", ")
 	}
 	items, selected := make([]string, columnCount), slices.Clone(names[:columnCount])
@@ -133,7 +133,7 @@ func (g *nameGenerator) writeBlock(s nameScope, columnCount int) string {
 		groupBy = " GROUP BY " + strings.Join([]string{"1", names[1], "3"}[:columnCount], ", ")
 	}
 	// MySQL 8.4 may apply DISTINCT before a HAVING that reads a group key which is not selected.
-	hasHaving, modifier := g.IntN(2) == 0, g.chooseRandom("", "", "", "DISTINCT ")
+	hasHaving, modifier := g.IntN(2) == 0, g.selectRandom("", "", "", "DISTINCT ")
 	if hasHaving && shape < 3 {
 		modifier = ""
 	}
@@ -145,7 +145,7 @@ func (g *nameGenerator) writeBlock(s nameScope, columnCount int) string {
 		text += " HAVING " + g.writePredicate(s.withOwn(selected))
 	}
 	if len(s.outer) == 0 && columnCount == 3 && g.IntN(2) == 0 {
-		text += " ORDER BY " + g.writeOperand(s.withOwn(selected)) + g.chooseRandom("", " DESC") + ", 1, 2, 3" + g.chooseRandom("", " LIMIT 3")
+		text += " ORDER BY " + g.writeOperand(s.withOwn(selected)) + g.selectRandom("", " DESC") + ", 1, 2, 3" + g.selectRandom("", " LIMIT 3")
 	}
 	return text
 }
@@ -154,17 +154,17 @@ func (g *nameGenerator) writeBlock(s nameScope, columnCount int) string {
 func (g *nameGenerator) writeWrite() string {
 	target := nameScope{own: append(listColumns("t"), "a", "b", "c"), depth: 1}
 	joined := nameScope{own: slices.Concat(listColumns("t"), listColumns("k")), depth: 1}
-	relation := g.chooseRandom("target", "target_view")
+	relation := g.selectRandom("target", "target_view")
 	switch g.IntN(6) {
 	case 0:
 		return "UPDATE " + relation + " t SET b = " + g.writeOperand(target) + ", t.c = " + g.writeOperand(target) + g.writeWhere(target)
 	case 1:
 		return "DELETE t FROM " + relation + " t" + g.writeWhere(target)
 	case 2:
-		return "UPDATE target t" + g.chooseRandom(" JOIN ", " LEFT JOIN ") + g.chooseRandom("keyed", "plain_view") + " k " + g.chooseRandom("USING (a)", "ON k.a = t.b") +
+		return "UPDATE target t" + g.selectRandom(" JOIN ", " LEFT JOIN ") + g.selectRandom("keyed", "plain_view") + " k " + g.selectRandom("USING (a)", "ON k.a = t.b") +
 			" SET t.c = " + g.writeOperand(joined) + g.writeWhere(joined)
 	case 3:
-		return "UPDATE target t SET c = (SELECT " + g.chooseRandom("COUNT(*)", "SUM(k.c)") + " FROM (SELECT * FROM target) k WHERE " + g.writePredicate(joined) + ")"
+		return "UPDATE target t SET c = (SELECT " + g.selectRandom("COUNT(*)", "SUM(k.c)") + " FROM (SELECT * FROM target) k WHERE " + g.writePredicate(joined) + ")"
 	case 4:
 		source := nameScope{own: listColumns("k"), depth: 1}
 		return "INSERT INTO " + relation + " (a, b) SELECT COALESCE(" + g.writeOperand(source) + ", 9), " + g.writeOperand(source) + " FROM large k" +
@@ -185,10 +185,10 @@ func (g *nameGenerator) writeStatement() string {
 		return g.writeWrite()
 	case choice == 2:
 		s, from := g.writeFrom(nameScope{depth: 1})
-		return "SELECT " + g.chooseRandom("*", "*", s.own[0][:2]+"*") + " FROM " + from + g.writeWhere(s)
+		return "SELECT " + g.selectRandom("*", "*", s.own[0][:2]+"*") + " FROM " + from + g.writeWhere(s)
 	case choice == 3:
-		return "(" + g.writeBlock(nameScope{depth: 1}, 3) + g.chooseRandom(") UNION (", ") UNION ALL (") + g.writeBlock(nameScope{}, 3) + ") ORDER BY " +
-			g.chooseRandom("a", "b DESC", "a + c") + ", 1, 2, 3"
+		return "(" + g.writeBlock(nameScope{depth: 1}, 3) + g.selectRandom(") UNION (", ") UNION ALL (") + g.writeBlock(nameScope{}, 3) + ") ORDER BY " +
+			g.selectRandom("a", "b DESC", "a + c") + ", 1, 2, 3"
 	}
 	return g.writeBlock(nameScope{depth: g.IntN(3)}, 3)
 }
@@ -198,7 +198,7 @@ func TestGeneratedNamesAgreeWithMySQL(t *testing.T) {
 	g := nameGenerator{generator{Rand: rand.New(rand.NewPCG(*randomSeed, 1))}}
 	setup := append(g.listSetup(), "CREATE VIEW target_view (a, c, b) AS SELECT a, b, c FROM target WHERE a <> 1")
 	// A statement with several faults may report another of them.
-	counts := compareGenerated(t, setup, *queryCount, g.writeStatement, verdictRefused, verdictOtherNumber, verdictInvalid)
+	counts := compareGenerated(t, setup, *queryCount, g.writeStatement, verdictRejected, verdictOtherNumber, verdictInvalid)
 	require.Less(t, counts[verdictInvalid], *queryCount/300)
 	require.Greater(t, counts[verdictEqual], *queryCount*85/100)
 	require.Less(t, counts[invalidStatements], *queryCount/2)

@@ -26,7 +26,7 @@ func (g *nestingGenerator) createAlias() string {
 
 func (g *nestingGenerator) writeStoredTable() (text, alias string) {
 	alias = g.createAlias()
-	return g.chooseRandom("keyed", "keyed", "composite", "unkeyed", "plain_view") + " " + alias, alias
+	return g.selectRandom("keyed", "keyed", "composite", "unkeyed", "plain_view") + " " + alias, alias
 }
 
 // writeCorrelation compares a column of own with one of outer, or with a constant if there is no enclosing block.
@@ -35,7 +35,7 @@ func (g *nestingGenerator) writeCorrelation(own, outer []string) string {
 	if len(outer) > 0 {
 		operand = g.writeColumn(outer)
 	}
-	return g.writeColumn(own) + g.chooseRandom(" = ", " = ", " >= ", " <= ", " <> ") + operand
+	return g.writeColumn(own) + g.selectRandom(" = ", " = ", " >= ", " <= ", " <> ") + operand
 }
 
 // writeNestedCondition returns a condition with a subquery.
@@ -43,13 +43,13 @@ func (g *nestingGenerator) writeNestedCondition(own, outer []string, depth int) 
 	visible := slices.Concat(own, outer)
 	switch g.IntN(3) {
 	case 0:
-		return g.chooseRandom("", "NOT ") + "EXISTS (" + g.writeBlock(visible, depth, g.writeRowItems) + ")"
+		return g.selectRandom("", "NOT ") + "EXISTS (" + g.writeBlock(visible, depth, g.writeRowItems) + ")"
 	case 1:
 		// MySQL 8.4 loses rows if the subquery of IN selects a plain column of a correlated derived table.
-		return g.writeColumn(own) + g.chooseRandom(" IN (", " IN (", " NOT IN (", " >= ANY (") +
+		return g.writeColumn(own) + g.selectRandom(" IN (", " IN (", " NOT IN (", " >= ANY (") +
 			g.writeBlock(visible, depth, func(own []string, _ string) (string, string) { return g.writeColumn(own) + " + 0", "" }) + ")"
 	}
-	return g.writeColumn(own) + g.chooseRandom(" <= ", " = ") + g.writeScalarSubquery(visible, depth)
+	return g.writeColumn(own) + g.selectRandom(" <= ", " = ") + g.writeScalarSubquery(visible, depth)
 }
 
 func (g *nestingGenerator) writeScalarSubquery(outer []string, depth int) string {
@@ -58,7 +58,7 @@ func (g *nestingGenerator) writeScalarSubquery(outer []string, depth int) string
 		if g.IntN(4) == 0 {
 			return sum, " ORDER BY 1 DESC LIMIT 1"
 		}
-		return g.chooseRandom("COUNT(", "SUM(", "MAX(") + sum + ")", ""
+		return g.selectRandom("COUNT(", "SUM(", "MAX(") + sum + ")", ""
 	}) + ")"
 }
 
@@ -73,14 +73,14 @@ func (g *nestingGenerator) writeRowItems(own []string, value string) (items, cla
 	case shape == 2:
 		return fmt.Sprintf("%s AS a, COUNT(*) OVER (ORDER BY %s) AS b, %s AS c", first, second, value), ""
 	}
-	return fmt.Sprintf("%s%s AS a, %s AS b, %s AS c", g.chooseRandom("", "", "", "DISTINCT "), first, second, value), g.chooseRandom("", "", "", " ORDER BY 1 DESC, 2, 3 LIMIT 3")
+	return fmt.Sprintf("%s%s AS a, %s AS b, %s AS c", g.selectRandom("", "", "", "DISTINCT "), first, second, value), g.selectRandom("", "", "", " ORDER BY 1 DESC, 2, 3 LIMIT 3")
 }
 
 // writeDerivedQuery returns a query in parentheses with the columns a, b and c.
 func (g *nestingGenerator) writeDerivedQuery(outer []string, depth int) string {
 	query := "(" + g.writeBlock(outer, depth, g.writeRowItems) + ")"
 	if g.IntN(8) == 0 {
-		return "((" + g.writeBlock(outer, 0, g.writeRowItems) + ")" + g.chooseRandom(" UNION ", " UNION ALL ") + query + ")"
+		return "((" + g.writeBlock(outer, 0, g.writeRowItems) + ")" + g.selectRandom(" UNION ", " UNION ALL ") + query + ")"
 	}
 	return query
 }
@@ -90,7 +90,7 @@ func (g *nestingGenerator) writeBlock(outer []string, depth int, writeItems func
 	from, stored := g.writeStoredTable()
 	own, nested := []string{stored}, g.createAlias()
 	join := func(table string) {
-		from += g.chooseRandom(" JOIN ", " LEFT JOIN ") + table + " " + nested + " ON " + g.chooseRandom("TRUE", g.writeCorrelation([]string{nested}, slices.Concat(own, outer)))
+		from += g.selectRandom(" JOIN ", " LEFT JOIN ") + table + " " + nested + " ON " + g.selectRandom("TRUE", g.writeCorrelation([]string{nested}, slices.Concat(own, outer)))
 		own = append(own, nested, nested)
 	}
 	var with, value, condition string
@@ -106,14 +106,14 @@ func (g *nestingGenerator) writeBlock(outer []string, depth int, writeItems func
 	case shape < 7:
 		if g.IntN(4) == 0 {
 			table, alias := g.writeStoredTable()
-			from += g.chooseRandom(", "+table, " JOIN "+table+" ON "+g.writeCorrelation([]string{alias}, own))
+			from += g.selectRandom(", "+table, " JOIN "+table+" ON "+g.writeCorrelation([]string{alias}, own))
 			own = append(own, alias)
 		}
 		join("LATERAL " + g.writeDerivedQuery(slices.Concat(own, outer), depth-1))
 	case shape == 7:
 		value = g.writeScalarSubquery(slices.Concat(own, outer), depth-1)
 	default:
-		condition = " WHERE " + g.writeNestedCondition(own, outer, depth-1) + g.chooseRandom("", " AND "+g.writeCorrelation(own, outer))
+		condition = " WHERE " + g.writeNestedCondition(own, outer, depth-1) + g.selectRandom("", " AND "+g.writeCorrelation(own, outer))
 	}
 	if value == "" {
 		value = g.writeColumn(slices.Concat(own, outer))
@@ -132,7 +132,7 @@ func (g *nestingGenerator) writeNestedStatement() string {
 	case 0:
 		return "DELETE t FROM target t WHERE " + g.writeNestedCondition(own, nil, depth)
 	case 1:
-		return "UPDATE target t SET t.c = " + g.writeScalarSubquery(own, depth) + g.chooseRandom("", " WHERE "+g.writeNestedCondition(own, nil, 1))
+		return "UPDATE target t SET t.c = " + g.writeScalarSubquery(own, depth) + g.selectRandom("", " WHERE "+g.writeNestedCondition(own, nil, 1))
 	case 2, 3, 4:
 		return "SELECT t.a, " + g.writeScalarSubquery(own, depth) + " FROM keyed t"
 	}

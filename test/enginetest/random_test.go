@@ -34,10 +34,10 @@ type generator struct {
 	aliasCount int
 }
 
-func (g *generator) chooseRandom(choices ...string) string { return choices[g.IntN(len(choices))] }
+func (g *generator) selectRandom(choices ...string) string { return choices[g.IntN(len(choices))] }
 
 func (g *generator) writeColumn(aliases []string) string {
-	return g.chooseRandom(aliases...) + "." + g.chooseRandom("a", "b", "c")
+	return g.selectRandom(aliases...) + "." + g.selectRandom("a", "b", "c")
 }
 
 // writeValue and the other methods take the aliases of the query block, those of the enclosing blocks, and the remaining depth.
@@ -46,10 +46,10 @@ func (g *generator) writeValue(own, outer []string, depth int) string {
 	case choice < 3:
 		return fmt.Sprint(g.IntN(5))
 	case choice < 5:
-		return fmt.Sprintf(g.chooseRandom("(%s + 1)", "COALESCE(%s, 2)"), g.writeColumn(own))
+		return fmt.Sprintf(g.selectRandom("(%s + 1)", "COALESCE(%s, 2)"), g.writeColumn(own))
 	case choice == 5 && depth > 0:
 		from, inner := g.writeSource(slices.Concat(own, outer), depth-1)
-		return fmt.Sprintf("(SELECT %s(%s) FROM %s)", g.chooseRandom("MAX", "MIN", "COUNT"), g.writeColumn(inner), from)
+		return fmt.Sprintf("(SELECT %s(%s) FROM %s)", g.selectRandom("MAX", "MIN", "COUNT"), g.writeColumn(inner), from)
 	case choice < 11 && len(outer) > 0:
 		return g.writeColumn(outer)
 	}
@@ -63,24 +63,24 @@ func (g *generator) writeCondition(own, outer []string, depth int) string {
 	}
 	switch choice := g.IntN(16); {
 	case choice < 4:
-		return "(" + g.writeCondition(own, outer, depth) + g.chooseRandom(" AND ", " AND ", " OR ") + g.writeCondition(own, outer, 0) + ")"
+		return "(" + g.writeCondition(own, outer, depth) + g.selectRandom(" AND ", " AND ", " OR ") + g.writeCondition(own, outer, 0) + ")"
 	case choice < 6:
-		return left + g.chooseRandom(" IS NULL", " IS NOT NULL", " IN (1, 3)", " NOT IN (0, 2)", " BETWEEN 1 AND 3", "")
+		return left + g.selectRandom(" IS NULL", " IS NOT NULL", " IN (1, 3)", " NOT IN (0, 2)", " BETWEEN 1 AND 3", "")
 	case choice < 8 && depth > 0:
-		return g.chooseRandom("", "NOT ") + "EXISTS (" + g.writeQuery(slices.Concat(own, outer), depth-1, 1) + ")"
+		return g.selectRandom("", "NOT ") + "EXISTS (" + g.writeQuery(slices.Concat(own, outer), depth-1, 1) + ")"
 	case choice < 10 && depth > 0:
-		return left + g.chooseRandom(" IN (", " IN (", " NOT IN (", " > ANY (") + g.writeQuery(slices.Concat(own, outer), depth-1, 1) + ")"
+		return left + g.selectRandom(" IN (", " IN (", " NOT IN (", " > ANY (") + g.writeQuery(slices.Concat(own, outer), depth-1, 1) + ")"
 	}
-	return left + g.chooseRandom(" = ", " = ", " = ", " < ", " >= ", " <> ", " <=> ") + g.writeValue(own, outer, depth)
+	return left + g.selectRandom(" = ", " = ", " = ", " < ", " >= ", " <> ", " <=> ") + g.writeValue(own, outer, depth)
 }
 
 func (g *generator) writeTable(depth int) (text, alias string) {
 	g.aliasCount++
 	alias = fmt.Sprint("r", g.aliasCount)
 	if depth > 0 && g.IntN(5) == 0 {
-		return "(" + g.writeQuery(nil, depth-1, 3) + g.chooseRandom("", "", " ORDER BY 1 DESC, 2, 3 LIMIT 3") + ") " + alias, alias
+		return "(" + g.writeQuery(nil, depth-1, 3) + g.selectRandom("", "", " ORDER BY 1 DESC, 2, 3 LIMIT 3") + ") " + alias, alias
 	}
-	return g.chooseRandom("keyed", "keyed", "composite", "composite", "unkeyed", "unkeyed", "large", "vacant", "plain_view", "join_view", "common", "common") + " " + alias, alias
+	return g.selectRandom("keyed", "keyed", "composite", "composite", "unkeyed", "unkeyed", "large", "vacant", "plain_view", "join_view", "common", "common") + " " + alias, alias
 }
 
 // writeSource returns the text after FROM, up to the end of WHERE, and its aliases.
@@ -94,13 +94,13 @@ func (g *generator) writeJoins(first string, outer []string, depth int) (text st
 	own = []string{first}
 	for len(own) < 2+min(depth, 1) && g.IntN(5) < 2 {
 		table, alias := g.writeTable(depth)
-		kind := g.chooseRandom(" JOIN ", " JOIN ", " LEFT JOIN ", " LEFT JOIN ", " RIGHT JOIN ")
+		kind := g.selectRandom(" JOIN ", " JOIN ", " LEFT JOIN ", " LEFT JOIN ", " RIGHT JOIN ")
 		if depth > 0 && kind != " RIGHT JOIN " && g.IntN(12) == 0 {
 			table = "LATERAL (" + g.writeQuery(own, depth-1, 3) + ") " + alias
 		}
 		condition := g.writeColumn(own) + " = " + g.writeColumn([]string{alias})
 		if own = append(own, alias); g.IntN(2) == 0 {
-			condition = g.chooseRandom("", condition+" AND ") + g.writeCondition(own, outer, g.IntN(depth+1)/2)
+			condition = g.selectRandom("", condition+" AND ") + g.writeCondition(own, outer, g.IntN(depth+1)/2)
 		}
 		text += kind + table + " ON " + condition
 	}
@@ -130,9 +130,9 @@ func (g *generator) writeQuery(outer []string, depth, columnCount int) string {
 		switch {
 		case shape == 0 && i == 0:
 			items[i] = g.writeColumn(own)
-			suffix = " GROUP BY " + items[i] + g.chooseRandom("", " HAVING COUNT(*) > 1")
+			suffix = " GROUP BY " + items[i] + g.selectRandom("", " HAVING COUNT(*) > 1")
 		case shape <= 1:
-			items[i] = g.chooseRandom("COUNT(", "SUM(", "MAX(", "MIN(") + g.writeColumn(own) + ")"
+			items[i] = g.selectRandom("COUNT(", "SUM(", "MAX(", "MIN(") + g.writeColumn(own) + ")"
 		case shape == 3:
 			// The columns of one table have distinct names without aliases.
 			items[i] = own[0] + "." + "abc"[i:i+1]
@@ -150,9 +150,9 @@ func (g *generator) writeQuery(outer []string, depth, columnCount int) string {
 			// MySQL 8.4 keeps rows from one evaluation of a correlated EXCEPT to the next.
 			operators = operators[:2]
 		}
-		suffix = g.chooseRandom(operators...) + g.writeQuery(outer, depth-1, columnCount)
+		suffix = g.selectRandom(operators...) + g.writeQuery(outer, depth-1, columnCount)
 	}
-	return "SELECT " + g.chooseRandom("", "", "", "DISTINCT ") + strings.Join(items, ", ") + " FROM " + from + suffix
+	return "SELECT " + g.selectRandom("", "", "", "DISTINCT ") + strings.Join(items, ", ") + " FROM " + from + suffix
 }
 
 func (g *generator) listSetup() []string {
@@ -166,7 +166,7 @@ func (g *generator) listSetup() []string {
 	}
 	for _, table := range []string{"keyed", "composite", "unkeyed", "target", "large", "large", "large"} {
 		for range 6 {
-			value := func() string { return g.chooseRandom("0", "1", "2", "3", "4", "NULL") }
+			value := func() string { return g.selectRandom("0", "1", "2", "3", "4", "NULL") }
 			first := value()
 			if table == "large" {
 				first = fmt.Sprint(g.IntN(30))
@@ -179,7 +179,7 @@ func (g *generator) listSetup() []string {
 
 func (g *generator) writeStatement() string {
 	g.aliasCount = 0
-	query := g.chooseRandom(commonTables...) + " " + g.writeQuery(nil, 1+g.IntN(2), 3) + g.chooseRandom("", "", " ORDER BY 1, 2, 3", " ORDER BY 1 DESC, 2 DESC, 3 DESC LIMIT 1, 3")
+	query := g.selectRandom(commonTables...) + " " + g.writeQuery(nil, 1+g.IntN(2), 3) + g.selectRandom("", "", " ORDER BY 1, 2, 3", " ORDER BY 1 DESC, 2 DESC, 3 DESC LIMIT 1, 3")
 	if g.IntN(6) == 0 {
 		return strings.ReplaceAll(g.writeChange(), "common", "keyed")
 	}
@@ -189,6 +189,6 @@ func (g *generator) writeStatement() string {
 func TestGeneratedQueriesAgreeWithMySQL(t *testing.T) {
 	t.Parallel()
 	g := generator{Rand: rand.New(rand.NewPCG(*randomSeed, 0))}
-	counts := compareGenerated(t, g.listSetup(), *queryCount, g.writeStatement, verdictRefused)
+	counts := compareGenerated(t, g.listSetup(), *queryCount, g.writeStatement, verdictRejected)
 	require.Greater(t, counts[verdictEqual], *queryCount*95/100)
 }

@@ -75,18 +75,18 @@ const typedIndexes = ", KEY (i, s(2)), KEY (u), KEY (n DESC), KEY (f), KEY (b), 
 // typeGenerator writes shallow joins, subqueries, set operations, groupings, windows and writes over columns of many types.
 type typeGenerator struct{ generator }
 
-func (g *typeGenerator) chooseAlternative(alternatives string) string {
-	return g.chooseRandom(strings.Split(alternatives, "|")...)
+func (g *typeGenerator) selectAlternative(alternatives string) string {
+	return g.selectRandom(strings.Split(alternatives, "|")...)
 }
 
-func (g *typeGenerator) chooseFamily() typeFamily {
+func (g *typeGenerator) selectFamily() typeFamily {
 	return typedColumns[g.IntN(len(typedColumns))].family
 }
 
-// chooseRelatedFamily usually returns family.
-func (g *typeGenerator) chooseRelatedFamily(family typeFamily) typeFamily {
+// selectRelatedFamily usually returns family.
+func (g *typeGenerator) selectRelatedFamily(family typeFamily) typeFamily {
 	if g.IntN(10) == 0 {
-		return g.chooseFamily()
+		return g.selectFamily()
 	}
 	return family
 }
@@ -94,26 +94,26 @@ func (g *typeGenerator) chooseRelatedFamily(family typeFamily) typeFamily {
 func (g *typeGenerator) writeTypedColumn(family typeFamily, aliases ...string) string {
 	for {
 		if column := typedColumns[g.IntN(len(typedColumns))]; column.family == family {
-			return g.chooseRandom(aliases...) + "." + column.name
+			return g.selectRandom(aliases...) + "." + column.name
 		}
 	}
 }
 
 func (g *typeGenerator) writeConstant(family typeFamily) string {
-	return g.chooseAlternative(familyForms[family].constants)
+	return g.selectAlternative(familyForms[family].constants)
 }
 
 func (g *typeGenerator) writeExpression(family typeFamily, aliases ...string) string {
 	column := g.writeTypedColumn(family, aliases...)
 	switch g.IntN(10) {
 	case 0:
-		function := strings.Replace(g.chooseAlternative(familyForms[family].functions), "$", column, 1)
+		function := strings.Replace(g.selectAlternative(familyForms[family].functions), "$", column, 1)
 		return strings.Replace(function, "$)", g.writeTypedColumn(family, aliases...)+")", 1)
 	case 1:
-		return strings.ReplaceAll(g.chooseAlternative(columnExpressions[family]), "@", g.chooseRandom(aliases...))
+		return strings.ReplaceAll(g.selectAlternative(columnExpressions[family]), "@", g.selectRandom(aliases...))
 	case 2:
-		function := g.chooseRandom("COALESCE(", "IFNULL(", "NULLIF(", "GREATEST(", "IF("+aliases[0]+".id > 3, ")
-		return function + column + ", " + g.chooseRandom(g.writeConstant(family), g.writeTypedColumn(family, aliases...)) + ")"
+		function := g.selectRandom("COALESCE(", "IFNULL(", "NULLIF(", "GREATEST(", "IF("+aliases[0]+".id > 3, ")
+		return function + column + ", " + g.selectRandom(g.writeConstant(family), g.writeTypedColumn(family, aliases...)) + ")"
 	}
 	return column
 }
@@ -121,22 +121,22 @@ func (g *typeGenerator) writeExpression(family typeFamily, aliases ...string) st
 func (g *typeGenerator) writeRelation() (text, alias string) {
 	g.aliasCount++
 	alias = fmt.Sprint("r", g.aliasCount)
-	return g.chooseRandom("indexed", "indexed", "unindexed", "variant") + " " + alias, alias
+	return g.selectRandom("indexed", "indexed", "unindexed", "variant") + " " + alias, alias
 }
 
 func (g *typeGenerator) writePredicate(depth int, aliases ...string) string {
-	family := g.chooseFamily()
-	left, other := g.writeExpression(family, aliases...), g.chooseRelatedFamily(family)
-	operator, negation := g.chooseRandom(" = ", " = ", " < ", " <= ", " > ", " >= ", " <> ", " <=> "), g.chooseRandom("", "", " NOT")
+	family := g.selectFamily()
+	left, other := g.writeExpression(family, aliases...), g.selectRelatedFamily(family)
+	operator, negation := g.selectRandom(" = ", " = ", " < ", " <= ", " > ", " >= ", " <> ", " <=> "), g.selectRandom("", "", " NOT")
 	switch choice := g.IntN(12 + 5*depth); {
 	case choice < 2:
-		return "(" + g.writePredicate(depth, aliases...) + g.chooseRandom(" AND ", " OR ") + g.writePredicate(0, aliases...) + ")"
+		return "(" + g.writePredicate(depth, aliases...) + g.selectRandom(" AND ", " OR ") + g.writePredicate(0, aliases...) + ")"
 	case choice < 4:
 		return left + negation + " IN (" + g.writeConstant(other) + ", " + g.writeConstant(other) + ")"
 	case choice == 4:
 		return left + negation + " BETWEEN " + g.writeConstant(other) + " AND " + g.writeConstant(other)
 	case choice == 5:
-		return left + g.chooseRandom(" IS NULL", " IS NOT NULL", " LIKE 'a%'", " LIKE '1%'", " LIKE '2024-01%'")
+		return left + g.selectRandom(" IS NULL", " IS NOT NULL", " LIKE 'a%'", " LIKE '1%'", " LIKE '2024-01%'")
 	case choice < 10:
 		return left + operator + g.writeConstant(other)
 	case choice < 12:
@@ -144,11 +144,11 @@ func (g *typeGenerator) writePredicate(depth int, aliases ...string) string {
 	}
 	table, inner := g.writeRelation()
 	right := g.writeExpression(other, inner)
-	return g.chooseRandom(
+	return g.selectRandom(
 		left+negation+" IN (SELECT "+right+" FROM "+table+g.writeWhere(0, inner)+")",
-		left+g.chooseRandom(" > ANY", " <= ALL", " IN")+" (SELECT "+right+" FROM "+table+g.writeWhere(0, inner, aliases[0])+")",
+		left+g.selectRandom(" > ANY", " <= ALL", " IN")+" (SELECT "+right+" FROM "+table+g.writeWhere(0, inner, aliases[0])+")",
 		negation+" EXISTS (SELECT 1 FROM "+table+" WHERE "+right+operator+left+")",
-		left+operator+"(SELECT "+g.chooseRandom("MIN(", "MAX(")+right+") FROM "+table+g.writeWhere(0, inner)+")",
+		left+operator+"(SELECT "+g.selectRandom("MIN(", "MAX(")+right+") FROM "+table+g.writeWhere(0, inner)+")",
 		fmt.Sprintf("%s%s(SELECT %s FROM %s WHERE %s.id = %s.id)", left, operator, right, table, inner, aliases[0]))
 }
 
@@ -161,9 +161,9 @@ func (g *typeGenerator) writeWhere(depth int, aliases ...string) string {
 
 func (g *typeGenerator) writeJoin(left string) (text, alias string) {
 	table, alias := g.writeRelation()
-	family := g.chooseFamily()
-	return g.chooseRandom(" JOIN ", " LEFT JOIN ") + table + " ON " + g.writeExpression(family, left) + g.chooseRandom(" = ", " = ", " = ", " <=> ", " < ") +
-		g.writeExpression(g.chooseRelatedFamily(family), alias), alias
+	family := g.selectFamily()
+	return g.selectRandom(" JOIN ", " LEFT JOIN ") + table + " ON " + g.writeExpression(family, left) + g.selectRandom(" = ", " = ", " = ", " <=> ", " < ") +
+		g.writeExpression(g.selectRelatedFamily(family), alias), alias
 }
 
 // writeFrom returns the clauses FROM and WHERE, and their aliases.
@@ -179,9 +179,9 @@ func (g *typeGenerator) writeFrom() (string, []string) {
 
 func (g *typeGenerator) writeAggregate(aliases ...string) string {
 	if g.IntN(3) == 0 {
-		return g.chooseRandom("SUM(", "AVG(") + g.writeExpression(familyNumber, aliases...) + ")"
+		return g.selectRandom("SUM(", "AVG(") + g.writeExpression(familyNumber, aliases...) + ")"
 	}
-	return g.chooseRandom("MIN(", "MAX(", "COUNT(") + g.writeExpression(g.chooseFamily(), aliases...) + ")"
+	return g.selectRandom("MIN(", "MAX(", "COUNT(") + g.writeExpression(g.selectFamily(), aliases...) + ")"
 }
 
 // writeSelect returns a query with the columns id and v.
@@ -191,26 +191,26 @@ func (g *typeGenerator) writeSelect(family typeFamily) string {
 }
 
 func (g *typeGenerator) writeWindow(value, rowOrder string, aliases []string) string {
-	partition := g.chooseRandom("", "PARTITION BY "+strings.TrimSuffix(g.writeSortKey(aliases), " DESC"))
+	partition := g.selectRandom("", "PARTITION BY "+strings.TrimSuffix(g.writeSortKey(aliases), " DESC"))
 	window := " OVER (" + partition + " ORDER BY " + g.writeSortKey(aliases)
-	return g.chooseRandom(
-		g.chooseRandom("RANK()", "DENSE_RANK()", g.writeAggregate(aliases...))+window+")",
-		g.chooseRandom("LAG("+value+")", "FIRST_VALUE("+value+")", g.writeAggregate(aliases...))+window+", "+rowOrder+" ROWS 1 PRECEDING)",
-		"COUNT(*) OVER ("+partition+" ORDER BY "+g.chooseRandom(
-			aliases[0]+g.chooseRandom(".i", ".n", ".f")+" RANGE 1 PRECEDING)", g.writeTypedColumn(familyDate, aliases...)+" RANGE INTERVAL 1 DAY PRECEDING)"))
+	return g.selectRandom(
+		g.selectRandom("RANK()", "DENSE_RANK()", g.writeAggregate(aliases...))+window+")",
+		g.selectRandom("LAG("+value+")", "FIRST_VALUE("+value+")", g.writeAggregate(aliases...))+window+", "+rowOrder+" ROWS 1 PRECEDING)",
+		"COUNT(*) OVER ("+partition+" ORDER BY "+g.selectRandom(
+			aliases[0]+g.selectRandom(".i", ".n", ".f")+" RANGE 1 PRECEDING)", g.writeTypedColumn(familyDate, aliases...)+" RANGE INTERVAL 1 DAY PRECEDING)"))
 }
 
 // writeSortKey omits JSON, since MySQL does not define the order of arrays and objects.
 func (g *typeGenerator) writeSortKey(aliases []string) string {
-	return g.writeExpression(min(g.chooseFamily(), familyTime), aliases...) + g.chooseRandom("", " DESC")
+	return g.writeExpression(min(g.selectFamily(), familyTime), aliases...) + g.selectRandom("", " DESC")
 }
 
 func (g *typeGenerator) writeWrite() string {
 	column := typedColumns[g.IntN(len(typedColumns))]
-	family := g.chooseRelatedFamily(column.family)
+	family := g.selectRelatedFamily(column.family)
 	table, source := g.writeRelation()
 	join, joined := g.writeJoin("t")
-	return g.chooseRandom(
+	return g.selectRandom(
 		"UPDATE target t SET "+column.name+" = "+g.writeExpression(family, "t")+g.writeWhere(1, "t"),
 		"UPDATE target t JOIN "+table+" USING (id) SET t."+column.name+" = "+g.writeExpression(family, source)+g.writeWhere(0, source),
 		"UPDATE target t SET "+column.name+" = (SELECT "+g.writeExpression(family, source)+" FROM "+table+" WHERE "+source+".id = t.id + 1)",
@@ -221,19 +221,19 @@ func (g *typeGenerator) writeWrite() string {
 
 func (g *typeGenerator) writeStatement() string {
 	g.aliasCount = 0
-	family := g.chooseFamily()
+	family := g.selectFamily()
 	from, aliases := g.writeFrom()
 	value, rowOrder := g.writeExpression(family, aliases...), strings.Join(aliases, ".id, ")+".id"
 	switch g.IntN(10) {
 	case 0, 1:
 		return g.writeWrite()
 	case 2:
-		union := g.writeSelect(family) + g.chooseRandom(" UNION ", " UNION ALL ", " INTERSECT ", " EXCEPT ") + g.writeSelect(g.chooseRelatedFamily(family))
-		return g.chooseRandom(union, "SELECT * FROM ("+union+") q WHERE v"+g.chooseRandom(" = ", " > ")+g.writeConstant(family))
+		union := g.writeSelect(family) + g.selectRandom(" UNION ", " UNION ALL ", " INTERSECT ", " EXCEPT ") + g.writeSelect(g.selectRelatedFamily(family))
+		return g.selectRandom(union, "SELECT * FROM ("+union+") q WHERE v"+g.selectRandom(" = ", " > ")+g.writeConstant(family))
 	case 3:
-		return "SELECT " + value + " AS v, COUNT(*), " + g.writeAggregate(aliases...) + from + " GROUP BY v" + g.chooseRandom("", "", " HAVING v >= "+g.writeConstant(family))
+		return "SELECT " + value + " AS v, COUNT(*), " + g.writeAggregate(aliases...) + from + " GROUP BY v" + g.selectRandom("", "", " HAVING v >= "+g.writeConstant(family))
 	case 4:
-		return "SELECT " + g.chooseRandom("DISTINCT "+value, "COUNT(DISTINCT "+value+")", g.writeAggregate(aliases...)) + from
+		return "SELECT " + g.selectRandom("DISTINCT "+value, "COUNT(DISTINCT "+value+")", g.writeAggregate(aliases...)) + from
 	case 5:
 		return "SELECT " + rowOrder + ", " + g.writeWindow(value, rowOrder, aliases) + from
 	case 6:
@@ -261,7 +261,7 @@ func (g *typeGenerator) listSetup() (statements []string) {
 		for i := range rows {
 			rows[i] = fmt.Sprint(i + 1)
 			for _, column := range typedColumns {
-				rows[i] += ", " + g.chooseAlternative(column.values+"|NULL")
+				rows[i] += ", " + g.selectAlternative(column.values+"|NULL")
 			}
 		}
 		statements = append(statements, "CREATE TABLE "+table+" ("+definition+")", "INSERT INTO "+table+" VALUES ("+strings.Join(rows, "), (")+")")
@@ -273,6 +273,6 @@ func TestGeneratedTypesAgreeWithMySQL(t *testing.T) {
 	t.Parallel()
 	g := typeGenerator{generator{Rand: rand.New(rand.NewPCG(*randomSeed, 4))}}
 	statementCount := *queryCount / 2
-	counts := compareGenerated(t, g.listSetup(), statementCount, g.writeStatement, verdictRefused, verdictOtherNumber)
+	counts := compareGenerated(t, g.listSetup(), statementCount, g.writeStatement, verdictRejected, verdictOtherNumber)
 	require.Greater(t, counts[verdictEqual], statementCount*90/100)
 }

@@ -68,7 +68,7 @@ func (r *run) checkChecksDatabase(ctx context.Context, endpoint sqlclient.Endpoi
 func executeAutocommit(ctx context.Context, pool *sql.DB, statement string) (workload.Outcome, error) {
 	connection, err := pool.Conn(ctx)
 	if err != nil {
-		return workload.Refused, err
+		return workload.Rejected, err
 	}
 	defer connection.Close()
 	_, err = connection.ExecContext(ctx, statement)

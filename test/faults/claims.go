@@ -58,7 +58,7 @@ func (r *claimRecorder) runClient(ctx context.Context, endpoint sqlclient.Endpoi
 func (r *claimRecorder) recordOperation(pool *sql.DB, operation history.RegisterOperation) int64 {
 	ctx, cancel := context.WithTimeout(context.Background(), workload.TransactionTimeout)
 	defer cancel()
-	operation.Start, operation.Outcome = time.Since(r.epoch), workload.Refused
+	operation.Start, operation.Outcome = time.Since(r.epoch), workload.Rejected
 	var id int64
 	connection, err := pool.Conn(ctx)
 	if err == nil {

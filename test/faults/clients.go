@@ -83,7 +83,7 @@ func (r *recorder) runMutexClient(ctx context.Context, endpoint sqlclient.Endpoi
 
 // recordRegisterOperation returns the value that it read or tried to write.
 func (r *recorder) recordRegisterOperation(ctx context.Context, pool *sql.DB, operation history.RegisterOperation) int64 {
-	operation.Start, operation.Outcome = time.Since(r.epoch), workload.Refused
+	operation.Start, operation.Outcome = time.Since(r.epoch), workload.Rejected
 	connection, err := pool.Conn(ctx)
 	if err == nil {
 		err = executeRegisterOperation(ctx, connection, &operation)
@@ -202,7 +202,7 @@ func checkErrorIsAllowed(address string, err error) error {
 		return fmt.Errorf("a request to %s got no answer in %s", address, workload.TransactionTimeout)
 	}
 	number := sqlclient.GetErrorNumber(err)
-	if errors.Is(err, sql.ErrNoRows) || number == errorSchemaReadOnly || number != 0 && number != errorOutcomeUnknown && workload.ClassifyCommit(err) != workload.Refused {
+	if errors.Is(err, sql.ErrNoRows) || number == errorSchemaReadOnly || number != 0 && number != errorOutcomeUnknown && workload.ClassifyCommit(err) != workload.Rejected {
 		return fmt.Errorf("unexpected error from %s: %w", address, err)
 	}
 	return nil

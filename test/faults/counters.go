@@ -112,7 +112,7 @@ func (c *counterChecker) runWriter(ctx context.Context, endpoint sqlclient.Endpo
 			c.counters[id].observe(value)
 			c.writeCount.Add(1)
 			_ = c.checkRead(endpoint.Address, id, func() *sql.Row { return pool.QueryRowContext(writeContext, fmt.Sprint(selectCounter, id)) })
-		case workload.Refused:
+		case workload.Rejected:
 			c.counters[id].attempted.Store(previous)
 		}
 		cancel()

@@ -32,7 +32,7 @@ func startEnvironment(t *testing.T, nodeCount int, nodeArguments ...string) *env
 	e := &environment{Cluster: clustertest.New(t, nodeCount, nodeArguments...), failpointDirectory: t.TempDir()}
 	for from, node := range e.Nodes {
 		node.Environment = append(node.Environment, failpoint.DirectoryVariable+"="+e.failpointDirectory)
-		node.Arguments = append(node.Arguments, "--witness-dir", getWitnessDirectory(node))
+		node.Arguments = append(node.Arguments, "--witness-dir", getWatermarkDirectory(node))
 		for to := range e.Nodes {
 			e.links[from][to] = startProxy(t, e.GetPeerAddress(to))
 			node.Arguments = append(node.Arguments, "--peer-route", e.GetPeerAddress(to)+"="+e.links[from][to].Address())
@@ -49,7 +49,7 @@ func startProxy(t *testing.T, target string) *proxy.Proxy {
 	return link
 }
 
-func getWitnessDirectory(node *localcluster.Process) string { return node.DataDirectory + ".witness" }
+func getWatermarkDirectory(node *localcluster.Process) string { return node.DataDirectory + ".witness" }
 
 // setCondition applies condition to the bytes that the nodes in senders send to those in receivers.
 func (e *environment) setCondition(senders, receivers []int, condition proxy.Condition) {
@@ -100,9 +100,9 @@ func (e *environment) start(ctx context.Context, nodes ...int) error {
 	return e.forEachNode(nodes, func(node *localcluster.Process) error { return node.Start(ctx) })
 }
 
-// deleteWitnesses makes the next start look like one after a reboot.
-func (e *environment) deleteWitnesses(nodes ...int) error {
-	return e.forEachNode(nodes, func(node *localcluster.Process) error { return os.RemoveAll(getWitnessDirectory(node)) })
+// deleteWatermarks makes the next start look like one after a reboot.
+func (e *environment) deleteWatermarks(nodes ...int) error {
+	return e.forEachNode(nodes, func(node *localcluster.Process) error { return os.RemoveAll(getWatermarkDirectory(node)) })
 }
 
 // waitUntilWhole returns the leader's index once every node is a voter and serves.

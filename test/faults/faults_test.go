@@ -58,7 +58,7 @@ func (i injection) hold(ctx context.Context) error { return poll.Sleep(ctx, i.du
 func (i injection) crash(ctx context.Context, victims []int) error {
 	err := i.kill(ctx, victims...)
 	if i.variant {
-		err = errors.Join(err, i.deleteWitnesses(victims...))
+		err = errors.Join(err, i.deleteWatermarks(victims...))
 	}
 	return errors.Join(err, i.hold(ctx), i.start(ctx, victims...))
 }
@@ -107,7 +107,7 @@ func (i injection) slowLinks(ctx context.Context, victims []int) error {
 func (i injection) wipeDisk(ctx context.Context, victims []int) error {
 	err := errors.Join(i.kill(ctx, victims...), os.RemoveAll(i.Nodes[victims[0]].DataDirectory))
 	if i.variant {
-		err = errors.Join(err, i.deleteWitnesses(victims...))
+		err = errors.Join(err, i.deleteWatermarks(victims...))
 	}
 	return errors.Join(err, i.hold(ctx), i.start(ctx, victims...))
 }
@@ -115,7 +115,7 @@ func (i injection) wipeDisk(ctx context.Context, victims []int) error {
 func (i injection) restoreOldDisk(ctx context.Context, victims []int) error {
 	err := errors.Join(i.saveDisk(ctx, victims[0]), i.hold(ctx), i.restoreDisk(ctx, victims[0]))
 	if i.variant {
-		err = errors.Join(err, i.deleteWitnesses(victims...))
+		err = errors.Join(err, i.deleteWatermarks(victims...))
 	}
 	return errors.Join(err, i.start(ctx, victims...))
 }
@@ -124,7 +124,7 @@ func (i injection) restoreOldDisk(ctx context.Context, victims []int) error {
 func (i injection) restoreOldDiskInPartition(ctx context.Context, victims []int) error {
 	err := errors.Join(i.saveDisk(ctx, victims[0]), i.Nodes[victims[0]].WaitUntilServing(ctx), i.hold(ctx), i.restoreDisk(ctx, victims[0]))
 	if i.variant {
-		err = errors.Join(err, i.deleteWitnesses(victims...))
+		err = errors.Join(err, i.deleteWatermarks(victims...))
 	}
 	i.setBoundaryCondition(victims, blocked)
 	defer i.setBoundaryCondition(victims, proxy.Condition{})
@@ -155,7 +155,7 @@ func (i injection) restoreDecidingOldDisks(ctx context.Context, victims []int, o
 	i.setBoundaryCondition(outsiders, blocked)
 	err := errors.Join(poll.Sleep(ctx, electionAllowance), i.kill(ctx, holders...))
 	for _, index := range restored {
-		err = errors.Join(err, i.restoreDisk(ctx, index), i.deleteWitnesses(index))
+		err = errors.Join(err, i.restoreDisk(ctx, index), i.deleteWatermarks(index))
 	}
 	i.dropConnections(outsiders)
 	i.setBoundaryCondition(outsiders, proxy.Condition{})

@@ -100,14 +100,14 @@ func (n *nemesis) injectRound(ctx context.Context) error {
 	}
 	order := n.random.Perm(len(n.Nodes))
 	if n.random.IntN(3) > 0 {
-		position := slices.Index(order, leaderIndex)
-		order[0], order[position] = order[position], order[0]
+		index := slices.Index(order, leaderIndex)
+		order[0], order[index] = order[index], order[0]
 	}
 	var group errgroup.Group
 	victimCount, drawn := 0, n.random.Perm(len(n.faults))
-	for position, faultIndex := range drawn[:min(2, len(drawn))] {
+	for index, faultIndex := range drawn[:min(2, len(drawn))] {
 		fault := n.faults[faultIndex]
-		if position > 0 && victimCount+fault.victimCount > len(n.Nodes)/2 {
+		if index > 0 && victimCount+fault.victimCount > len(n.Nodes)/2 {
 			break
 		}
 		victims := order[victimCount : victimCount+fault.victimCount]

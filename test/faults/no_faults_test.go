@@ -40,7 +40,7 @@ func TestRequestsSucceedWithoutFaults(t *testing.T) {
 		for _, transaction := range r.recorder.transactions {
 			// Only a transaction that has locked one list and waits for a second can be in a deadlock.
 			mayDeadlock := !transaction.ReadOnly && len(transaction.Reads) == 1 && slices.Collect(maps.Keys(transaction.Reads))[0] < keyCount
-			require.True(t, transaction.Outcome == workload.Acknowledged || transaction.Outcome == workload.Refused && mayDeadlock, "%+v", transaction)
+			require.True(t, transaction.Outcome == workload.Acknowledged || transaction.Outcome == workload.Rejected && mayDeadlock, "%+v", transaction)
 		}
 		require.NoError(t, r.recorder.check(t.Context(), r.Nodes[0]))
 	})

@@ -54,7 +54,7 @@ func (c *schemaChanger) run(ctx context.Context, endpoints []sqlclient.Endpoint,
 			if endpointIndex > 0 {
 				c.violation = checkErrorIsAllowed(endpoint.Address, err)
 			}
-			isCertain = isCertain && (sqlclient.IsDialError(err) || workload.ClassifyCommit(err) == workload.Refused)
+			isCertain = isCertain && (sqlclient.IsDialError(err) || workload.ClassifyCommit(err) == workload.Rejected)
 			endpointIndex = endpointIndex%(len(endpoints)-1) + 1
 			if !isOnCluster && number == errorNotWritable && endpoint.Address != endpoints[0].Address {
 				endpointIndex = 0 // The cutover may have been aborted.

@@ -65,7 +65,7 @@ type Takeover struct {
 
 // Result counts what was checked.
 type Result struct {
-	Acknowledged, Refused, Unknown       int
+	Acknowledged, Rejected, Unknown      int
 	RegisterOperations, ListTransactions int
 	ClaimOperations, GeneratedIDs        int
 	Samples, SchemaChanges               int
@@ -118,7 +118,7 @@ func (t Takeover) Run(ctx context.Context) (Result, error) {
 	err = errors.Join(err, r.stallMonitor.stopAndCheck())
 	ledger := r.ledger.History()
 	return Result{
-		ledger.Count(workload.Acknowledged), ledger.Count(workload.Refused), ledger.Count(workload.Unknown),
+		ledger.Count(workload.Acknowledged), ledger.Count(workload.Rejected), ledger.Count(workload.Unknown),
 		len(r.recorder.operations), len(r.recorder.transactions), len(r.claims.operations), len(r.claims.ids),
 		len(r.sampler.samples), r.schemaChanger.changeCount,
 		int(r.counters.readCount.Load()), int(r.counters.writeCount.Load()), r.large.countCommits(), r.eventRunCount, r.stallMonitor.longestStall,

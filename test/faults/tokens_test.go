@@ -182,7 +182,7 @@ func (r *tokenRecorder) listRequests() []tokenRequest {
 func (request tokenRequest) checkParts(parts string, start, end time.Time) error {
 	isAllowed := parts == "" || parts == allParts || parts == "1" && !request.isAtomic
 	switch {
-	case request.outcome == workload.Refused || request.start.After(end):
+	case request.outcome == workload.Rejected || request.start.After(end):
 		isAllowed = parts == ""
 	case request.outcome == workload.Acknowledged && request.end.Before(start):
 		isAllowed = parts == allParts
@@ -239,7 +239,7 @@ func TestEachOutcomeAllowsOnlyItsParts(t *testing.T) {
 		{outcome: workload.Acknowledged, isAtomic: true, start: before, end: before}: {allParts},
 		{outcome: workload.Acknowledged, isAtomic: true, start: before, end: after}:  {"", allParts},
 		{outcome: workload.Acknowledged, isAtomic: true, start: after, end: after}:   {""},
-		{outcome: workload.Refused}:                 {""},
+		{outcome: workload.Rejected}:                {""},
 		{outcome: workload.Unknown, isAtomic: true}: {"", allParts},
 		{outcome: workload.Unknown}:                 {"", "1", allParts},
 	} {

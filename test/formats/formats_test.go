@@ -28,7 +28,7 @@ var fixtureName = flag.String("add-fixture", "", "name of a fixture to write wit
 const (
 	// retentionFlag keeps the fixture's binlog, however old the fixture is.
 	retentionFlag = "--retention=876000h"
-	answersName   = "answers.json"
+	responsesName = "answers.json"
 	// unfinishedSourcePort is the source's port in the fixture format-1. Its migration is not finished, so the node connects to it.
 	unfinishedSourcePort = 15841
 	// lowercaseQuery succeeds only with lower_case_table_names=1.
@@ -85,7 +85,7 @@ func TestStoredDataOpens(t *testing.T) {
 func checkFixture(t *testing.T, path string) {
 	directory := t.TempDir()
 	runTar(t, "-xzf", path, "-C", directory, "--no-same-owner")
-	content, err := os.ReadFile(filepath.Join(directory, answersName))
+	content, err := os.ReadFile(filepath.Join(directory, responsesName))
 	require.NoError(t, err)
 	var expected map[string]tabledigest.Digest
 	require.NoError(t, json.Unmarshal(content, &expected))
@@ -98,7 +98,7 @@ func checkFixture(t *testing.T, path string) {
 		clustertest.Restart(t, server)
 	}
 	replaceData(func() error { return os.Rename(filepath.Join(directory, "data"), server.DataDirectory) })
-	require.Equal(t, expected, computeAnswers(t, server, slices.Collect(maps.Keys(expected))))
+	require.Equal(t, expected, computeResponses(t, server, slices.Collect(maps.Keys(expected))))
 	require.Contains(t, clustertest.RunCLI(t, "migrate", "status", "--cluster", server.Address), "completed")
 	clustertest.Execute(t, clustertest.Connect(t, server.Endpoint, "shop"), "INSERT INTO items (name) VALUES ('new')", "DELETE FROM notes WHERE line = 'twice'")
 
@@ -108,7 +108,7 @@ func checkFixture(t *testing.T, path string) {
 	})
 	backupQueries := slices.DeleteFunc(append([]string{lowercaseQuery}, dataQueries...), func(query string) bool { return expected[query].RowCount == 0 })
 	require.NotEmpty(t, backupQueries)
-	require.Subset(t, expected, computeAnswers(t, server, backupQueries))
+	require.Subset(t, expected, computeResponses(t, server, backupQueries))
 }
 
 // writeFixture stores a node that has taken over from a source and then crashed with rows only in its log.
@@ -179,9 +179,9 @@ func copyState(t *testing.T, server *localcluster.Process) string {
 // archiveFixture writes directory to path, with the answers to queries and the data of server, whose state it replaces by flushedDirectory.
 func archiveFixture(t *testing.T, server *localcluster.Process, queries []string, flushedDirectory, directory, path string) {
 	stateDirectory := filepath.Join(server.DataDirectory, "state")
-	answers, err := json.Marshal(computeAnswers(t, server, queries))
+	responses, err := json.Marshal(computeResponses(t, server, queries))
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, answersName), answers, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, responsesName), responses, 0o600))
 	require.NoError(t, server.Kill(t.Context()))
 	require.NoError(t, os.RemoveAll(stateDirectory))
 	require.NoError(t, os.Rename(flushedDirectory, stateDirectory))
@@ -208,16 +208,16 @@ func createManyTables(t *testing.T, pool *sql.DB, database string) {
 		"RENAME TABLE original TO renamed", "ALTER TABLE computed ADD COLUMN added INT DEFAULT 5", "USE shop")
 }
 
-func computeAnswers(t *testing.T, server *localcluster.Process, queries []string) map[string]tabledigest.Digest {
+func computeResponses(t *testing.T, server *localcluster.Process, queries []string) map[string]tabledigest.Digest {
 	pool := clustertest.Connect(t, server.Endpoint, "")
-	answers := map[string]tabledigest.Digest{}
+	responses := map[string]tabledigest.Digest{}
 	for _, query := range queries {
 		digest, err := tabledigest.ComputeQuery(t.Context(), pool, query)
 		require.NoError(t, err)
 		require.Positive(t, digest.RowCount, query)
-		answers[query] = digest
+		responses[query] = digest
 	}
-	return answers
+	return responses
 }
 
 func runTar(t *testing.T, arguments ...string) {

@@ -78,7 +78,7 @@ func (m *previousMigration) requireSameData() {
 		"SELECT * FROM shop.items", "SELECT id FROM shop.items FORCE INDEX (by_doubled) WHERE doubled = 14",
 		"SELECT * FROM shop.notes", "SELECT * FROM shop.totals", "SHOW GRANTS FOR reader",
 	}
-	for query, actual := range computeAnswers(m.t, m.Leader(), queries) {
+	for query, actual := range computeResponses(m.t, m.Leader(), queries) {
 		expected, err := tabledigest.ComputeQuery(m.t.Context(), m.source, query)
 		require.NoError(m.t, err)
 		require.Equal(m.t, expected, actual, query)

@@ -41,7 +41,7 @@ func BenchmarkHotRows(b *testing.B) {
 	b.ResetTimer()
 	for range clientCount {
 		client := engine.Connect(b)
-		chooseRow := func() (table, id int) {
+		selectRow := func() (table, id int) {
 			return rand.IntN(tableCount), int(rowCount * math.Pow(rand.Float64(), math.Log(0.2)/math.Log(0.8)))
 		}
 		runTransaction := func() (err error) {
@@ -52,11 +52,11 @@ func BenchmarkHotRows(b *testing.B) {
 				}
 			}
 			run("BEGIN")
-			table, id := chooseRow()
+			table, id := selectRow()
 			run("UPDATE t%d SET k = k + 1 WHERE id = %d", table, id)
-			table, id = chooseRow()
+			table, id = selectRow()
 			run("UPDATE t%d SET c = %d WHERE id = %d", table, rand.Int64(), id)
-			table, id = chooseRow()
+			table, id = selectRow()
 			run("DELETE FROM t%d WHERE id = %d", table, id)
 			run("INSERT INTO t%d VALUES (%d, 0, 0)", table, id)
 			run("COMMIT")

@@ -47,8 +47,8 @@ func connectSession(t *testing.T, pool *sql.DB) func(ctx context.Context, statem
 		} else {
 			err = execErr
 		}
-		if refusal, ok := errors.AsType[*mysql.MySQLError](err); ok {
-			return describeOutcome(refusal.Number, "", false, 0)
+		if rejection, ok := errors.AsType[*mysql.MySQLError](err); ok {
+			return describeOutcome(rejection.Number, "", false, 0)
 		}
 		assert.NoError(t, err)
 		return describeOutcome(0, strings.Join(rows, "; "), isQuery, affectedRows)

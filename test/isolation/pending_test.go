@@ -17,9 +17,9 @@ import (
 func TestNoAnswerDependsOnAnUncommittedRow(t *testing.T) {
 	const increment = "UPDATE t SET n = n + 1 WHERE id = 1"
 	for name, c := range map[string]struct {
-		// answered must return although row 1 is pending, and waiting must not.
-		answered []string
-		waiting  string
+		// responded must return although row 1 is pending, and waiting must not.
+		responded []string
+		waiting   string
 	}{
 		"increment, then read":         {[]string{increment}, "SELECT n FROM t WHERE id = 1"},
 		"increment, then locking read": {[]string{increment}, "SELECT n FROM t WHERE id = 1 FOR UPDATE"},
@@ -63,7 +63,7 @@ func TestNoAnswerDependsOnAnUncommittedRow(t *testing.T) {
 			}))
 
 			second.MustExecute("BEGIN")
-			for _, statement := range c.answered {
+			for _, statement := range c.responded {
 				second.MustExecute(statement)
 				require.Zero(t, second.WarningCount())
 			}

@@ -16,8 +16,8 @@ func (s transloadServer) connect(t *testing.T) func(ctx context.Context, stateme
 	client := s.Connect(t)
 	return func(ctx context.Context, statement string) string {
 		result, err := client.Run(ctx, statement)
-		if refusal, ok := sqlerror.As(err); ok {
-			return describeOutcome(refusal.Number, "", false, 0)
+		if rejection, ok := sqlerror.As(err); ok {
+			return describeOutcome(rejection.Number, "", false, 0)
 		}
 		return describeOutcome(0, result.String(), result.Fields != nil, int64(result.AffectedRows))
 	}

@@ -72,7 +72,7 @@ func testMysqldump(f *fixture) {
 	require.NoError(f.t, os.WriteFile(path, content[:len(content)-100], 0o600))
 	f.resetNode()
 	require.ErrorIs(f.t, f.tryLoad(f.ctx, load.Options{DumpPath: path}), dump.ErrTruncated)
-	require.Equal(f.t, logentry.GateLoading, f.node.Machine.State().Gate.Mode)
+	require.Equal(f.t, logentry.AccessLoading, f.node.Machine.State().AccessPolicy.Mode)
 	require.Positive(f.t, f.countCopiedRows())
 	// The next attempt discards what the truncated one loaded.
 	require.NoError(f.t, os.WriteFile(path, content, 0o600))

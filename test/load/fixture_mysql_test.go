@@ -74,7 +74,7 @@ func newFixture(t *testing.T, server *mysqltest.Server) *fixture {
 func (f *fixture) resetNode() {
 	f.node = committest.Start(f.t)
 	f.evaluator = engine.New(engine.Config{Pipeline: f.node.Pipeline, Transactions: txn.NewManager(f.node.Pipeline, 256<<20)}).NewEvaluator()
-	require.NoError(f.t, f.getEpoch().Commit(f.ctx, &logentry.Transaction{Gate: &logentry.Gate{Mode: logentry.GateLoading, Databases: []string{f.database}}}))
+	require.NoError(f.t, f.getEpoch().Commit(f.ctx, &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessLoading, Databases: []string{f.database}}}))
 	f.createClientTable()
 }
 
@@ -137,7 +137,7 @@ func (f *fixture) load(options load.Options) {
 	f.t.Helper()
 	require.NoError(f.t, f.tryLoad(f.ctx, options))
 	require.NotNil(f.t, f.node.Machine.State().Catalog.Table("other", "client"))
-	require.Equal(f.t, logentry.GateFollowing, f.node.Machine.State().Gate.Mode)
+	require.Equal(f.t, logentry.AccessFollowing, f.node.Machine.State().AccessPolicy.Mode)
 }
 
 // startLoad returns a function that waits for the result of the load.
@@ -165,7 +165,7 @@ func (f *fixture) countCopiedRows() (rowCount int64) {
 func (f *fixture) waitUntilCopied(rowCount int64) {
 	f.t.Helper()
 	require.NoError(f.t, poll.WaitUntil(f.ctx, func() error {
-		if actual := f.countCopiedRows(); actual < rowCount && f.node.Machine.State().Gate.Mode == logentry.GateLoading {
+		if actual := f.countCopiedRows(); actual < rowCount && f.node.Machine.State().AccessPolicy.Mode == logentry.AccessLoading {
 			return fmt.Errorf("copied rows: expected %d, actual %d", rowCount, actual)
 		}
 		return nil

@@ -130,7 +130,7 @@ func testPreflightNamesEachProblem(f *fixture) {
 		require.NoError(f.t, err)
 		var text string
 		for _, finding := range report.Findings {
-			require.NotEmpty(f.t, finding.Remedy)
+			require.NotEmpty(f.t, finding.Hint)
 			text += finding.String() + "\n"
 		}
 		require.NotContains(f.t, text, f.config.Password)

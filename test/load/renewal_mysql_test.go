@@ -18,21 +18,21 @@ func testRenewedSnapshotsMatchTheirSet(f *fixture) {
 	snapshot, err := source.OpenSnapshot(f.ctx, f.config, source.SnapshotOptions{ConnectionCount: 4, ReceiveBufferBytes: 1 << 30})
 	require.NoError(f.t, err)
 	defer snapshot.Close()
-	initial, position := snapshot.GTIDSet, snapshot.GTIDSet.Clone()
+	initial, gtidSet := snapshot.GTIDSet, snapshot.GTIDSet.Clone()
 	stopWriters := f.startWriters(func(sequence int64) string { return fmt.Sprintf("INSERT INTO t VALUES (%d)", sequence) })
 	defer stopWriters()
 	for range 10 {
 		received, err := snapshot.Renew(f.ctx)
 		require.NoError(f.t, err)
 		for transaction, err := received.Next(); err == nil; transaction, err = received.Next() {
-			require.False(f.t, position.Contains(transaction.GTID))
-			position.Add(transaction.GTID)
+			require.False(f.t, gtidSet.Contains(transaction.GTID))
+			gtidSet.Add(transaction.GTID)
 		}
-		require.Equal(f.t, snapshot.GTIDSet.String(), position.String())
+		require.Equal(f.t, snapshot.GTIDSet.String(), gtidSet.String())
 		for _, conn := range snapshot.Connections {
 			row, err := conn.QueryRow(f.ctx, "SELECT COUNT(*) FROM "+f.database+".t", 1)
 			require.NoError(f.t, err)
-			require.Equal(f.t, fmt.Sprint(position.Subtract(initial).Count()), row[0])
+			require.Equal(f.t, fmt.Sprint(gtidSet.Subtract(initial).Count()), row[0])
 			require.NoError(f.t, conn.ReleaseMetadataLocks(f.ctx))
 		}
 	}

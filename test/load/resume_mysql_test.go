@@ -139,7 +139,7 @@ func (f *fixture) startBlockedLoad(ctx context.Context) (release func() error) {
 	wait := f.startLoad(ctx, load.Options{ConnectionCount: 1, Throttle: limiter})
 	f.waitUntilCopied(1)
 	return func() error {
-		require.Equal(f.t, logentry.GateLoading, f.node.Machine.State().Gate.Mode, "the throttle did not hold the load")
+		require.Equal(f.t, logentry.AccessLoading, f.node.Machine.State().AccessPolicy.Mode, "the throttle did not hold the load")
 		limiter.SetLimit(rate.Inf)
 		return wait()
 	}

@@ -77,8 +77,8 @@ func (f *fixture) listJSONTypes(name string) map[string][]int {
 	for iterator.Next() {
 		row, err := rowcodec.DecodeRow(nil, table, iterator.Value())
 		require.NoError(f.t, err)
-		for position, value := range row {
-			if table.Columns[position].Type.Kind != catalog.KindJSON {
+		for columnIndex, value := range row {
+			if table.Columns[columnIndex].Type.Kind != catalog.KindJSON {
 				continue
 			}
 			root, err := binaryjson.Decode(value)

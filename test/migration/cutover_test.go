@@ -178,10 +178,10 @@ func TestCutoverIsFinal(t *testing.T) {
 	k.RunCLI("migrate", "cutover")
 	applied := k.readAppliedSet()
 	k.RunCLI("migrate", "cutover")
-	k.requireRefusal("phase completed", "migrate", "resume")
-	k.requireRefusal("the cutover has completed", "migrate", "abort", "--discard")
-	k.requireRefusal("the cluster is not empty", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
-	k.requireRefusal("there is no reverse stream", "migrate", "rollback")
+	k.requireRejection("phase completed", "migrate", "resume")
+	k.requireRejection("the cutover has completed", "migrate", "abort", "--discard")
+	k.requireRejection("the cluster is not empty", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
+	k.requireRejection("there is no reverse stream", "migrate", "rollback")
 
 	k.execute("SET GLOBAL super_read_only = OFF", "SET GLOBAL read_only = OFF", "INSERT INTO entries (note) VALUES ('late')")
 	late := getLastGTID(t, k.source).String()
@@ -231,7 +231,7 @@ func TestExternalFenceIsChecked(t *testing.T) {
 	k.createLedger()
 	clients := k.startTraffic()
 	k.follow()
-	k.requireRefusal("the source is not fenced", "migrate", "cutover", "--external-fence")
+	k.requireRejection("the source is not fenced", "migrate", "cutover", "--external-fence")
 	k.requireOnlySourceWritable()
 
 	k.execute("SET GLOBAL super_read_only = ON")

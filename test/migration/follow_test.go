@@ -112,7 +112,7 @@ func TestLoadIntoNonEmptyClusterIsRefused(t *testing.T) {
 	k.createLedger()
 	pool := clustertest.Connect(t, k.Leader().Endpoint, "")
 	clustertest.Execute(t, pool, "CREATE DATABASE other", "CREATE TABLE other.t (id INT PRIMARY KEY)", "INSERT INTO other.t VALUES (7)")
-	k.requireRefusal("the cluster is not empty", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
+	k.requireRejection("the cluster is not empty", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
 	require.Equal(t, migration.PhaseNone, k.Status().Migration.Phase)
 	require.Equal(t, "7", queryValue(t, pool, "SELECT id FROM other.t"))
 
@@ -152,13 +152,13 @@ func TestPurgedPositionStopsTheStream(t *testing.T) {
 	require.Contains(t, output, "missing "+firstMissing.String())
 	require.Contains(t, output, "transload migrate abort --discard")
 	require.Equal(t, applied.String(), k.readAppliedSet().String())
-	k.requireRefusal("has purged transactions", "migrate", "cutover")
-	k.requireRefusal("has purged transactions", "migrate", "resume")
+	k.requireRejection("has purged transactions", "migrate", "cutover")
+	k.requireRejection("has purged transactions", "migrate", "resume")
 
 	// The stop survives a leader change, and the remedy works.
 	k.KillLeader()
 	k.StartNodes()
-	k.requireRefusal("has purged transactions", "migrate", "wait")
+	k.requireRejection("has purged transactions", "migrate", "wait")
 	k.RunCLI("migrate", "abort", "--discard")
 	k.follow()
 	k.requireCaughtUp()
@@ -224,7 +224,7 @@ func TestStatusReportsLagAndPurgeMargin(t *testing.T) {
 	require.False(t, status.IsCaughtUp())
 	require.InDelta(t, 3600-status.Stream.LagSeconds, *status.Stream.PurgeMarginSeconds, 0.001)
 	require.NotContains(t, k.RunCLI("status", "--json"), clustertest.Password)
-	k.requireRefusal("paused", "migrate", "cutover")
+	k.requireRejection("paused", "migrate", "cutover")
 
 	k.RunCLI("migrate", "resume")
 	k.waitForStatus(func(status migration.Status) bool { return status.IsCaughtUp() && status.Stream.LagTransactions == 0 })
@@ -247,10 +247,10 @@ func TestFrozenSourceIsNotReportedAsCaughtUp(t *testing.T) {
 
 func TestAbortKeepsThePositionUntilItIsDiscarded(t *testing.T) {
 	k := newUpstreamTakeover(t, 1)
-	k.requireRefusal("no migration is recorded", "migrate", "abort")
+	k.requireRejection("no migration is recorded", "migrate", "abort")
 	k.createLedger()
 	k.follow()
-	k.requireRefusal("the cluster is not empty", "migrate", "start", "--source", k.sourceEndpoint.FormatURL(), "--databases", database)
+	k.requireRejection("the cluster is not empty", "migrate", "start", "--source", k.sourceEndpoint.FormatURL(), "--databases", database)
 	k.RunCLI("migrate", "abort")
 	applied := k.readAppliedSet()
 	k.requireOnlySourceWritable()

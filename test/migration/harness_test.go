@@ -114,8 +114,8 @@ func (k *takeover) follow(arguments ...string) {
 	k.RunCLI("migrate", "wait")
 }
 
-// requireRefusal runs a command that must fail, and returns its output.
-func (k *takeover) requireRefusal(expectedText string, arguments ...string) string {
+// requireRejection runs a command that must fail, and returns its output.
+func (k *takeover) requireRejection(expectedText string, arguments ...string) string {
 	k.t.Helper()
 	output, err := k.TryCLI(arguments...)
 	require.Error(k.t, err, output)
@@ -128,7 +128,7 @@ func (k *takeover) requireRefusal(expectedText string, arguments ...string) stri
 func (k *takeover) waitForFailure(expectedText string) string {
 	k.t.Helper()
 	k.waitForStatus(func(status migration.Status) bool { return status.Failure != "" })
-	return k.requireRefusal(expectedText, "migrate", "wait")
+	return k.requireRejection(expectedText, "migrate", "wait")
 }
 
 func (k *takeover) waitForStatus(isExpected func(migration.Status) bool) (status migration.Status) {

@@ -59,10 +59,10 @@ func TestMySQL57CutoverAndRollback(t *testing.T) {
 	k.RunCLI("migrate", "verify")
 	require.Zero(t, k.Status().Migration.RecopyCount)
 
-	k.requireRefusal("MySQL 5.7", "migrate", "proxy", "--enable")
-	k.requireRefusal("--source-restarts-read-only", "migrate", "cutover")
+	k.requireRejection("MySQL 5.7", "migrate", "proxy", "--enable")
+	k.requireRejection("--source-restarts-read-only", "migrate", "cutover")
 	k.execute("CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (shop.entries), REPLICATE_REWRITE_DB = ((shop, other))")
-	k.requireRefusal("REPLICATE_IGNORE_TABLE=shop.entries, REPLICATE_REWRITE_DB=(shop,other)", "migrate", "cutover", "--source-restarts-read-only")
+	k.requireRejection("REPLICATE_IGNORE_TABLE=shop.entries, REPLICATE_REWRITE_DB=(shop,other)", "migrate", "cutover", "--source-restarts-read-only")
 	k.execute("CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (), REPLICATE_REWRITE_DB = ()")
 	k.requireOnlySourceWritable()
 	server.AddOptions("--super-read-only=ON")
@@ -104,7 +104,7 @@ func TestMySQL57CutoverAndRollback(t *testing.T) {
 
 	// MySQL 5.7 prints this INTEGER as it printed the DOUBLE.
 	k.execute("SET sql_log_bin = 0", "UPDATE loaded SET i = '1', changed_at = changed_at WHERE id = 3")
-	k.requireRefusal("row (id=3) differs in i", "migrate", "verify")
+	k.requireRejection("row (id=3) differs in i", "migrate", "verify")
 }
 
 // MySQL 5.7.20 loses the foreign key of a table that one ALTER TABLE both copies and renames.
@@ -120,16 +120,16 @@ func TestMySQL57RenameWithCopyCausesNoExtraCascade(t *testing.T) {
 
 func TestMySQL57RefusesUnsupportedSources(t *testing.T) {
 	k := newMySQLTakeover(t, 1, mysqltest.MySQL57, "--master-info-repository=FILE", "--sync-binlog=0")
-	k.requireRefusal("SET GLOBAL sync_binlog = 1", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
+	k.requireRejection("SET GLOBAL sync_binlog = 1", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
 	k.execute("SET GLOBAL sync_binlog = 1")
 	k.createLedger()
 	k.follow()
 	k.execute("CREATE TABLE notes (entry_id BIGINT PRIMARY KEY, FOREIGN KEY (entry_id) REFERENCES entries (id) ON DELETE CASCADE)")
 	k.requireCaughtUp()
-	k.requireRefusal("--exclude defect:lost-cascades", "migrate", "cutover", "--source-restarts-read-only")
+	k.requireRejection("--exclude defect:lost-cascades", "migrate", "cutover", "--source-restarts-read-only")
 	k.execute("DROP TABLE notes")
 	k.requireCaughtUp()
-	k.requireRefusal("master_info_repository=TABLE", "migrate", "cutover", "--source-restarts-read-only")
+	k.requireRejection("master_info_repository=TABLE", "migrate", "cutover", "--source-restarts-read-only")
 
 	open := k.openSession(k.source)
 	clustertest.Execute(t, open, "BEGIN", "INSERT INTO entries (note) VALUES ('open')")

@@ -61,7 +61,7 @@ func TestRollbackFailsIfTheOldSourceParsedAZeroDateInAnotherMode(t *testing.T) {
 	} {
 		openInStrictDateMode(t, reader, test.tableName)
 		clustertest.Execute(t, cluster, test.statement)
-		k.requireRefusal(test.expectedText, "migrate", "rollback")
+		k.requireRejection(test.expectedText, "migrate", "rollback")
 		clustertest.Execute(t, cluster, "TRUNCATE "+test.tableName)
 	}
 	clustertest.Execute(t, cluster, "INSERT INTO keyed (id, input) VALUES (2, '0000-00-00')")

@@ -92,7 +92,7 @@ func TestHiddenCascadesInvalidateTheirTargets(t *testing.T) {
 	}
 	k.execute("SET foreign_key_checks = 0", "ALTER TABLE orders ADD FOREIGN KEY (id) REFERENCES other.customers (id) ON DELETE CASCADE")
 	k.waitForFailure("add that database to --databases")
-	requireRefused(t, k.connect(k.Leader()), "SELECT * FROM orders")
+	requireRejected(t, k.connect(k.Leader()), "SELECT * FROM orders")
 }
 
 func TestMyISAMParentDoesNotCascade(t *testing.T) {
@@ -121,7 +121,7 @@ func TestDetachedCascadeRefusesTheCutover(t *testing.T) {
 	for _, statement := range []string{"REPLACE INTO sales VALUES (1, 1)", "REPLACE INTO sales VALUES (2, 2)"} {
 		k.RunCLI("migrate", "verify")
 		k.execute(statement)
-		k.requireRefusal("differ", "migrate", "cutover")
+		k.requireRejection("differ", "migrate", "cutover")
 		k.runRecopyCommand(database + ".items")
 	}
 	k.execute("ALTER TABLE items FORCE", "DELETE FROM sales WHERE id = 3")
@@ -207,7 +207,7 @@ func TestUnmigratedProgramTogglesKeyChecks(t *testing.T) {
 	k.execute("DO other.remove_orders()", "DROP DATABASE other")
 	k.RunCLI("migrate", "resume")
 	k.waitUntilApplied()
-	k.requireRefusal("differ", "migrate", "cutover")
+	k.requireRejection("differ", "migrate", "cutover")
 }
 
 func TestHiddenTriggerTogglesKeyChecks(t *testing.T) {
@@ -250,7 +250,7 @@ func TestDroppedProgramIsRecordedBeforeCrash(t *testing.T) {
 	k.execute("DO other.remove_orders()", "DROP DATABASE other")
 	k.resumeAndCrashAfter(creation)
 	k.waitUntilApplied()
-	k.requireRefusal("differ", "migrate", "cutover")
+	k.requireRejection("differ", "migrate", "cutover")
 }
 
 func TestParentWithSubstitutedEngineCascades(t *testing.T) {

@@ -53,7 +53,7 @@ func TestDifferenceAfterDDLSurvivesFailoverAndBlocksCutover(t *testing.T) {
 	k.waitUntilApplied()
 	require.Contains(t, k.waitForChecks(), "`shop`.`totals`: row")
 	k.KillLeader()
-	require.Contains(t, k.requireRefusal("`shop`.`totals`: row", "migrate", "cutover"), "--tables shop.totals")
+	require.Contains(t, k.requireRejection("`shop`.`totals`: row", "migrate", "cutover"), "--tables shop.totals")
 	require.Empty(t, k.Status().Migration.CutoverFailure, "the refusal must precede the freeze")
 	k.requireOnlySourceWritable()
 
@@ -109,7 +109,7 @@ func TestCutoverComparesDDLOfTheLoad(t *testing.T) {
 	k.executeUnlogged("ALTER TABLE totals ALTER entry_count SET DEFAULT 3")
 	k.RunCLI("migrate", "resume")
 	k.RunCLI("migrate", "wait")
-	k.requireRefusal("`shop`.`totals`: only the source has `entry_count` bigint NOT NULL DEFAULT '3'", "migrate", "cutover")
+	k.requireRejection("`shop`.`totals`: only the source has `entry_count` bigint NOT NULL DEFAULT '3'", "migrate", "cutover")
 }
 
 func TestFailedVerifyBlocksCutoverUntilOnePasses(t *testing.T) {
@@ -131,15 +131,15 @@ func TestFailedVerifyBlocksCutoverUntilOnePasses(t *testing.T) {
 		{"MODIFY total_id INT FIRST", "MODIFY total_id INT AFTER id", "the order of the columns differs"},
 	} {
 		k.executeUnlogged("ALTER TABLE items " + test.change)
-		k.requireRefusal(test.expectedText, "migrate", "verify")
+		k.requireRejection(test.expectedText, "migrate", "verify")
 		k.executeUnlogged("ALTER TABLE items " + test.reversal)
 		k.RunCLI("migrate", "verify")
 	}
 	k.executeUnlogged("UPDATE totals SET entry_count = 7")
-	k.requireRefusal("`shop`.`totals`: row", "migrate", "verify")
+	k.requireRejection("`shop`.`totals`: row", "migrate", "verify")
 	k.executeUnlogged("UPDATE totals SET entry_count = 0")
 	clustertest.Restart(t, k.Nodes[0])
-	k.requireRefusal("the last `transload migrate verify` found differences: `shop`.`totals`", "migrate", "cutover")
+	k.requireRejection("the last `transload migrate verify` found differences: `shop`.`totals`", "migrate", "cutover")
 	k.RunCLI("migrate", "verify")
 	k.RunCLI("migrate", "cutover")
 }
@@ -157,7 +157,7 @@ func TestCutoverComparesTheChildrenOfAnAlteredTable(t *testing.T) {
 	k := newMySQLTakeover(t, 1, "--binlog-row-image=MINIMAL")
 	k.followDivergedParent()
 	k.execute("ALTER TABLE parent ADD note INT", "DELETE FROM parent WHERE id = 2")
-	k.requireRefusal("`shop`.`child`: row", "migrate", "cutover")
+	k.requireRejection("`shop`.`child`: row", "migrate", "cutover")
 }
 
 func TestRollbackComparesAlteredTables(t *testing.T) {
@@ -166,7 +166,7 @@ func TestRollbackComparesAlteredTables(t *testing.T) {
 	k.RunCLI("migrate", "cutover")
 	cluster := k.connect(k.Leader())
 	clustertest.Execute(t, cluster, "ALTER TABLE parent ADD note INT", "DELETE FROM parent WHERE id = 2")
-	k.requireRefusal("`shop`.`parent`: row", "migrate", "rollback")
+	k.requireRejection("`shop`.`parent`: row", "migrate", "rollback")
 	require.Equal(t, "1", queryValue(t, k.source, "SELECT @@global.super_read_only"))
 	require.Equal(t, "10", queryValue(t, k.source, "SELECT code FROM child"), "the wrong parent row must not cascade")
 
@@ -234,9 +234,9 @@ func TestIndexDDLHidesNoDifference(t *testing.T) {
 	k.follow()
 	k.executeUnlogged("UPDATE totals SET entry_count = 7")
 	k.execute("ALTER TABLE totals ADD note INT", "CREATE INDEX by_note ON totals (note)")
-	k.requireRefusal("`shop`.`totals`: row", "migrate", "cutover")
+	k.requireRejection("`shop`.`totals`: row", "migrate", "cutover")
 	k.execute("DROP INDEX by_note ON totals")
-	k.requireRefusal("`shop`.`totals`: row", "migrate", "cutover")
+	k.requireRejection("`shop`.`totals`: row", "migrate", "cutover")
 }
 
 func TestCutoverComparesLoadedAndRecopiedTables(t *testing.T) {
@@ -246,7 +246,7 @@ func TestCutoverComparesLoadedAndRecopiedTables(t *testing.T) {
 	k.follow()
 	for _, entryCount := range []string{"7", "8"} {
 		k.executeUnlogged("UPDATE totals SET entry_count = " + entryCount)
-		k.requireRefusal("`shop`.`totals`: row", "migrate", "cutover")
+		k.requireRejection("`shop`.`totals`: row", "migrate", "cutover")
 		require.Empty(t, k.Status().Migration.CutoverFailure, "the refusal must precede the freeze")
 		k.RunCLI("migrate", "recopy", "--tables", "shop.totals")
 		k.RunCLI("migrate", "wait")
@@ -263,7 +263,7 @@ func TestComparisonKeepsItsProgressAcrossTimeoutAndFailover(t *testing.T) {
 	k.follow()
 	k.RunCLI("migrate", "throttle", "--max-rate", "1MB")
 	resumeScans()
-	k.requireRefusal("has not finished", "migrate", "cutover", "--timeout", "5s")
+	k.requireRejection("has not finished", "migrate", "cutover", "--timeout", "5s")
 	require.Empty(t, k.Status().Migration.CutoverFailure, "the comparison must precede the freeze")
 	k.waitForStatus(func(status migration.Status) bool { return status.ComparedRows > 10000 })
 	savedRowCount := k.Status().Migration.ComparedRows
@@ -291,7 +291,7 @@ func TestComparisonOfATableWithoutAKeyResumes(t *testing.T) {
 		clustertest.Restart(t, k.Nodes[0])
 		k.RunCLI("migrate", "throttle", "--max-rate", "0")
 		if hasDifference {
-			k.requireRefusal("id=39999", "migrate", "cutover", "--timeout", "2m")
+			k.requireRejection("id=39999", "migrate", "cutover", "--timeout", "2m")
 		}
 	}
 	k.RunCLI("migrate", "cutover", "--timeout", "2m")

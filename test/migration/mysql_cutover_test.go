@@ -54,7 +54,7 @@ func TestXATransactionsCannotCommitAfterCutover(t *testing.T) {
 	k.follow()
 	k.RunCLI("migrate", "verify") // The first scan must not use up the short timeout.
 	k.execute("XA START 'prepared'", "INSERT INTO entries (note) VALUES ('prepared')", "XA END 'prepared'", "XA PREPARE 'prepared'")
-	k.requireRefusal("XA", "migrate", "cutover", "--timeout", "3s")
+	k.requireRejection("XA", "migrate", "cutover", "--timeout", "3s")
 	k.requireOnlySourceWritable()
 
 	open := k.openSession(k.source)
@@ -103,15 +103,15 @@ func TestCutoverWithoutPrivilegeLeavesTheSourceWritable(t *testing.T) {
 		"GRANT SELECT, SHOW VIEW, TRIGGER, EVENT, LOCK TABLES, PROCESS, REPLICATION SLAVE, REPLICATION CLIENT ON *.* TO managed")
 	k.sourceEndpoint.User, k.sourceEndpoint.Password = "managed", "managed-password"
 	k.follow()
-	k.requireRefusal("--no-reverse-stream", "migrate", "cutover")
-	k.requireRefusal("--external-fence", "migrate", "cutover", "--no-reverse-stream")
+	k.requireRejection("--no-reverse-stream", "migrate", "cutover")
+	k.requireRejection("--external-fence", "migrate", "cutover", "--no-reverse-stream")
 	k.requireOnlySourceWritable()
 
 	k.execute("SET GLOBAL super_read_only = ON")
 	k.RunCLI("migrate", "cutover", "--no-reverse-stream", "--external-fence")
 	k.requireSameData()
 	k.requireOnlyClusterWritable()
-	k.requireRefusal("there is no reverse stream", "migrate", "rollback")
+	k.requireRejection("there is no reverse stream", "migrate", "rollback")
 }
 
 // Clients write throughout, to whichever side accepts.
@@ -191,7 +191,7 @@ func TestRollbackIsRefusedWhileTheSourceCannotApply(t *testing.T) {
 	blocker := k.openSession(k.source)
 	clustertest.Execute(t, blocker, "LOCK TABLES entries READ")
 	k.writeEntries(pool, 3)
-	k.requireRefusal("the cluster accepts writes again", "migrate", "rollback", "--timeout", "2s")
+	k.requireRejection("the cluster accepts writes again", "migrate", "rollback", "--timeout", "2s")
 	clustertest.Execute(t, blocker, "UNLOCK TABLES")
 	k.requireOnlyClusterWritable()
 
@@ -203,7 +203,7 @@ func TestRollbackIsRefusedWhileTheSourceCannotApply(t *testing.T) {
 	clustertest.Execute(t, pool, "DROP VIEW IF EXISTS sys.absent")
 	k.requireNoReplicationChannel()
 	k.requireOnlyClusterWritable()
-	k.requireRefusal("there is no reverse stream", "migrate", "rollback")
+	k.requireRejection("there is no reverse stream", "migrate", "rollback")
 }
 
 // The leader dies when the source has received only the start of a transaction.
@@ -249,7 +249,7 @@ func TestReverseStreamSparesDatabasesThatWereNotMigrated(t *testing.T) {
 	k.follow("--databases", database)
 	pool := k.connect(k.Nodes[0])
 	clustertest.Execute(t, pool, "CREATE DATABASE other", "CREATE TABLE other.kept (id INT PRIMARY KEY)")
-	k.requireRefusal("was created on the cluster", "migrate", "cutover")
+	k.requireRejection("was created on the cluster", "migrate", "cutover")
 	clustertest.Execute(t, pool, "DROP DATABASE other")
 	k.RunCLI("migrate", "cutover")
 
@@ -273,7 +273,7 @@ func TestReplicationFilterOnTheSourceRulesOutRollback(t *testing.T) {
 	k.createLedger()
 	k.follow()
 	k.execute(setFilter)
-	k.requireRefusal("would skip some of the cluster's writes", "migrate", "cutover")
+	k.requireRejection("would skip some of the cluster's writes", "migrate", "cutover")
 	k.execute(clearFilter)
 	k.RunCLI("migrate", "cutover")
 	require.Equal(t, "YES", queryValue(t, k.source, "SELECT SSL_ALLOWED FROM performance_schema.replication_connection_configuration"))
@@ -284,7 +284,7 @@ func TestReplicationFilterOnTheSourceRulesOutRollback(t *testing.T) {
 		return status.ReverseStream != nil && strings.Contains(status.ReverseStream.Error, "may have skipped")
 	})
 	k.execute("STOP REPLICA SQL_THREAD", clearFilter, "START REPLICA")
-	k.requireRefusal("may have skipped", "migrate", "rollback")
+	k.requireRejection("may have skipped", "migrate", "rollback")
 	k.requireOnlyClusterWritable()
 }
 
@@ -328,7 +328,7 @@ func TestRestartedSourceIsFencedAgain(t *testing.T) {
 func TestCutoverNamesAVersionThatCannotFollowTheCluster(t *testing.T) {
 	k := newMySQLTakeover(t, 1, mysqltest.MySQL80)
 	k.follow()
-	k.requireRefusal("it is MySQL 8.0.21, and the reverse stream needs 8.0.23 or later", "migrate", "cutover")
+	k.requireRejection("it is MySQL 8.0.21, and the reverse stream needs 8.0.23 or later", "migrate", "cutover")
 	holder, bystander := k.acquireNamedLock(k.source), k.openSession(k.source)
 	k.RunCLI("migrate", "cutover", "--no-reverse-stream")
 	require.Equal(t, []bool{false, true}, []bool{isSessionOpen(t, holder), isSessionOpen(t, bystander)})

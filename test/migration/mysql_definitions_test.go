@@ -20,7 +20,7 @@ func TestCutoverComparesDefinitionsBesideContinuousDDL(t *testing.T) {
 		k.RunCLI("migrate", "verify")
 		cutover := []string{"migrate", "cutover", "--source-restarts-read-only"}
 		k.executeUnlogged("ALTER TABLE t ALTER a SET DEFAULT 2")
-		k.requireRefusal("only the source has `a` int NOT NULL DEFAULT '2'", cutover...)
+		k.requireRejection("only the source has `a` int NOT NULL DEFAULT '2'", cutover...)
 		require.Contains(t, k.waitForChecks(), "Differences")
 		k.RunCLI("migrate", "recopy", "--tables", "shop.t")
 		k.RunCLI("migrate", "verify")
@@ -40,7 +40,7 @@ func TestCutoverComparesDefinitionsBesideContinuousDDL(t *testing.T) {
 			{"DROP FUNCTION f", "CREATE FUNCTION f() RETURNS INT DETERMINISTIC RETURN 1", "FUNCTION `shop`.`f` is only in the cluster"},
 		} {
 			k.executeUnlogged(test.change)
-			k.requireRefusal(test.expectedText, cutover...)
+			k.requireRejection(test.expectedText, cutover...)
 			require.Empty(t, k.Status().Migration.CutoverFailure, "the comparison must precede the freeze")
 			k.executeUnlogged(test.reversal)
 		}
@@ -73,21 +73,21 @@ func TestOnlyDifferencesThatAffectResultsRejectClients(t *testing.T) {
 	k.execute("SET sql_log_bin = 0", "CREATE INDEX added ON t (n)", "CREATE TRIGGER added BEFORE INSERT ON t FOR EACH ROW DO 1")
 	for _, command := range []string{"cutover", "verify"} {
 		defineObjects("2", false)
-		k.requireRefusal("`v` differs", "migrate", command)
+		k.requireRejection("`v` differs", "migrate", command)
 		k.waitForChecks()
 		for _, use := range uses {
-			requireRefused(t, application, use)
+			requireRejected(t, application, use)
 		}
 		clustertest.Execute(t, k.connect(k.Leader()), uses...)
 		clustertest.Execute(t, application, "SELECT * FROM t")
 		defineObjects("1", false)
-		k.requireRefusal("`added`", "migrate", "verify")
+		k.requireRejection("`added`", "migrate", "verify")
 		clustertest.Execute(t, application, uses...)
 	}
 	defineObjects("2", false)
 	k.executeUnlogged("ALTER TABLE t ADD extra INT")
-	k.requireRefusal("`extra`", "migrate", "verify")
-	requireRefused(t, application, "SELECT * FROM t")
+	k.requireRejection("`extra`", "migrate", "verify")
+	requireRejected(t, application, "SELECT * FROM t")
 	defineObjects("2", true)
 	k.waitUntilApplied()
 	clustertest.Execute(t, application, uses...)
@@ -104,9 +104,9 @@ func TestOnlyRootReadsADifferingTable(t *testing.T) {
 	clustertest.Execute(t, application, reads...)
 
 	k.executeUnlogged("UPDATE totals SET entry_count = 7")
-	k.requireRefusal("`shop`.`totals`: row", "migrate", "verify")
+	k.requireRejection("`shop`.`totals`: row", "migrate", "verify")
 	for _, read := range reads {
-		requireRefused(t, application, read)
+		requireRejected(t, application, read)
 	}
 	clustertest.Execute(t, application, "SELECT * FROM entries")
 	require.Equal(t, "0", queryValue(t, k.connect(k.Leader()), "SELECT entry_count FROM totals"))
@@ -118,7 +118,7 @@ func TestOnlyRootReadsADifferingTable(t *testing.T) {
 	k.execute("ALTER TABLE totals MODIFY entry_count BIGINT NOT NULL")
 	k.waitUntilApplied()
 	k.waitForChecks()
-	requireRefused(t, application, reads[0])
+	requireRejected(t, application, reads[0])
 	k.RunCLI("migrate", "recopy", "--tables", "shop.totals")
 	k.RunCLI("migrate", "wait")
 	require.Equal(t, "7", queryValue(t, application, "SELECT entry_count FROM totals"))

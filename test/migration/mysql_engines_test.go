@@ -29,7 +29,7 @@ func TestSmallTablesOutsideInnoDBAreCopiedUnderWrites(t *testing.T) {
 			"CREATE TABLE tokens (token CHAR(255)) ENGINE = MEMORY", "INSERT INTO tokens VALUES ('')"+strings.Repeat(", ('')", 100), "SET GLOBAL max_heap_table_size = 16384",
 			"SET time_zone = '-08:00'", "INSERT INTO shipments (id, shipped_at) VALUES (1, '2026-12-31 20:00:00')",
 			"CREATE TABLE large (body LONGBLOB) ENGINE = MyISAM", "INSERT INTO large VALUES ('')"+strings.Repeat(", (REPEAT('x', 1 << 20))", 5))
-		k.requireRefusal("`large` ENGINE=InnoDB", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
+		k.requireRejection("`large` ENGINE=InnoDB", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
 		k.execute("DROP TABLE large")
 
 		var isStopped atomic.Bool
@@ -53,7 +53,7 @@ func TestSmallTablesOutsideInnoDBAreCopiedUnderWrites(t *testing.T) {
 		require.Zero(t, k.Status().Migration.RecopyCount)
 
 		k.execute("SET GLOBAL max_heap_table_size = DEFAULT", "SET sql_log_bin = 0", "INSERT INTO sessions VALUES (3, 0)")
-		k.requireRefusal("`sessions`", "migrate", "cutover", "--source-restarts-read-only")
+		k.requireRejection("`sessions`", "migrate", "cutover", "--source-restarts-read-only")
 		k.RunCLI("migrate", "recopy", "--tables", "shop.sessions")
 		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
 		expected := readExecutedSet(t, k.source).String()
@@ -101,7 +101,7 @@ func TestEachCutoverComparesTablesOutsideInnoDB(t *testing.T) {
 	k.RunCLI("migrate", "rollback")
 	k.executeUnlogged("DELETE FROM pages")
 	k.executeUnlogged("DELETE FROM locks")
-	require.Contains(t, k.requireRefusal("`shop`.`pages`", "migrate", "cutover"), "`shop`.`locks`")
+	require.Contains(t, k.requireRejection("`shop`.`pages`", "migrate", "cutover"), "`shop`.`locks`")
 	k.executeUnlogged("INSERT INTO pages VALUES (1)")
 	k.executeUnlogged("INSERT INTO locks VALUES (1)")
 	k.RunCLI("migrate", "verify")

@@ -83,14 +83,14 @@ func TestCutoverWaitsForRunningEventsAndAnAbortRestartsTheScheduler(t *testing.T
 	k.follow()
 	const slowSession = " FROM information_schema.PROCESSLIST WHERE INFO = 'DO SLEEP(3600)'"
 	k.waitForCondition(k.source, "COUNT(*)"+slowSession)
-	k.requireRefusal("would run on both sides", "migrate", "cutover", "--external-fence")
-	k.requireRefusal("is running an event", "migrate", "cutover", "--timeout", "5s")
+	k.requireRejection("would run on both sides", "migrate", "cutover", "--external-fence")
+	k.requireRejection("is running an event", "migrate", "cutover", "--timeout", "5s")
 	k.execute("KILL " + queryValue(t, k.source, "SELECT ID"+slowSession))
 
 	// The lock makes the fence time out after the scheduler has been stopped.
 	locker := k.openSession(k.source)
 	clustertest.Execute(t, locker, "LOCK TABLES runs WRITE")
-	k.requireRefusal("the cutover was aborted", "migrate", "cutover", "--timeout", "3s")
+	k.requireRejection("the cutover was aborted", "migrate", "cutover", "--timeout", "3s")
 	clustertest.Execute(t, locker, "UNLOCK TABLES")
 	require.Equal(t, "ON", queryValue(t, k.source, "SELECT @@event_scheduler"))
 	const enabledCount = "SELECT COUNT(*) FROM information_schema.EVENTS WHERE STATUS = 'ENABLED'"
@@ -177,7 +177,7 @@ func TestEventThatCannotBeDisabledGetsASchemaFence(t *testing.T) {
 		"CREATE USER migrator IDENTIFIED BY 'migrator-password'", "GRANT ALL ON *.* TO migrator", "REVOKE SUPER, SET_ANY_DEFINER, ALTER ON *.* FROM migrator")
 	k.sourceEndpoint.User, k.sourceEndpoint.Password = "migrator", "migrator-password"
 	k.follow()
-	k.requireRefusal("could run event `shop`.`payout`", "migrate", "cutover")
+	k.requireRejection("could run event `shop`.`payout`", "migrate", "cutover")
 	k.execute("GRANT ALTER ON *.* TO migrator")
 	output, err := k.pauseAtFailpoint("cutover-before-fence", func() {
 		k.execute("ALTER EVENT payout ON SCHEDULE AT NOW() + INTERVAL 2 SECOND") // The scheduler has stopped.
@@ -281,7 +281,7 @@ func TestRollbackDisablesACompletedEventBeforeItRemovesThePersistedFence(t *test
 	clustertest.Execute(t, k.connect(k.Leader()), "CREATE EVENT payout ON SCHEDULE AT NOW() ON COMPLETION PRESERVE DO BEGIN "+formatRunInsert("payout")+
 		"; WHILE @@global.event_scheduler = 'ON' DO DO SLEEP(0.05); END WHILE; END")
 	k.waitForCondition(k.source, "COUNT(*) FROM runs")
-	k.requireRefusal("`payout` has committed a part of its body", "migrate", "rollback", "--timeout", "5s")
+	k.requireRejection("`payout` has committed a part of its body", "migrate", "rollback", "--timeout", "5s")
 	clustertest.Execute(t, k.connect(k.Leader()), "SET GLOBAL event_scheduler = OFF") // The run ends, and the event stays enabled.
 	k.executeUnlogged("ALTER EVENT payout ENABLE")                                    // As an event that the cutover could not disable.
 	k.execute("SET GLOBAL log_output = 'TABLE', GLOBAL general_log = ON")

@@ -18,8 +18,8 @@ func TestExcludedTablesStayOnTheSource(t *testing.T) {
 		"CREATE TABLE tags (id INT, FOREIGN KEY (id) REFERENCES cache (id) ON DELETE CASCADE)", "CREATE TABLE drafts (id INT)",
 		"CREATE TRIGGER count_line AFTER INSERT ON `old.log` FOR EACH ROW SET @line_count = 1")
 	check := []string{"migrate", "check", "--source", k.sourceEndpoint.FormatURL(), "--exclude-tables"}
-	k.requireRefusal("correct --exclude-tables", append(check, "shop.`old.log`,shop.Cache")...)
-	k.requireRefusal("references the excluded table `shop`.`cache`", append(check, "shop.`old.log`,shop.cache")...)
+	k.requireRejection("correct --exclude-tables", append(check, "shop.`old.log`,shop.Cache")...)
+	k.requireRejection("references the excluded table `shop`.`cache`", append(check, "shop.`old.log`,shop.cache")...)
 	k.follow("--exclude-tables", "shop.`old.log`, shop.drafts")
 
 	k.execute("INSERT INTO `old.log` VALUES ('a')", "ALTER TABLE `old.log` ADD size INT", "DROP TRIGGER count_line", "CREATE PROCEDURE drafts() DO 1",
@@ -27,20 +27,20 @@ func TestExcludedTablesStayOnTheSource(t *testing.T) {
 		"SET binlog_format = STATEMENT", "INSERT INTO drafts VALUES (2)")
 	k.waitUntilApplied()
 	k.execute("RENAME TABLE drafts TO articles")
-	k.requireRefusal("without `shop`.`tags`", "migrate", "start", "--source", k.sourceEndpoint.FormatURL(), "--exclude-tables", "shop.cache")
+	k.requireRejection("without `shop`.`tags`", "migrate", "start", "--source", k.sourceEndpoint.FormatURL(), "--exclude-tables", "shop.cache")
 	k.follow("--exclude-tables", "shop.cache,shop.tags")
 	k.execute("INSERT INTO cache VALUES (2)")
 	k.RunCLI("migrate", "verify")
 	k.execute("DROP PROCEDURE drafts", "CREATE TRIGGER clear_cache AFTER INSERT ON entries FOR EACH ROW DELETE FROM cache")
 	k.waitUntilApplied()
-	k.requireRefusal("the excluded table `shop`.`cache`", "migrate", "cutover")
+	k.requireRejection("the excluded table `shop`.`cache`", "migrate", "cutover")
 	k.RunCLI("migrate", "cutover", "--exclude", "trigger:shop.clear_cache")
 
 	cluster := k.connect(k.Leader())
 	tables, err := sqlclient.QueryColumn(t.Context(), cluster, "SHOW TABLES")
 	require.NoError(t, err)
 	require.Equal(t, []string{"articles", "entries", "totals"}, tables)
-	requireRefused(t, cluster, "DROP TABLE IF EXISTS tags", "CREATE TABLE cache (id INT)", "RENAME TABLE entries TO cache", "DROP DATABASE shop")
+	requireRejected(t, cluster, "DROP TABLE IF EXISTS tags", "CREATE TABLE cache (id INT)", "RENAME TABLE entries TO cache", "DROP DATABASE shop")
 	clustertest.Execute(t, cluster, "INSERT INTO articles VALUES (3)")
 	k.RunCLI("migrate", "verify")
 	k.RunCLI("migrate", "rollback")

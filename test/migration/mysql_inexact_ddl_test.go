@@ -47,7 +47,7 @@ func TestStatementsWhoseTextIsNotEnough(t *testing.T) {
 
 	k.execute("CREATE TABLE merged (id INT) ENGINE = MERGE UNION = (part) INSERT_METHOD = LAST", "INSERT INTO merged VALUES (1)")
 	k.waitForFailure("MERGE table")
-	requireRefused(t, cluster, "SELECT * FROM part")
+	requireRejected(t, cluster, "SELECT * FROM part")
 }
 
 func TestRowsThatACopyingAlterNumbersAreCopiedAgain(t *testing.T) {

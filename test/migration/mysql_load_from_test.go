@@ -21,8 +21,8 @@ func TestLoadFromAReplica(t *testing.T) {
 	k.createLedger()
 	k.execute("CREATE TABLE notes (id INT PRIMARY KEY, body TEXT)",
 		"INSERT INTO notes WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000) SELECT n, REPEAT('x', 1000) FROM s")
-	requireStartRefusal := func(expectedText string) {
-		k.requireRefusal(expectedText, "migrate", "start", "--source", primary.FormatURL(), loadFrom)
+	requireStartRejection := func(expectedText string) {
+		k.requireRejection(expectedText, "migrate", "start", "--source", primary.FormatURL(), loadFrom)
 	}
 	waitForReplica := func() {
 		require.Equal(t, "0", queryValue(t, replicaPool, fmt.Sprintf("SELECT WAIT_FOR_EXECUTED_GTID_SET('%s', 100)", readExecutedSet(t, k.source))))
@@ -34,12 +34,12 @@ func TestLoadFromAReplica(t *testing.T) {
 		k.RunCLI("migrate", "throttle", "--max-rate", "0")
 	}
 
-	requireStartRefusal("gtid_executed is empty")
+	requireStartRejection("gtid_executed is empty")
 	clustertest.Execute(t, replicaPool, fmt.Sprintf("CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = %d, SOURCE_USER = 'root', "+
 		"SOURCE_PASSWORD = '%s', SOURCE_AUTO_POSITION = 1, GET_SOURCE_PUBLIC_KEY = 1", primary.Port, mysqltest.Password),
 		"CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (shop.notes)", "SET GLOBAL replica_preserve_commit_order = OFF")
-	requireStartRefusal("REPLICATE_IGNORE_TABLE")
-	requireStartRefusal("replica_preserve_commit_order")
+	requireStartRejection("REPLICATE_IGNORE_TABLE")
+	requireStartRejection("replica_preserve_commit_order")
 	clustertest.Execute(t, replicaPool, "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = ()", "SET GLOBAL replica_preserve_commit_order = ON", "START REPLICA")
 	waitForReplica()
 
@@ -61,8 +61,8 @@ func TestLoadFromAReplica(t *testing.T) {
 
 	// An equal replica does not clear a difference from the source.
 	k.executeUnlogged("UPDATE notes SET body = 'drifted' WHERE id = 2")
-	k.requireRefusal("differs", "migrate", "verify", "--from-source")
-	k.requireRefusal("differs", "migrate", "verify")
+	k.requireRejection("differs", "migrate", "verify", "--from-source")
+	k.requireRejection("differs", "migrate", "verify")
 	k.executeUnlogged("UPDATE notes SET body = REPEAT('x', 1000) WHERE id = 2")
 	k.RunCLI("migrate", "abort", "--discard")
 
@@ -71,7 +71,7 @@ func TestLoadFromAReplica(t *testing.T) {
 	k.writeEntries(k.source, 20)
 	k.execute("ALTER TABLE notes ADD title INT", "DELETE FROM notes WHERE id > 900")
 	k.follow(loadFrom)
-	k.requireRefusal("behind the source", "migrate", "verify")
+	k.requireRejection("behind the source", "migrate", "verify")
 	k.RunCLI("migrate", "verify", "--from-source")
 	k.RunCLI("migrate", "abort", "--discard")
 
@@ -80,7 +80,7 @@ func TestLoadFromAReplica(t *testing.T) {
 	clustertest.Execute(t, replicaPool, "UPDATE shop.notes SET body = 'errant'")
 	k.RunCLI("migrate", "resume")
 	k.waitForFailure("which the source has not executed")
-	k.requireRefusal("which the source has not executed", "migrate", "resume", loadFrom)
+	k.requireRejection("which the source has not executed", "migrate", "resume", loadFrom)
 	k.RunCLI("migrate", "resume", "--load-from", "none")
 	k.RunCLI("migrate", "wait")
 	k.RunCLI("migrate", "verify")

@@ -60,7 +60,7 @@ func TestSQLCannotLiftRollbackFence(t *testing.T) {
 
 	k.RunCLI("migrate", "rollback")
 	k.requireSQLCannotLiftFence()
-	k.requireRefusal("is running", "migrate", "promote", "--external-fence")
+	k.requireRejection("is running", "migrate", "promote", "--external-fence")
 	k.RunCLI("migrate", "finish")
 	k.requireSQLCannotLiftFence()
 	require.NoError(t, server.Restart(t.Context()))
@@ -98,11 +98,11 @@ func TestSourceThatDiesDuringRollbackReturnsFenced(t *testing.T) {
 	sourceOnly := readExecutedSet(t, k.source).Subtract(shared).String()
 	server.Kill()
 	clustertest.Restart(t, k.Nodes[0])
-	k.requireRefusal("--source-is-stopped", "migrate", "promote")
+	k.requireRejection("--source-is-stopped", "migrate", "promote")
 	k.RunCLI("migrate", "promote", "--source-is-stopped")
 	requireFencedRestart()
 	k.waitForStatus(func(status migration.Status) bool { return status.SourceOnlyGTIDSet == sourceOnly })
-	k.requireRefusal("there is no reverse stream", "migrate", "rollback")
+	k.requireRejection("there is no reverse stream", "migrate", "rollback")
 	// The first two rows came through the reverse stream. Nothing has overwritten the third.
 	require.Equal(t, "entry,probe,probe", queryValue(t, k.source, "SELECT GROUP_CONCAT(note ORDER BY id) FROM entries"))
 }
@@ -112,7 +112,7 @@ func TestRollbackEndsWhenTheSourceReturns(t *testing.T) {
 	k.follow()
 	k.RunCLI("migrate", "cutover")
 	k.interruptRollback("after-unfence", server.Kill)
-	k.requireRefusal("--external-fence", "migrate", "promote", "--source-is-stopped")
+	k.requireRejection("--external-fence", "migrate", "promote", "--source-is-stopped")
 	require.NoError(t, server.Restart(t.Context()))
 	k.source = server.Connect(t, database)
 	k.RunCLI("migrate", "rollback")
@@ -140,8 +140,8 @@ func TestPromotionKeepsTransactionsBehindDDLThatQueriesTheSource(t *testing.T) {
 	k.follow()
 	k.killSourceBeforeApplying(server, "RENAME TABLE entries TO renamed", "CREATE TABLE created (id INT PRIMARY KEY)",
 		"CREATE USER reader", "GRANT SELECT ON a_b.* TO reader", "INSERT INTO created VALUES (7)", "INSERT INTO renamed (note) VALUES ('received')")
-	k.requireRefusal("--external-fence", "migrate", "promote", "--accept-differences")
-	k.requireRefusal("must check on the source", "migrate", "promote", "--external-fence")
+	k.requireRejection("--external-fence", "migrate", "promote", "--accept-differences")
+	k.requireRejection("must check on the source", "migrate", "promote", "--external-fence")
 	k.RunCLI("migrate", "promote", "--external-fence", "--accept-differences")
 	require.Equal(t, "7", queryValue(t, k.connect(k.Nodes[0]), "SELECT created.id FROM created, renamed WHERE note = 'received'"))
 }
@@ -150,7 +150,7 @@ func TestPromotionIsRefusedIfAReceivedStatementNeedsTheSource(t *testing.T) {
 	k, server := newRestartableTakeover(t, 1)
 	k.follow()
 	k.killSourceBeforeApplying(server, "SET time_zone = SYSTEM", "ALTER TABLE entries ADD added_at DATETIME DEFAULT CURRENT_TIMESTAMP")
-	k.requireRefusal("cannot be applied without the source", "migrate", "promote", "--external-fence", "--accept-differences")
+	k.requireRejection("cannot be applied without the source", "migrate", "promote", "--external-fence", "--accept-differences")
 	require.NoError(t, server.Restart(t.Context()))
 	k.source = server.Connect(t, database)
 	k.requireCaughtUp()

@@ -71,7 +71,7 @@ func TestLowerCaseTableNamesCutoverAndRollback(t *testing.T) {
 			k.execute(append(listMixedCaseStatements("Loaded"), "CREATE TABLE Skipped (id INT)", "CREATE DATABASE Other")...)
 			selection := []string{"--databases", "Shop,SHOP", "--exclude-tables", "SHOP.SKIPPED"}
 			clustertest.Execute(t, clustertest.Connect(t, k.Leader().Endpoint, ""), "CREATE DATABASE Local")
-			k.requireRefusal("DATABASE `Local`", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
+			k.requireRejection("DATABASE `Local`", "migrate", "start", "--source", k.sourceEndpoint.FormatURL())
 			clustertest.Execute(t, clustertest.Connect(t, k.Leader().Endpoint, ""), "DROP DATABASE Local")
 			k.follow(selection...)
 			k.follow(selection...)
@@ -122,7 +122,7 @@ func TestLowerCaseTableNamesInDumpProxyAndBackup(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	k.follow("--dump", dumpPath)
 	k.RunCLI("migrate", "verify")
-	k.requireRefusal("lower_case_table_names", "migrate", "resume", "--source", clustertest.Start(t, 1).Leader().FormatURL())
+	k.requireRejection("lower_case_table_names", "migrate", "resume", "--source", clustertest.Start(t, 1).Leader().FormatURL())
 
 	k.RunCLI("migrate", "proxy", "--enable")
 	session := k.openSession(clustertest.Connect(t, sqlclient.Endpoint{Address: k.Leader().Address, User: "Loaded", Password: "account-password"}, "SHOP"))

@@ -49,7 +49,7 @@ func TestNamedLockHasOneHolderAfterEachSwitch(t *testing.T) {
 			clusterHolder := k.acquireNamedLock(follower)
 			k.RunCLI("migrate", "rollback")
 			requireLocksLost(t, clusterHolder)
-			requireRefused(t, follower, "SELECT GET_LOCK('job', 0)")
+			requireRejected(t, follower, "SELECT GET_LOCK('job', 0)")
 
 			sourceHolder = k.acquireNamedLock(k.source)
 			k.RunCLI("migrate", "cutover", "--source-restarts-read-only")

@@ -43,11 +43,11 @@ func TestStartAndCutoverRefuseEachOmissionUntilItIsExcluded(t *testing.T) {
 	k.execute("CREATE EVENT `purge, daily` ON SCHEDULE EVERY 1 DAY DO DO UUID_SHORT()", "CREATE USER certified REQUIRE X509", "CREATE USER named@'app.example'",
 		"CREATE USER dropped", "CREATE USER recreated", "CREATE ROLE reader", "GRANT SELECT ON shop.* TO reader",
 		"SET GLOBAL sql_mode = 'PIPES_AS_CONCAT,HIGH_NOT_PRECEDENCE'")
-	exclusions := listExclusions(k.requireRefusal("error: EVENT", "migrate", "start", "--source", k.sourceEndpoint.FormatURL()))
+	exclusions := listExclusions(k.requireRejection("error: EVENT", "migrate", "start", "--source", k.sourceEndpoint.FormatURL()))
 	require.ElementsMatch(t, []string{
 		"event:shop.purge+2C+20daily", "account:certified@%", "account:named@app.example", "setting:sql_mode.HIGH_NOT_PRECEDENCE",
 	}, exclusions)
-	k.requireRefusal("expected KIND:NAME", "migrate", "check", "--source", k.sourceEndpoint.FormatURL(), "--exclude", "purge")
+	k.requireRejection("expected KIND:NAME", "migrate", "check", "--source", k.sourceEndpoint.FormatURL(), "--exclude", "purge")
 	output := k.RunCLI("migrate", "start", "--source", k.sourceEndpoint.FormatURL(), "--exclude", strings.Join(exclusions, ","), "--exclude", "event:shop.typo")
 	for _, expected := range []string{"warning: EVENT `shop`.`purge, daily` (excluded)", "warning: account 'root'", "warning: --exclude event:shop.typo"} {
 		require.Contains(t, output, expected)
@@ -62,7 +62,7 @@ func TestStartAndCutoverRefuseEachOmissionUntilItIsExcluded(t *testing.T) {
 	k.execute("CREATE EVENT late ON SCHEDULE EVERY 1 DAY DO DO UUID_SHORT()", "SET GLOBAL mandatory_roles = 'reader'",
 		"INSTALL PLUGIN connection_control SONAME 'connection_control.so'", "INSTALL COMPONENT 'file://component_query_attributes'")
 	k.waitUntilApplied()
-	exclusions = listExclusions(k.requireRefusal("error: EVENT", "migrate", "cutover"))
+	exclusions = listExclusions(k.requireRejection("error: EVENT", "migrate", "cutover"))
 	require.ElementsMatch(t, []string{
 		"procedure:shop.negate", "event:shop.late", "setting:mandatory_roles", "plugin:CONNECTION_CONTROL", "component:component_query_attributes",
 	}, exclusions)
@@ -154,7 +154,7 @@ func TestCutoverRefusesAnOmissionInTheBacklog(t *testing.T) {
 		"INSERT INTO documents WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 300000) SELECT i, SHA2(i, 256) FROM n",
 		"CREATE EVENT late ON SCHEDULE EVERY 1 DAY DO DO UUID_SHORT()")
 	k.RunCLI("migrate", "resume")
-	k.requireRefusal("error: EVENT", "migrate", "cutover")
+	k.requireRejection("error: EVENT", "migrate", "cutover")
 }
 
 func TestLoadableFunctionsDoNotStopStream(t *testing.T) {

@@ -52,7 +52,7 @@ func (k *takeover) runRecopyCommand(expectedTables string) {
 	k.RunCLI("migrate", "recopy", "--tables", expectedTables)
 }
 
-func requireRefused(t *testing.T, queryer sqlclient.Queryer, statements ...string) {
+func requireRejected(t *testing.T, queryer sqlclient.Queryer, statements ...string) {
 	t.Helper()
 	for _, statement := range statements {
 		_, err := sqlclient.QueryColumn(t.Context(), queryer, statement)
@@ -91,7 +91,7 @@ func TestRefusedDDLCopiesOnlyItsTablesAgain(t *testing.T) {
 
 	k.execute("ALTER TABLE words CONVERT TO CHARACTER SET gbk")
 	k.waitForFailure("TABLE `shop`.`words` cannot be created")
-	k.requireRefusal("--tables shop.words", "migrate", "cutover")
+	k.requireRejection("--tables shop.words", "migrate", "cutover")
 	k.execute("ALTER TABLE words CONVERT TO CHARACTER SET utf8mb4")
 	k.runRecopyCommand("shop.words")
 	k.RunCLI("migrate", "verify")
@@ -136,17 +136,17 @@ func TestInvalidTableRefusesEveryReadWhileOthersFollow(t *testing.T) {
 	expectedSet := readExecutedSet(t, k.source).String()
 	k.waitForStatus(func(status migration.Status) bool { return status.AppliedGTIDSet == expectedSet })
 	for index, node := range k.Nodes {
-		requireRefused(t, sessions[index], reads...)
-		requireRefused(t, earlySnapshots[index], pointRead)
+		requireRejected(t, sessions[index], reads...)
+		requireRejected(t, earlySnapshots[index], pointRead)
 		require.EqualValues(t, errorReadOnly, sqlclient.GetErrorNumber(preparedReads[index].QueryRow(2).Scan(new(int))))
 		require.Equal(t, "3", queryValue(t, sessions[index], "SELECT entry_count FROM totals"))
 		lateSnapshots = append(lateSnapshots, openSnapshot(node))
 	}
-	k.requireRefusal("migrate recopy", "migrate", "cutover")
-	k.requireRefusal("`shop`.`parent` must be copied again", "migrate", "verify")
-	k.requireRefusal("exists neither", "migrate", "recopy", "--tables", "shop.parent,shop.absent")
-	k.requireRefusal("expected DATABASE.TABLE", "migrate", "recopy", "--tables", "parent")
-	k.requireRefusal("not part of the migration", "migrate", "recopy", "--tables", "mysql.user")
+	k.requireRejection("migrate recopy", "migrate", "cutover")
+	k.requireRejection("`shop`.`parent` must be copied again", "migrate", "verify")
+	k.requireRejection("exists neither", "migrate", "recopy", "--tables", "shop.parent,shop.absent")
+	k.requireRejection("expected DATABASE.TABLE", "migrate", "recopy", "--tables", "parent")
+	k.requireRejection("not part of the migration", "migrate", "recopy", "--tables", "mysql.user")
 
 	k.runRecopyCommand("shop.child,shop.parent")
 	k.requireRecopied()
@@ -158,9 +158,9 @@ func TestInvalidTableRefusesEveryReadWhileOthersFollow(t *testing.T) {
 
 	k.executeUnlogged("UPDATE totals SET entry_count = 9")
 	k.executeUnlogged("CREATE TABLE unlogged (id INT PRIMARY KEY) SELECT 1 AS id")
-	k.requireRefusal("--tables shop.totals,shop.unlogged", "migrate", "verify")
+	k.requireRejection("--tables shop.totals,shop.unlogged", "migrate", "verify")
 	k.RunCLI("migrate", "recopy", "--tables", "shop.unlogged")
-	k.requireRefusal("--tables shop.totals", "migrate", "cutover")
+	k.requireRejection("--tables shop.totals", "migrate", "cutover")
 	k.runRecopyCommand("shop.totals")
 	k.RunCLI("migrate", "cutover")
 	k.requireSameData()
@@ -208,7 +208,7 @@ func TestRecopySurvivesALeaderCrashAtEachStep(t *testing.T) {
 	k.waitForStatus(func(status migration.Status) bool { return status.Load != nil && status.Load.CopiedRows > 0 })
 	k.waitUntilApplied()
 	require.True(t, k.Status().Migration.IsRecopying)
-	k.requireRefusal("being copied again", "migrate", "cutover", "--timeout", "2s")
+	k.requireRejection("being copied again", "migrate", "cutover", "--timeout", "2s")
 	k.RunCLI("migrate", "throttle", "--max-rate", "0")
 	k.RunCLI("migrate", "wait")
 	stopWrites()

@@ -32,7 +32,7 @@ func TestClusterFollowsAfterRollbackAndCutsOverAgain(t *testing.T) {
 		}))
 		require.Equal(t, migration.PhaseRolledBack, k.Status().Migration.Phase)
 		require.Equal(t, readExecutedSet(t, k.source).String(), readExecutedSet(t, cluster).String())
-		requireRefused(t, cluster, "SET GLOBAL read_only = OFF")
+		requireRejected(t, cluster, "SET GLOBAL read_only = OFF")
 		if round == 1 {
 			k.RunCLI("migrate", "pause")
 			clustertest.Restart(t, k.Leader())
@@ -43,7 +43,7 @@ func TestClusterFollowsAfterRollbackAndCutsOverAgain(t *testing.T) {
 	}
 	require.Equal(t, "19", queryValue(t, k.source, "SELECT entry_count FROM totals"))
 	k.RunCLI("migrate", "finish")
-	k.requireRefusal("no migration is running", "migrate", "wait")
-	k.requireRefusal("rolled_back", "migrate", "cutover")
+	k.requireRejection("no migration is running", "migrate", "wait")
+	k.requireRejection("rolled_back", "migrate", "cutover")
 	k.requireOnlySourceWritable()
 }

@@ -39,19 +39,19 @@ func (k *takeover) requireNoWriteDuringRestart(server *mysqltest.Server) {
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer stop()
-	var acceptedCount, refusedCount atomic.Int64
+	var acceptedCount, rejectedCount atomic.Int64
 	writer.Go(func() {
 		for ctx.Err() == nil {
 			if _, err := pool.ExecContext(ctx, "INSERT INTO entries (note) VALUES ('after the restart')"); err == nil {
 				acceptedCount.Add(1)
 			} else if number := sqlclient.GetErrorNumber(err); number == errorReadOnly || number == sqlerror.SchemaReadOnly {
-				refusedCount.Add(1)
+				rejectedCount.Add(1)
 			}
 		}
 	})
 	require.NoError(k.t, server.Restart(k.t.Context()))
 	clustertest.WaitUntil(k.t, func() error {
-		if count := acceptedCount.Load() + refusedCount.Load(); count < 200 {
+		if count := acceptedCount.Load() + rejectedCount.Load(); count < 200 {
 			return fmt.Errorf("the source has answered only %d writes", count)
 		}
 		return nil
@@ -274,10 +274,10 @@ func TestSchemaFenceNamesMissingPrivileges(t *testing.T) {
 	k.execute("CREATE USER mover IDENTIFIED BY 'mover-password'", "GRANT SELECT, SHOW VIEW, TRIGGER, EVENT, RELOAD, PROCESS, REPLICATION SLAVE, "+
 		"REPLICATION CLIENT, SYSTEM_VARIABLES_ADMIN, REPLICATION_SLAVE_ADMIN ON *.* TO mover")
 	k.sourceEndpoint.User, k.sourceEndpoint.Password = "mover", "mover-password"
-	const remedy = "GRANT CONNECTION_ADMIN ON *.* and GRANT ALTER ON `shop`.*"
-	require.Contains(t, k.RunCLI("migrate", "check", "--source", k.sourceEndpoint.FormatURL()), remedy)
+	const hint = "GRANT CONNECTION_ADMIN ON *.* and GRANT ALTER ON `shop`.*"
+	require.Contains(t, k.RunCLI("migrate", "check", "--source", k.sourceEndpoint.FormatURL()), hint)
 	k.follow()
-	k.requireRefusal(remedy, "migrate", "cutover")
+	k.requireRejection(hint, "migrate", "cutover")
 	k.requireOnlySourceWritable()
 	k.execute("GRANT CONNECTION_ADMIN ON *.* TO mover", "GRANT ALTER ON shop.* TO mover")
 	k.RunCLI("migrate", "cutover")

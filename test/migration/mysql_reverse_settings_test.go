@@ -21,7 +21,7 @@ func TestSourceSettingsCannotBlockRollback(t *testing.T) {
 		"innodb_default_row_format": "compact", "default_storage_engine": "MyISAM", "replica_exec_mode": "IDEMPOTENT", "default_table_encryption": "ON",
 	} {
 		k.execute("SET GLOBAL " + variable + " = " + value)
-		k.requireRefusal(variable, "migrate", "cutover")
+		k.requireRejection(variable, "migrate", "cutover")
 		k.execute("SET GLOBAL " + variable + " = DEFAULT")
 	}
 	k.execute("INSTALL COMPONENT 'file://component_validate_password'", "SET GLOBAL max_join_size = 1")
@@ -63,9 +63,9 @@ func TestReverseStreamVerifiesTheCluster(t *testing.T) {
 	restartWithCertificate("other-host")
 	k.startMigration("--tls-skip-verify")
 	k.RunCLI("migrate", "wait", "--tls-skip-verify")
-	k.requireRefusal("cannot verify the cluster", "migrate", "cutover", "--tls-skip-verify", "--reverse-tls-ca", authorityPath)
+	k.requireRejection("cannot verify the cluster", "migrate", "cutover", "--tls-skip-verify", "--reverse-tls-ca", authorityPath)
 	restartWithCertificate(host)
-	k.requireRefusal("--reverse-tls-ca", "migrate", "cutover", "--tls-skip-verify")
+	k.requireRejection("--reverse-tls-ca", "migrate", "cutover", "--tls-skip-verify")
 	require.Zero(t, tryWrite(t, k.source))
 
 	k.RunCLI("migrate", "cutover", "--tls-skip-verify", "--reverse-tls-ca", authorityPath)

@@ -63,7 +63,7 @@ func TestRollbackComparesRowsAfterAnApplierError(t *testing.T) {
 	})
 	k.execute("STOP REPLICA", "SET gtid_next = '"+queryValue(t, k.source, "SELECT APPLYING_TRANSACTION"+workers)+"'", "BEGIN", "COMMIT",
 		"SET gtid_next = AUTOMATIC", "START REPLICA")
-	k.requireRefusal("`shop`.`entries`: row (id=2) is only in the cluster", "migrate", "rollback")
+	k.requireRejection("`shop`.`entries`: row (id=2) is only in the cluster", "migrate", "rollback")
 	k.requireOnlyClusterWritable()
 }
 
@@ -119,7 +119,7 @@ func TestRollbackAfterChangesOfTheMigrationAccount(t *testing.T) {
 	cluster := k.connect(k.Leader())
 	for _, privilege := range []string{"SYSTEM_VARIABLES_ADMIN", "ALTER", "CONNECTION_ADMIN", "RELOAD"} {
 		clustertest.Execute(t, cluster, "REVOKE "+privilege+" ON *.* FROM mover")
-		k.requireRefusal("can no longer lift the fence", "migrate", "rollback")
+		k.requireRejection("can no longer lift the fence", "migrate", "rollback")
 		k.requireOnlyClusterWritable()
 		clustertest.Execute(t, cluster, "GRANT "+privilege+" ON *.* TO mover")
 	}
@@ -133,5 +133,5 @@ func TestRollbackAfterChangesOfTheMigrationAccount(t *testing.T) {
 
 	k.RunCLI("migrate", "cutover")
 	clustertest.Execute(t, cluster, "REVOKE REPLICATION_SLAVE_ADMIN ON *.* FROM mover")
-	k.requireRefusal("can no longer lift the fence", "migrate", "rollback")
+	k.requireRejection("can no longer lift the fence", "migrate", "rollback")
 }

@@ -169,7 +169,7 @@ func TestRestartOfARelaxedSourceRequiresAComparison(t *testing.T) {
 	k.execute("SET GLOBAL super_read_only = OFF")
 	k.executeUnlogged("DELETE FROM entries ORDER BY id DESC LIMIT 1")
 	crashSource()
-	k.requireRefusal("`shop`.`entries`", "migrate", "rollback")
+	k.requireRejection("`shop`.`entries`", "migrate", "rollback")
 	k.requireOnlyClusterWritable()
 }
 
@@ -185,7 +185,7 @@ func TestRestartOfASourceWithoutSyncsRequiresEqualAccounts(t *testing.T) {
 	k.executeUnlogged("REVOKE INSERT ON shop.entries FROM clerk")
 	server.Kill()
 	require.NoError(t, server.Restart(t.Context()))
-	k.requireRefusal("changes of account 'clerk'", "migrate", "rollback")
+	k.requireRejection("changes of account 'clerk'", "migrate", "rollback")
 	k.requireOnlyClusterWritable()
 	clustertest.Execute(t, cluster, append([]string{"DROP USER IF EXISTS clerk"}, creation...)...)
 	k.RunCLI("migrate", "rollback")
@@ -216,7 +216,7 @@ func TestRestartOfASourceThatItsOperatorHasRelaxedRequiresAComparison(t *testing
 	k.executeUnlogged("DELETE FROM entries WHERE note = 'unsynced'")
 	server.Kill()
 	require.NoError(t, server.Restart(t.Context()))
-	k.requireRefusal("`shop`.`entries`", "migrate", "rollback")
+	k.requireRejection("`shop`.`entries`", "migrate", "rollback")
 	k.requireOnlyClusterWritable()
 }
 

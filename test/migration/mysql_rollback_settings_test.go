@@ -20,7 +20,7 @@ func TestRollbackCopiesChangedSettings(t *testing.T) {
 		clustertest.Execute(t, cluster, "SET GLOBAL time_zone = 'Asia/Tokyo'", "SET GLOBAL sql_mode = 'NO_ZERO_DATE'", "SET GLOBAL div_precision_increment = 9",
 			"SET GLOBAL transaction_isolation = 'READ-COMMITTED'", "SET GLOBAL character_set_server = ascii", "SET GLOBAL event_scheduler = OFF",
 			"SET GLOBAL autocommit = OFF", "SET GLOBAL max_allowed_packet = 8388608")
-		k.requireRefusal("the source rejects the cluster's global time_zone", "migrate", "rollback")
+		k.requireRejection("the source rejects the cluster's global time_zone", "migrate", "rollback")
 		require.Equal(t, "4", queryValue(t, k.source, "SELECT @@global.div_precision_increment"))
 
 		clustertest.Execute(t, cluster, "SET GLOBAL time_zone = '+09:00'")

@@ -24,7 +24,7 @@ func TestCutoverCarriesSettingsThatChangeResults(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	k.createLedger()
 	k.execute("SET GLOBAL lc_time_names = 'de_DE', GLOBAL init_connect = 'SET @key = 123456'")
-	output := k.requireRefusal("error: lc_time_names", "migrate", "check", "--source", k.sourceEndpoint.FormatURL())
+	output := k.requireRejection("error: lc_time_names", "migrate", "check", "--source", k.sourceEndpoint.FormatURL())
 	require.Contains(t, output, "error: init_connect")
 	require.NotContains(t, output, "123456")
 	k.execute("SET GLOBAL lc_time_names = DEFAULT, GLOBAL init_connect = DEFAULT")
@@ -63,7 +63,7 @@ func TestPreflightNamesDefinitionsThatCannotRun(t *testing.T) {
 		"CREATE VIEW sizes AS SELECT size FROM notes",
 		"CREATE PROCEDURE plot() SELECT ST_ASGEOJSON(POINT(1, 2))",
 		"CREATE PROCEDURE stage() CREATE TEMPORARY TABLE staged (id INT)")
-	output := k.requireRefusal("--exclude trigger:shop.locate", "migrate", "check", "--source", k.sourceEndpoint.FormatURL())
+	output := k.requireRejection("--exclude trigger:shop.locate", "migrate", "check", "--source", k.sourceEndpoint.FormatURL())
 	for _, name := range []string{"TABLE `shop`.`shapes`", "TRIGGER `shop`.`locate`", "VIEW `shop`.`matches`", "PROCEDURE `shop`.`plot`"} {
 		require.Contains(t, output, "error: "+name+": it is copied, but the cluster refuses")
 	}

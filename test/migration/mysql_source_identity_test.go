@@ -173,7 +173,7 @@ func TestRestoredSourceThatHasPurgedReusedGTIDsIsCompared(t *testing.T) {
 	s.pauseAndRestore()
 	s.execute("INSERT INTO entries (note) VALUES ('new')", "FLUSH BINARY LOGS", "PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY")
 	s.RunCLI("migrate", "resume")
-	s.requireRefusal("entries", "migrate", "cutover")
+	s.requireRejection("entries", "migrate", "cutover")
 }
 
 func TestPromotionRequiresConsentAfterXAPrepareOrARejectedLogin(t *testing.T) {
@@ -199,7 +199,7 @@ func TestPromotionRequiresConsentAfterXAPrepareOrARejectedLogin(t *testing.T) {
 	})
 	server.Kill()
 	for _, expected := range []string{"X'61'", "was not following the source"} {
-		k.requireRefusal(expected, "migrate", "promote", "--external-fence", "--accept-differences")
+		k.requireRejection(expected, "migrate", "promote", "--external-fence", "--accept-differences")
 	}
 	output := k.RunCLI("migrate", "promote", "--external-fence", "--accept-differences", "--accept-data-loss")
 	require.Contains(t, output, "X'61'")

@@ -47,7 +47,7 @@ func TestStatementFormatWrites(t *testing.T) {
 	k.RunCLI("migrate", "pause")
 	executeAsStatements("INSERT INTO tools.triggering VALUES (2)", "DROP TRIGGER tools.increment")
 	k.RunCLI("migrate", "resume")
-	k.requireRefusal("`shop`.`totals`: row", "migrate", "cutover")
+	k.requireRejection("`shop`.`totals`: row", "migrate", "cutover")
 	k.runRecopyCommand("shop.totals")
 	k.requireRecopied()
 

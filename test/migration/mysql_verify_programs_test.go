@@ -27,14 +27,14 @@ func TestVerifyComparesViewsAndStoredPrograms(t *testing.T) {
 		k.execute("SET sql_log_bin = 0", "ALTER VIEW loaded AS SELECT a FROM t WHERE a >= 1", "ALTER VIEW streamed AS SELECT * FROM t RIGHT JOIN u USING (a) WHERE NOT c > 4",
 			"DROP PROCEDURE report", "CREATE PROCEDURE report(x BIGINT) SELECT 'A'", "ALTER FUNCTION twice SQL SECURITY DEFINER",
 			"DROP TRIGGER first", "CREATE TRIGGER first BEFORE INSERT ON t FOR EACH ROW DO 2", "ALTER EVENT cleanup DO DELETE FROM u")
-		output := k.requireRefusal("the cluster differs", "migrate", "verify")
+		output := k.requireRejection("the cluster differs", "migrate", "verify")
 		for _, expected := range []string{
 			"`loaded` differs in its query", "`streamed` differs in its query", "`report` differs in its parameters, body", "`twice` differs in its SQL SECURITY",
 			"`first` differs in its body, firing order", "`cleanup` differs in its body",
 		} {
 			require.Contains(t, output, expected)
 		}
-		k.requireRefusal("differs in its", "migrate", "cutover", "--source-restarts-read-only")
+		k.requireRejection("differs in its", "migrate", "cutover", "--source-restarts-read-only")
 
 		k.RunCLI("migrate", "recopy", "--tables", "shop.loaded,shop.streamed,shop.t")
 		k.execute("DROP PROCEDURE report", "ALTER FUNCTION twice SQL SECURITY DEFINER", "ALTER EVENT cleanup DO DELETE FROM u",
@@ -44,7 +44,7 @@ func TestVerifyComparesViewsAndStoredPrograms(t *testing.T) {
 
 		k.execute("CREATE VIEW difference AS SELECT a - c AS n FROM u", "SET sql_log_bin = 0", "ALTER VIEW difference AS SELECT c - a AS n FROM u",
 			"ALTER EVENT cleanup ON SCHEDULE EVERY 2 DAY", "DROP FUNCTION twice", "SET sql_mode = ''", "CREATE FUNCTION twice(x INT) RETURNS BIGINT DETERMINISTIC RETURN x * 2")
-		output = k.requireRefusal("`difference` differs in its query", "migrate", "verify")
+		output = k.requireRejection("`difference` differs in its query", "migrate", "verify")
 		require.Contains(t, output, "`cleanup` differs in its schedule")
 		require.Contains(t, output, "`twice` differs in its result type, sql_mode")
 	})
@@ -91,8 +91,8 @@ func TestOrdinaryDefinitionsVerifyAsEqualInBothDirections(t *testing.T) {
 		k.RunCLI("migrate", "verify")
 
 		k.executeUnlogged("ALTER EVENT loaded ON SCHEDULE EVERY '1:40' HOUR_MINUTE")
-		k.requireRefusal("`loaded` may differ in its schedule", "migrate", "verify")
+		k.requireRejection("`loaded` may differ in its schedule", "migrate", "verify")
 		k.executeUnlogged("ALTER VIEW streamed1 AS SELECT t.b - a AS n FROM t JOIN t v USING (a)")
-		k.requireRefusal("`streamed1` differs in its query", "migrate", "verify")
+		k.requireRejection("`streamed1` differs in its query", "migrate", "verify")
 	})
 }

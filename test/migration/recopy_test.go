@@ -30,7 +30,7 @@ func TestPromotionNamesInvalidTables(t *testing.T) {
 	k.RunCLI("migrate", "pause")
 	k.RunCLI("migrate", "recopy", "--tables", "shop.entries")
 	link.Close()
-	k.requireRefusal("`shop`.`entries` was not copied again", "migrate", "promote", "--external-fence")
+	k.requireRejection("`shop`.`entries` was not copied again", "migrate", "promote", "--external-fence")
 	k.RunCLI("migrate", "promote", "--external-fence", "--accept-differences")
 	cluster := k.connect(k.Leader())
 	require.EqualValues(t, errorReadOnly, tryWrite(t, cluster))

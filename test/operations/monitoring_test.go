@@ -20,20 +20,20 @@ func TestHealthChecksAndMetricsFollowTheCluster(t *testing.T) {
 	cluster.RunCLI("migrate", "wait")
 	leaderIndex := slices.Index(cluster.Nodes, cluster.Leader())
 	followerIndex := (leaderIndex + 1) % 3
-	requireAnswer := func(nodeIndex int, path string, expectedCode int) string {
+	requireResponse := func(nodeIndex int, path string, expectedCode int) string {
 		t.Helper()
 		code, body := fetchURL(t, "http://"+cluster.GetHTTPAddress(nodeIndex)+path)
 		require.Equal(t, expectedCode, code, "%s: %s", path, body)
 		require.NotContains(t, body, clustertest.Password)
 		return body
 	}
-	requireAnswer(leaderIndex, "/health/leader", http.StatusOK)
-	requireAnswer(followerIndex, "/health/leader", http.StatusServiceUnavailable)
-	requireAnswer(followerIndex, "/health/ready", http.StatusOK)
-	requireAnswer(followerIndex, "/health/cutover", http.StatusServiceUnavailable)
-	require.Contains(t, requireAnswer(followerIndex, "/status.json", http.StatusOK), "lag_seconds", "a follower shows the leader's measurements")
+	requireResponse(leaderIndex, "/health/leader", http.StatusOK)
+	requireResponse(followerIndex, "/health/leader", http.StatusServiceUnavailable)
+	requireResponse(followerIndex, "/health/ready", http.StatusOK)
+	requireResponse(followerIndex, "/health/cutover", http.StatusServiceUnavailable)
+	require.Contains(t, requireResponse(followerIndex, "/status.json", http.StatusOK), "lag_seconds", "a follower shows the leader's measurements")
 
-	metrics := requireAnswer(leaderIndex, "/metrics", http.StatusOK)
+	metrics := requireResponse(leaderIndex, "/metrics", http.StatusOK)
 	require.Contains(t, metrics, `transload_migration_phase{phase="following"} 1`)
 	rules, err := os.ReadFile("../../deploy/alerts.yml")
 	require.NoError(t, err)
@@ -44,7 +44,7 @@ func TestHealthChecksAndMetricsFollowTheCluster(t *testing.T) {
 	}
 
 	cluster.RunCLI("migrate", "cutover")
-	requireAnswer(followerIndex, "/health/cutover", http.StatusOK)
+	requireResponse(followerIndex, "/health/cutover", http.StatusOK)
 	for index, node := range cluster.Nodes {
 		if index != followerIndex {
 			require.NoError(t, node.Kill(t.Context()))
@@ -53,6 +53,6 @@ func TestHealthChecksAndMetricsFollowTheCluster(t *testing.T) {
 		require.NoError(t, err)
 		require.NotContains(t, string(log), clustertest.Password)
 	}
-	requireAnswer(followerIndex, "/health/ready", http.StatusServiceUnavailable)
-	requireAnswer(followerIndex, "/health/live", http.StatusOK)
+	requireResponse(followerIndex, "/health/ready", http.StatusServiceUnavailable)
+	requireResponse(followerIndex, "/health/live", http.StatusOK)
 }

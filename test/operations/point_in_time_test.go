@@ -131,22 +131,22 @@ func TestReplayRefusesWrongBinlogOrTarget(t *testing.T) {
 	missingGTID := readNextGTID(t, pool)
 	clustertest.Execute(t, pool, "INSERT INTO d.t VALUES (1)")
 	// Each attempt needs the data directory that the previous one has left empty.
-	requireRefusal := func(expectedMessage, url string, flags ...string) {
+	requireRejection := func(expectedMessage, url string, flags ...string) {
 		t.Helper()
 		requireCLIFailure(t, expectedMessage, append([]string{"restore", "--input", directory, "--data-dir", dataDirectory, "--replay-from", url}, flags...)...)
 	}
-	requireRefusal("another cluster", foreignNode.FormatURL())
-	requireRefusal("already has transaction", node.FormatURL(), "--stop-before-gtid", earlierGTID)
-	requireRefusal("has no transaction", node.FormatURL(), "--stop-before-gtid", readNextGTID(t, pool))
-	requireRefusal("expected one GTID", node.FormatURL(), "--stop-before-gtid", "")
-	requireRefusal("after the stop time", node.FormatURL(), "--stop-before-time", earlierTime)
-	requireRefusal("with its zone", node.FormatURL(), "--stop-before-time", "2027-01-07 14:30:00")
-	requireRefusal("in the future", node.FormatURL(), "--stop-before-time", "2999-01-01T00:00:00Z")
+	requireRejection("another cluster", foreignNode.FormatURL())
+	requireRejection("already has transaction", node.FormatURL(), "--stop-before-gtid", earlierGTID)
+	requireRejection("has no transaction", node.FormatURL(), "--stop-before-gtid", readNextGTID(t, pool))
+	requireRejection("expected one GTID", node.FormatURL(), "--stop-before-gtid", "")
+	requireRejection("after the stop time", node.FormatURL(), "--stop-before-time", earlierTime)
+	requireRejection("with its zone", node.FormatURL(), "--stop-before-time", "2027-01-07 14:30:00")
+	requireRejection("in the future", node.FormatURL(), "--stop-before-time", "2999-01-01T00:00:00Z")
 
 	require.NoError(t, node.Stop(clustertest.NewContext(t)))
 	require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "binlog")))
 	clustertest.Restart(t, node)
-	requireRefusal("has a gap after the backup: it lacks "+missingGTID, node.FormatURL())
+	requireRejection("has a gap after the backup: it lacks "+missingGTID, node.FormatURL())
 }
 
 func TestReplayNeedsBackupFromAfterTheCutover(t *testing.T) {

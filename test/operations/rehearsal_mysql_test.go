@@ -24,7 +24,7 @@ import (
 
 const (
 	secretLiteral = "literal-4711"
-	refusedCall   = "ST_AsText(ST_Buffer(POINT(1, 1), 1))"
+	rejectedCall  = "ST_AsText(ST_Buffer(POINT(1, 1), 1))"
 )
 
 // The writes change what each of these reads returns, and many of the reads may differ between two correct servers.
@@ -41,7 +41,7 @@ var compatibleStatements = []string{
 }
 
 var plantedStatements = map[rehearsal.Kind]string{
-	rehearsal.KindRefused:   "UPDATE accounts SET name = LEFT(" + refusedCall + ", 0) WHERE name = '" + secretLiteral + "' AND id = ?",
+	rehearsal.KindRejected:  "UPDATE accounts SET name = LEFT(" + rejectedCall + ", 0) WHERE name = '" + secretLiteral + "' AND id = ?",
 	rehearsal.KindDifferent: "SELECT note AS `<img src=x>` FROM changed WHERE note <> '" + secretLiteral + "' AND id <> -? LIMIT 1",
 	rehearsal.KindSlower:    "SELECT id FROM large WHERE code = ?",
 }
@@ -73,11 +73,11 @@ func TestRehearsalFindsPlantedProblemsAndNoOthers(t *testing.T) {
 	cluster.RunCLI("migrate", "proxy", "--enable")
 
 	statements := slices.AppendSeq(slices.Clone(compatibleStatements), maps.Values(plantedStatements))
-	startRehearsedClients(t, cluster, statements)
+	startShadowValidatedClients(t, cluster, statements)
 	var report *rehearsal.Report
 	statementsByKind := map[rehearsal.Kind][]string{}
 	clustertest.WaitUntil(t, func() error {
-		report = cluster.Status().Migration.Rehearsal
+		report = cluster.Status().Migration.ShadowValidation
 		clear(statementsByKind)
 		for _, finding := range report.Findings {
 			statementsByKind[finding.Kind] = append(statementsByKind[finding.Kind], finding.Statement)
@@ -90,7 +90,7 @@ func TestRehearsalFindsPlantedProblemsAndNoOthers(t *testing.T) {
 	require.Equal(t, len(statements), report.StatementCount)
 	require.GreaterOrEqual(t, report.ComparedCount, 6)
 	require.Equal(t, []string{"SELECT note AS `<img src=x>` FROM changed WHERE note <> ? AND id <> - ? LIMIT ?"}, statementsByKind[rehearsal.KindDifferent])
-	require.Len(t, statementsByKind[rehearsal.KindRefused], 1)
+	require.Len(t, statementsByKind[rehearsal.KindRejected], 1)
 	for _, output := range []string{cluster.RunCLI("migrate", "status"), renderStatusPage(t, cluster)} {
 		require.Contains(t, output, "12 distinct statements, 12 planned")
 		require.Contains(t, output, "SELECT id FROM large WHERE code = ?")
@@ -101,7 +101,7 @@ func TestRehearsalFindsPlantedProblemsAndNoOthers(t *testing.T) {
 
 	clustertest.Execute(t, source, "CREATE PROCEDURE find_events(rarely BOOL) BEGIN DECLARE label TEXT; IF rarely THEN "+
 		"SELECT id FROM events WHERE account_id = CONVERT(label USING gbk); END IF; END")
-	_, err = source.PrepareContext(t.Context(), plantedStatements[rehearsal.KindRefused])
+	_, err = source.PrepareContext(t.Context(), plantedStatements[rehearsal.KindRejected])
 	require.NoError(t, err)
 	output, err := cluster.TryCLI("migrate", "check", "--source", server.FormatURL())
 	require.Error(t, err)
@@ -138,10 +138,10 @@ func TestRehearsalOfABusySourceRequestsNoLockAndFindsNoFalseDifference(t *testin
 		"SELECT id FROM events ORDER BY id DESC LIMIT 1"}
 	const differentRead = "SELECT COUNT(*), (SELECT COUNT(*) FROM changed) FROM events"
 	writes := append(slices.Repeat([]string{"INSERT INTO events VALUES ()"}, 16), "INSERT INTO hits VALUES ()")
-	startRehearsedClients(t, cluster, slices.Concat(writes, reads, []string{differentRead}))
+	startShadowValidatedClients(t, cluster, slices.Concat(writes, reads, []string{differentRead}))
 	var report *rehearsal.Report
 	clustertest.WaitUntil(t, func() error {
-		if report = cluster.Status().Migration.Rehearsal; report.PlannedCount < len(reads)+3 || !slices.ContainsFunc(report.Findings, isDifference) {
+		if report = cluster.Status().Migration.ShadowValidation; report.PlannedCount < len(reads)+3 || !slices.ContainsFunc(report.Findings, isDifference) {
 			return fmt.Errorf("the rehearsal is incomplete: %+v", report)
 		}
 		return nil
@@ -158,8 +158,8 @@ func TestRehearsalOfABusySourceRequestsNoLockAndFindsNoFalseDifference(t *testin
 
 func isDifference(finding rehearsal.Finding) bool { return finding.Kind == rehearsal.KindDifferent }
 
-// startRehearsedClients repeats each statement through the proxy until the test ends, with a random number for its parameter, if any.
-func startRehearsedClients(t *testing.T, cluster *clustertest.Cluster, statements []string) {
+// startShadowValidatedClients repeats each statement through the proxy until the test ends, with a random number for its parameter, if any.
+func startShadowValidatedClients(t *testing.T, cluster *clustertest.Cluster, statements []string) {
 	var clients errgroup.Group
 	for index, statement := range statements {
 		pool := clustertest.Connect(t, sqlclient.Endpoint{Address: cluster.Nodes[index%3].Address, User: "app", Password: "password"}, "shop")

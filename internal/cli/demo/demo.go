@@ -70,12 +70,12 @@ func Run(ctx context.Context, options Options, output io.Writer) (err error) {
 	}
 	defer reservation.Release()
 	launcher := localcluster.Launcher{Executable: options.Executable, Password: rand.Text()}
-	witnessFlag := "--witness-dir=" + filepath.Join(directory, "witness")
+	watermarkFlag := "--witness-dir=" + filepath.Join(directory, "witness")
 	d := &demo{
 		Options:  options,
 		display:  progress.NewDisplay(output),
-		upstream: launcher.NewUpstream(filepath.Join(directory, "upstream"), ports.FormatAddress(reservation.First+ports.BlockSize-1), memoryFlag, witnessFlag),
-		cluster:  launcher.NewCluster(directory, localcluster.Layout{NodeCount: nodeCount, BasePort: reservation.First}, memoryFlag, witnessFlag),
+		upstream: launcher.NewUpstream(filepath.Join(directory, "upstream"), ports.FormatAddress(reservation.First+ports.BlockSize-1), memoryFlag, watermarkFlag),
+		cluster:  launcher.NewCluster(directory, localcluster.Layout{NodeCount: nodeCount, BasePort: reservation.First}, memoryFlag, watermarkFlag),
 		dataset:  workload.NewDataset(uint64(time.Now().UnixNano()), options.DatabaseBytes),
 	}
 	d.ledger = workload.NewLedger(d.dataset)

@@ -35,8 +35,8 @@ func DescribeLoad(load *migration.LoadStatus) string {
 		FormatBytes(load.EstimatedBytes), FormatBytes(int64(load.BytesPerSecond)), describeSeconds(", ETA ", load.ETASeconds))
 }
 
-// DescribeLoadPosition says in one line how far the copied rows are behind the source.
-func DescribeLoadPosition(stream *migration.StreamStatus) string {
+// DescribeLoadProgress says in one line how far the copied rows are behind the source.
+func DescribeLoadProgress(stream *migration.StreamStatus) string {
 	return fmt.Sprintf("%.1f s behind the source%s", stream.LagSeconds, describeSeconds(", purge margin ", stream.PurgeMarginSeconds))
 }
 

@@ -109,7 +109,7 @@ func (r *sourceReader) requestContent() error {
 	switch {
 	case err != nil, string(response) == responseResumed:
 		return err
-	case string(response) == answerCoded:
+	case string(response) == responseCoded:
 		_, err := io.CopyN(io.Discard, r.content, r.offset)
 		return err
 	default:

@@ -34,7 +34,7 @@ const (
 	// A chunk ends at whichever limit it reaches first.
 	chunkKeyCount = 8192
 	chunkDataSize = 2 << 20
-	answerSize    = 256 << 10
+	responseSize  = 256 << 10
 	// maximumFrameSize admits one value of MySQL's maximum size.
 	maximumFrameSize = 1<<30 + 2*chunkDataSize
 )

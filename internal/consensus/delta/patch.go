@@ -40,7 +40,7 @@ type chunk struct {
 	checks  []uint64
 }
 
-func (c *chunk) getKey(position int) []byte { return c.keys[c.offsets[position]:c.offsets[position+1]] }
+func (c *chunk) getKey(index int) []byte { return c.keys[c.offsets[index]:c.offsets[index+1]] }
 
 // FetchPatch writes to path the synced sstable that turns keyRange of c into that
 // of the checkpoint that serves stream. It closes stream after an error.
@@ -74,7 +74,7 @@ func (c *Checkpoint) FetchPatch(stream io.ReadWriteCloser, keyRange Range, path 
 	group.Go(func() error {
 		patcher := patcher{stream: stream, table: table}
 		for sent := range chunks {
-			if err := patcher.applyAnswer(sent); err != nil {
+			if err := patcher.applyResponse(sent); err != nil {
 				return closeOnError(err)
 			}
 		}
@@ -146,12 +146,12 @@ type patcher struct {
 	frame, operations []byte
 
 	chunk *chunk
-	// position is the first pair of chunk whose outcome is undecided.
-	position int
+	// index is the first pair of chunk whose outcome is undecided.
+	index int
 }
 
-func (p *patcher) applyAnswer(sent *chunk) (err error) {
-	p.chunk, p.position = sent, 0
+func (p *patcher) applyResponse(sent *chunk) (err error) {
+	p.chunk, p.index = sent, 0
 	var checkSum uint64
 	for decoder := (transport.Decoder{}); err == nil && decoder.Err == nil; {
 		if len(decoder.Remaining) == 0 {
@@ -162,14 +162,14 @@ func (p *patcher) applyAnswer(sent *chunk) (err error) {
 		switch decoder.ReadVarint() {
 		case opKeep:
 			start, count := decoder.ReadVarint(), decoder.ReadVarint()
-			if total := uint64(len(sent.checks)); start < uint64(p.position) || start > total || count > total-start {
+			if total := uint64(len(sent.checks)); start < uint64(p.index) || start > total || count > total-start {
 				return transport.ErrMalformedFrame
 			}
 			err = p.deleteUntil(int(start))
 			for _, check := range sent.checks[start:][:count] {
 				checkSum += check
 			}
-			p.position += int(count)
+			p.index += int(count)
 		case opSet:
 			err = p.setKey(decoder.ReadBytes(), decoder.ReadBytes())
 		case opEnd:
@@ -195,7 +195,7 @@ func (p *patcher) readOperations() (_ []byte, err error) {
 }
 
 func (p *patcher) setKey(key, value []byte) error {
-	end, count := p.position, len(p.chunk.checks)
+	end, count := p.index, len(p.chunk.checks)
 	for end < count && bytes.Compare(p.chunk.getKey(end), key) < 0 {
 		end++
 	}
@@ -203,18 +203,18 @@ func (p *patcher) setKey(key, value []byte) error {
 		return err
 	}
 	if end < count && bytes.Equal(p.chunk.getKey(end), key) {
-		p.position++
+		p.index++
 	}
 	return p.table.Set(key, value)
 }
 
 func (p *patcher) deleteUntil(end int) (err error) {
-	if end-p.position >= minimumRangeDeletionCount {
-		err = p.table.DeleteRange(p.chunk.getKey(p.position), append(bytes.Clone(p.chunk.getKey(end-1)), 0))
-		p.position = end
+	if end-p.index >= minimumRangeDeletionCount {
+		err = p.table.DeleteRange(p.chunk.getKey(p.index), append(bytes.Clone(p.chunk.getKey(end-1)), 0))
+		p.index = end
 	}
-	for ; p.position < end && err == nil; p.position++ {
-		err = p.table.Delete(p.chunk.getKey(p.position))
+	for ; p.index < end && err == nil; p.index++ {
+		err = p.table.Delete(p.chunk.getKey(p.index))
 	}
 	return err
 }

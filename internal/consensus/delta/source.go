@@ -49,7 +49,7 @@ func (c *Checkpoint) ServeRange(stream io.ReadWriter) (err error) {
 	if err != nil {
 		return err
 	}
-	comparison := comparison{stream: stream, positions: map[uint64]int{}}
+	comparison := comparison{stream: stream, indexes: map[uint64]int{}}
 	if comparison.hasher, err = newHasher(request.HashKey); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (c *Checkpoint) ServeRange(stream io.ReadWriter) (err error) {
 	var chunk []byte
 	for isLast := false; !isLast && err == nil; {
 		if chunk, err = transport.ReadFrame(stream, chunk, maximumFrameSize); err == nil {
-			isLast, err = comparison.answerChunk(chunk)
+			isLast, err = comparison.serveChunk(chunk)
 		}
 	}
 	return err
@@ -74,21 +74,21 @@ type comparison struct {
 	iterator storage.Iterator
 	isValid  bool
 
-	// positions maps the chunk's hashes to their positions. It is filled at the
+	// indexes maps the chunk's hashes to their positions. It is filled at the
 	// first difference, so equal chunks never pay for it.
-	positions map[uint64]int
+	indexes map[uint64]int
 	// The pairs from keptStart to keptEnd are kept and not yet announced.
 	keptStart, keptEnd int
 	operations, frame  []byte
 }
 
-func (c *comparison) answerChunk(chunk []byte) (isLast bool, err error) {
+func (c *comparison) serveChunk(chunk []byte) (isLast bool, err error) {
 	decoder := transport.Decoder{Remaining: chunk}
 	isLast, endKey, hashes := decoder.ReadVarint() != 0, decoder.ReadBytes(), decoder.Remaining
 	if decoder.Err != nil || len(hashes)%hashSize != 0 {
 		return false, transport.ErrMalformedFrame
 	}
-	clear(c.positions)
+	clear(c.indexes)
 	c.keptStart, c.keptEnd = 0, 0
 	var checkSum uint64
 	for ; c.isValid && (isLast || bytes.Compare(c.iterator.Key(), endKey) < 0); c.isValid = c.iterator.Next() {
@@ -97,19 +97,19 @@ func (c *comparison) answerChunk(chunk []byte) (isLast bool, err error) {
 			break
 		}
 		hash, check := c.hasher.hashPair(key, value)
-		position, found := c.findPosition(hashes, hash)
-		if !found || position != c.keptEnd {
+		index, found := c.findIndex(hashes, hash)
+		if !found || index != c.keptEnd {
 			c.appendKeepOperation()
 		}
 		if found {
 			if c.keptStart == c.keptEnd {
-				c.keptStart = position
+				c.keptStart = index
 			}
-			c.keptEnd, checkSum = position+1, checkSum+check
+			c.keptEnd, checkSum = index+1, checkSum+check
 			continue
 		}
 		c.operations = transport.AppendBytes(transport.AppendBytes(append(c.operations, opSet), key), value)
-		if len(c.operations) >= answerSize {
+		if len(c.operations) >= responseSize {
 			if err := c.sendOperations(); err != nil {
 				return false, err
 			}
@@ -123,22 +123,22 @@ func (c *comparison) answerChunk(chunk []byte) (isLast bool, err error) {
 	return isLast, c.sendOperations()
 }
 
-// findPosition looks for hash among the pairs that follow the last kept one.
-func (c *comparison) findPosition(hashes []byte, hash uint64) (position int, found bool) {
+// findIndex looks for hash among the pairs that follow the last kept one.
+func (c *comparison) findIndex(hashes []byte, hash uint64) (index int, found bool) {
 	count := len(hashes) / hashSize
 	// The pair is usually the next one, or follows one that was updated.
-	for position = c.keptEnd; position < min(c.keptEnd+4, count); position++ {
-		if binary.LittleEndian.Uint64(hashes[position*hashSize:]) == hash {
-			return position, true
+	for index = c.keptEnd; index < min(c.keptEnd+4, count); index++ {
+		if binary.LittleEndian.Uint64(hashes[index*hashSize:]) == hash {
+			return index, true
 		}
 	}
-	if len(c.positions) == 0 {
-		for position = c.keptEnd; position < count; position++ {
-			c.positions[binary.LittleEndian.Uint64(hashes[position*hashSize:])] = position
+	if len(c.indexes) == 0 {
+		for index = c.keptEnd; index < count; index++ {
+			c.indexes[binary.LittleEndian.Uint64(hashes[index*hashSize:])] = index
 		}
 	}
-	position, found = c.positions[hash]
-	return position, found && position >= c.keptEnd
+	index, found = c.indexes[hash]
+	return index, found && index >= c.keptEnd
 }
 
 func (c *comparison) appendKeepOperation() {

@@ -57,8 +57,8 @@ const (
 // DefaultDirectory returns a directory for the current user in /dev/shm.
 func DefaultDirectory() string { return fmt.Sprintf("/dev/shm/transload-%d", os.Getuid()) }
 
-// Witness is the file of one member. It is not safe for concurrent use.
-type Witness struct {
+// Watermark is the file of one member. It is not safe for concurrent use.
+type Watermark struct {
 	path  string
 	file  *os.File // nil until Activate succeeds
 	token uint64
@@ -68,24 +68,24 @@ type Witness struct {
 }
 
 // New returns the witness of a member without touching its file.
-func New(directory, clusterID string, memberID uint64) *Witness {
-	return &Witness{path: filepath.Join(directory, fmt.Sprintf("%s-%d", clusterID, memberID))}
+func New(directory, clusterID string, memberID uint64) *Watermark {
+	return &Watermark{path: filepath.Join(directory, fmt.Sprintf("%s-%d", clusterID, memberID))}
 }
 
 // Check compares the file with a log whose last batch has the given sequence.
 // The token distinguishes the histories of copies of one data directory.
 // idleDuration is a lower bound on the time since the member last took part in Raft with that log.
-func (w *Witness) Check(token, sequence uint64) (verdict Verdict, idleDuration time.Duration) {
+func (w *Watermark) Check(token, sequence uint64) (verdict Verdict, idleDuration time.Duration) {
 	record, readErr := os.ReadFile(w.path)
 	info, statErr := os.Stat(w.path)
 	if errors.Join(readErr, statErr, checkPrivateDirectory(filepath.Dir(w.path))) != nil || len(record) != recordSize {
 		return Unknown, 0
 	}
-	kind, witnessed := recordKind(binary.LittleEndian.Uint32(record[4:])), binary.LittleEndian.Uint64(record[16:])
+	kind, recorded := recordKind(binary.LittleEndian.Uint32(record[4:])), binary.LittleEndian.Uint64(record[16:])
 	switch idleDuration = time.Since(info.ModTime()); {
-	case [recordSize]byte(record) != encodeRecord(kind, token, witnessed):
+	case [recordSize]byte(record) != encodeRecord(kind, token, recorded):
 		return Unknown, 0
-	case sequence < witnessed:
+	case sequence < recorded:
 		return Behind, 0
 	case idleDuration < 0: // The clock was set back.
 		return Unknown, 0
@@ -98,7 +98,7 @@ func (w *Witness) Check(token, sequence uint64) (verdict Verdict, idleDuration t
 
 // Activate starts to mirror a log that is known to be current. After an error
 // Record does nothing, and the caller must Remove the file.
-func (w *Witness) Activate(token, sequence uint64) error {
+func (w *Watermark) Activate(token, sequence uint64) error {
 	w.Close()
 	if err := w.writeRecord(encodeRecord(kindActive, token, sequence)); err != nil {
 		return err
@@ -118,14 +118,14 @@ func (w *Witness) Activate(token, sequence uint64) error {
 }
 
 // MarkUnverified makes the log with token Unknown, with an idle duration that continues from idleDuration.
-func (w *Witness) MarkUnverified(token uint64, idleDuration time.Duration) error {
+func (w *Watermark) MarkUnverified(token uint64, idleDuration time.Duration) error {
 	if err := w.writeRecord(encodeRecord(kindUnverified, token, 0)); err != nil {
 		return err
 	}
 	return os.Chtimes(w.path, time.Time{}, time.Now().Add(-idleDuration))
 }
 
-func (w *Witness) writeRecord(record [recordSize]byte) error {
+func (w *Watermark) writeRecord(record [recordSize]byte) error {
 	directory := filepath.Dir(w.path)
 	if err := createPrivateDirectory(directory); err != nil {
 		return err
@@ -142,7 +142,7 @@ func (w *Witness) writeRecord(record [recordSize]byte) error {
 
 // Record mirrors a synced batch. It must precede every response that depends on
 // that batch. After an error the caller must Remove the file.
-func (w *Witness) Record(sequence uint64) error {
+func (w *Watermark) Record(sequence uint64) error {
 	if w.file == nil {
 		return nil
 	}
@@ -155,7 +155,7 @@ func (w *Witness) Record(sequence uint64) error {
 }
 
 // Remove deletes the file, so that a later Check returns Unknown.
-func (w *Witness) Remove() error {
+func (w *Watermark) Remove() error {
 	w.Close()
 	return removeIfVisible(w.path)
 }
@@ -172,7 +172,7 @@ func removeIfVisible(path string) error {
 }
 
 // Close stops mirroring and keeps the file.
-func (w *Witness) Close() {
+func (w *Watermark) Close() {
 	if w.file != nil {
 		w.stopRefresh()
 		w.refresher.Wait()

@@ -108,8 +108,8 @@ func (c *chunk) addRow(key []byte, row rowcodec.Row) error {
 			return err
 		}
 	}
-	if position := c.autoIncrementColumn; position >= 0 {
-		c.maximumAutoIncrement = max(c.maximumAutoIncrement, commit.GetAutoIncrementValue(&c.table.Columns[position].Type, row[position]))
+	if columnIndex := c.autoIncrementColumn; columnIndex >= 0 {
+		c.maximumAutoIncrement = max(c.maximumAutoIncrement, commit.GetAutoIncrementValue(&c.table.Columns[columnIndex].Type, row[columnIndex]))
 	}
 	c.rowCount++
 	c.byteCount += int64(len(c.encodedRow))

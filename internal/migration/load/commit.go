@@ -20,7 +20,7 @@ const (
 )
 
 // commitGroups commits chunks in order, in as few groups as the size of an entry allows.
-func (l *loader) commitGroups(ctx context.Context, chunks []*chunk, position *gtid.Set) error {
+func (l *loader) commitGroups(ctx context.Context, chunks []*chunk, gtidSet *gtid.Set) error {
 	for _, c := range chunks {
 		if c.replication.Wait(); c.replicationError != nil {
 			return c.replicationError
@@ -28,7 +28,7 @@ func (l *loader) commitGroups(ctx context.Context, chunks []*chunk, position *gt
 	}
 	for len(chunks) > 0 {
 		count := countChunksWithin(chunks, max(minimumEntryFileBytes, l.epoch.Machine().Size()/entryFileDivisor))
-		if err := l.commitChunks(ctx, chunks[:count], position); err != nil {
+		if err := l.commitChunks(ctx, chunks[:count], gtidSet); err != nil {
 			return err
 		}
 		chunks = chunks[count:]
@@ -52,7 +52,7 @@ func countChunksWithin(chunks []*chunk, limit int64) int {
 
 // commitChunks commits finished chunks together with the progress that they make, and with one sorted run for each index.
 // Apply refuses them unless the load position is position.
-func (l *loader) commitChunks(ctx context.Context, chunks []*chunk, position *gtid.Set) error {
+func (l *loader) commitChunks(ctx context.Context, chunks []*chunk, gtidSet *gtid.Set) error {
 	for failpoint.IsArmed("load-block-chunks") {
 		if err := poll.Sleep(ctx, time.Millisecond); err != nil {
 			return err
@@ -68,7 +68,7 @@ func (l *loader) commitChunks(ctx context.Context, chunks []*chunk, position *gt
 		}
 		// An entry has either writes or files, and its files must not overlap, which only a covered range or row IDs guarantee.
 		// Other rows need no index entries yet, because a load that resumes deletes them.
-		future, err := l.submitChunks(ctx, []*chunk{c}, nil, position)
+		future, err := l.submitChunks(ctx, []*chunk{c}, nil, gtidSet)
 		if err != nil {
 			return err
 		}
@@ -81,7 +81,7 @@ func (l *loader) commitChunks(ctx context.Context, chunks []*chunk, position *gt
 	}
 	mergeDuration := time.Since(startTime)
 	if len(covering)+len(indexFiles) > 0 {
-		future, err := l.submitChunks(ctx, covering, indexFiles, position)
+		future, err := l.submitChunks(ctx, covering, indexFiles, gtidSet)
 		if err != nil {
 			return err
 		}
@@ -99,8 +99,8 @@ func (l *loader) commitChunks(ctx context.Context, chunks []*chunk, position *gt
 }
 
 // submitChunks submits one transaction with the rows and the progress of chunks, and with indexFiles.
-func (l *loader) submitChunks(ctx context.Context, chunks []*chunk, indexFiles []logentry.FileReference, position *gtid.Set) (*commit.Future, error) {
-	transaction := &logentry.Transaction{Conditions: logentry.Conditions{UpstreamGTIDs: position}}
+func (l *loader) submitChunks(ctx context.Context, chunks []*chunk, indexFiles []logentry.FileReference, gtidSet *gtid.Set) (*commit.Future, error) {
+	transaction := &logentry.Transaction{Conditions: logentry.Conditions{SourceGTIDs: gtidSet}}
 	records := map[*catalog.Table]*tableRecord{}
 	for _, c := range chunks {
 		if records[c.table] == nil {

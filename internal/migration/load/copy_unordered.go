@@ -41,7 +41,7 @@ func (c *copier) copyUnorderedRangeQuery(ctx context.Context, rangeQuery *scan.R
 	last := newChunk(c.epoch, table, false)
 	readError := rangeQuery.Read(ctx, func(_ []byte, row rowcodec.Row) error {
 		if isResumed && len(buffer.ends)%overlapSampleInterval == 0 {
-			if err := c.refuseRowOfPrefix(ctx, table, prefix, row); err != nil {
+			if err := c.rejectRowOfPrefix(ctx, table, prefix, row); err != nil {
 				return err
 			}
 		}

@@ -50,7 +50,7 @@ func IsExactInDump(table *catalog.Table) bool {
 }
 
 func (l *loader) loadBatch(ctx context.Context, queue *chunkQueue, table *catalog.Table, batch *dump.Batch) error {
-	positions, err := findBatchColumns(table, batch.Columns)
+	indexes, err := findBatchColumns(table, batch.Columns)
 	if err != nil {
 		return err
 	}
@@ -61,13 +61,13 @@ func (l *loader) loadBatch(ctx context.Context, queue *chunkQueue, table *catalo
 	var key, previousKey []byte
 	var converter cellConverter
 	err = batch.VisitRows(func(cells []dump.Cell) error {
-		if len(cells) != len(positions) {
-			return fmt.Errorf("row has %d values, but table %s has %d columns", len(cells), table.QualifiedName(), len(positions))
+		if len(cells) != len(indexes) {
+			return fmt.Errorf("row has %d values, but table %s has %d columns", len(cells), table.QualifiedName(), len(indexes))
 		}
 		converter.buffer = converter.buffer[:0]
 		for i, cell := range cells {
-			column := &table.Columns[positions[i]]
-			if row[positions[i]], err = converter.convert(column, cell); err != nil {
+			column := &table.Columns[indexes[i]]
+			if row[indexes[i]], err = converter.convert(column, cell); err != nil {
 				return fmt.Errorf("column %s: %w", catalog.QuoteIdentifier(column.Name), err)
 			}
 		}
@@ -99,15 +99,15 @@ func findBatchColumns(table *catalog.Table, names []string) ([]int, error) {
 			names = append(names, column.Name)
 		}
 	}
-	positions, _ := table.FindColumns(names)
+	indexes, _ := table.FindColumns(names)
 	distinct := map[int]bool{}
-	for _, position := range positions {
-		distinct[position] = true
+	for _, index := range indexes {
+		distinct[index] = true
 	}
-	if len(positions) != len(table.Columns) || len(distinct) != len(positions) {
+	if len(indexes) != len(table.Columns) || len(distinct) != len(indexes) {
 		return nil, fmt.Errorf("the dump lists the columns %q for table %s, which are not exactly its columns", names, table.QualifiedName())
 	}
-	return positions, nil
+	return indexes, nil
 }
 
 // cellConverter turns the cells of one row into values, which stay valid until buffer is truncated.

@@ -32,7 +32,7 @@ type copiedKeys struct {
 
 func newFilter(epoch *commit.Epoch) (*filter, error) {
 	state := epoch.State()
-	f := &filter{epoch: epoch, isPublished: state.Gate.Mode != logentry.GateLoading, tables: map[uint32]*copiedKeys{}}
+	f := &filter{epoch: epoch, isPublished: state.AccessPolicy.Mode != logentry.AccessLoading, tables: map[uint32]*copiedKeys{}}
 	for _, table := range listTables(state) {
 		record, err := readTableRecord(state, table)
 		if err != nil {

@@ -190,7 +190,7 @@ func (l *loader) runAttempt(ctx context.Context) error {
 	if l.retention, err = sourceConn.ReadRetention(ctx); err != nil {
 		return err
 	}
-	snapshotAge := l.chooseSnapshotAge()
+	snapshotAge := l.selectSnapshotAge()
 	if err := l.settleUncoveredRows(ctx); err != nil {
 		return err
 	}
@@ -240,12 +240,12 @@ func (l *loader) runAttempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.publishIfComplete(ctx, l.epoch.State().UpstreamGTIDSet())
+	return l.publishIfComplete(ctx, l.epoch.State().SourceGTIDSet())
 }
 
 func (l *loader) openSnapshot(ctx context.Context, currentStage stage) (*source.Snapshot, error) {
 	options := source.SnapshotOptions{
-		ConnectionCount: l.options.ConnectionCount, Databases: l.options.Databases, RefusePreparedXA: currentStage == stageNone,
+		ConnectionCount: l.options.ConnectionCount, Databases: l.options.Databases, RejectPreparedXA: currentStage == stageNone,
 		NeedsLockedCopy: l.selectLockedCopies(currentStage), AdaptsCompression: true,
 	}
 	// The stream applies the source's binlog, not the replica's.
@@ -271,9 +271,9 @@ func (l *loader) acceptSnapshot(ctx context.Context, snapshot *source.Snapshot) 
 	return snapshot, nil
 }
 
-func (l *loader) chooseSnapshotAge() time.Duration {
+func (l *loader) selectSnapshotAge() time.Duration {
 	age := maximumSnapshotAge
-	if l.epoch.State().Gate.Mode != logentry.GateLoading {
+	if l.epoch.State().AccessPolicy.Mode != logentry.AccessLoading {
 		age = recopySnapshotAge
 	}
 	if l.retention > 0 {
@@ -316,31 +316,31 @@ func (l *loader) advanceToSnapshot(ctx context.Context, snapshotSet gtid.Set) er
 		return err
 	}
 	failpoint.Trigger("load-after-renewal")
-	position := l.epoch.State().UpstreamGTIDSet()
-	if position.Equal(snapshotSet) {
+	gtidSet := l.epoch.State().SourceGTIDSet()
+	if gtidSet.Equal(snapshotSet) {
 		return nil
 	}
-	if err := stream.CheckPosition(ctx, l.options.Source, position); err != nil {
+	if err := stream.CheckGTIDSet(ctx, l.options.Source, gtidSet); err != nil {
 		return err
 	}
 	return fmt.Errorf("the load position has %s beyond the snapshot, which is no prefix of the binlog: %w",
-		position.Subtract(snapshotSet), source.ErrRetry)
+		gtidSet.Subtract(snapshotSet), source.ErrRetry)
 }
 
-func (l *loader) publishIfComplete(ctx context.Context, position gtid.Set) error {
+func (l *loader) publishIfComplete(ctx context.Context, gtidSet gtid.Set) error {
 	state := l.epoch.State()
-	if jobs, err := planJobs(state); err != nil || len(jobs) > 0 || needsDefinitions(state) || state.Gate.Mode != logentry.GateLoading {
+	if jobs, err := planJobs(state); err != nil || len(jobs) > 0 || needsDefinitions(state) || state.AccessPolicy.Mode != logentry.AccessLoading {
 		return err
 	}
 	failpoint.Trigger("load-before-publish")
 	transaction := &logentry.Transaction{
-		Conditions: logentry.Conditions{UpstreamGTIDs: &position},
-		Gate:       &logentry.Gate{Mode: logentry.GateFollowing, Databases: state.Gate.Databases},
-		Records:    DeleteRecords(state),
+		Conditions:   logentry.Conditions{SourceGTIDs: &gtidSet},
+		AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing, Databases: state.AccessPolicy.Databases},
+		Records:      DeleteRecords(state),
 	}
 	if err := l.epoch.Commit(ctx, transaction); err != nil {
 		return err
 	}
-	l.options.Logger.Info("load published", "table_count", len(listTables(state)), "gtid_set", position.String())
+	l.options.Logger.Info("load published", "table_count", len(listTables(state)), "gtid_set", gtidSet.String())
 	return nil
 }

@@ -30,7 +30,7 @@ func startWithTables(t testing.TB, bodies ...string) (*commit.Epoch, []*catalog.
 	epoch := committest.Start(t).WaitForEpoch(t)
 	plan := PlanSchema(epoch.State().Catalog, schema)
 	require.Empty(t, plan.Failures)
-	require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{Catalog: catalog.Diff(epoch.State().Catalog, plan.Catalog), Gate: &logentry.Gate{Mode: logentry.GateLoading}}))
+	require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{Catalog: catalog.Diff(epoch.State().Catalog, plan.Catalog), AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessLoading}}))
 	return epoch, epoch.State().Catalog.AllTables()
 }
 
@@ -39,17 +39,17 @@ func TestCopiedAndMissingRangesPartitionTheKeys(t *testing.T) {
 	table := tables[0]
 	rapid.Check(t, func(t *rapid.T) {
 		const rangeCount = 8
-		getBound := func(position int) scan.Bound {
-			if position == 0 || position == rangeCount {
+		getBound := func(index int) scan.Bound {
+			if index == 0 || index == rangeCount {
 				return nil
 			}
-			return scan.Bound{rowcodec.AppendInt(nil, &table.Columns[0].Type, int64(position-rangeCount/2)*math.MaxInt16)}
+			return scan.Bound{rowcodec.AppendInt(nil, &table.Columns[0].Type, int64(index-rangeCount/2)*math.MaxInt16)}
 		}
 		var record tableRecord
 		order := rapid.Permutation([]int{0, 1, 2, 3, 4, 5, 6, 7}).Draw(t, "order")
-		for step, position := range order {
+		for step, index := range order {
 			require.False(t, record.isComplete())
-			record.Copied = record.Copied.Add(table, scan.Range{Lower: getBound(position), Upper: getBound(position + 1)})
+			record.Copied = record.Copied.Add(table, scan.Range{Lower: getBound(index), Upper: getBound(index + 1)})
 			var complement tableRecord
 			for _, missing := range order[step+1:] {
 				complement.Copied = complement.Copied.Add(table, scan.Range{Lower: getBound(missing), Upper: getBound(missing + 1)})
@@ -84,12 +84,12 @@ func TestJobsFollowCascades(t *testing.T) {
 func TestChunkOfAnotherPositionIsRefused(t *testing.T) {
 	epoch, tables := startWithTables(t, "id INT PRIMARY KEY")
 	l, table := &loader{epoch: epoch, options: Options{Logger: slog.New(slog.DiscardHandler)}}, tables[0]
-	commitAt := func(position gtid.Set) error {
+	commitAt := func(gtidSet gtid.Set) error {
 		c := newChunk(epoch, table, true)
 		c.covered = &scan.Range{}
 		row := rowcodec.Row{make([]byte, 4)}
 		require.NoError(t, c.addRow(rowcodec.AppendPrimaryKey(nil, table, row), row))
-		return l.commitChunks(t.Context(), []*chunk{c}, &position)
+		return l.commitChunks(t.Context(), []*chunk{c}, &gtidSet)
 	}
 	require.ErrorIs(t, commitAt(gtid.NewSet(gtid.GTID{Number: 1})), statemachine.ErrConditionFailed)
 	require.NoError(t, commitAt(gtid.Set{}))

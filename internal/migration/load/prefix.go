@@ -84,8 +84,8 @@ func (l *loader) visitRowHashes(ctx context.Context, table *catalog.Table, row r
 	return cmp.Or(iterator.Close(), context.Cause(ctx))
 }
 
-// refuseRowOfPrefix returns a transient error if the prefix has row. The next attempt then discards the table.
-func (l *loader) refuseRowOfPrefix(ctx context.Context, table *catalog.Table, prefix *prefixRecord, row rowcodec.Row) error {
+// rejectRowOfPrefix returns a transient error if the prefix has row. The next attempt then discards the table.
+func (l *loader) rejectRowOfPrefix(ctx context.Context, table *catalog.Table, prefix *prefixRecord, row rowcodec.Row) error {
 	isInPrefix := false
 	err := l.visitRowHashes(ctx, table, row, func(_ []byte, rowID uint64) bool {
 		isInPrefix = rowID <= prefix.ConfirmedRowID

@@ -70,7 +70,7 @@ type storedRecord interface {
 
 // isLoaded reports whether the load owns a database. Clients may use the others meanwhile.
 func isLoaded(state *statemachine.State, database string) bool {
-	return source.IsSelected(state.Gate.Databases, database)
+	return source.IsSelected(state.AccessPolicy.Databases, database)
 }
 
 // listTables returns the tables that the load owns.
@@ -106,7 +106,7 @@ func decodeRecord[T storedRecord](state *statemachine.State, name string, record
 }
 
 func readStage(state *statemachine.State) (stage, error) {
-	if state.Gate.Mode != logentry.GateLoading {
+	if state.AccessPolicy.Mode != logentry.AccessLoading {
 		return stageCopy, nil
 	}
 	var record stageRecord

@@ -49,8 +49,8 @@ type chunkQueue struct {
 	// ctx is that of the replications, which outlast the range query of their chunk.
 	ctx          context.Context
 	replications errgroup.Group
-	// position is the load position that the chunks belong to, or nil for those of a dump.
-	position *gtid.Set
+	// gtidSet is the load position that the chunks belong to, or nil for those of a dump.
+	gtidSet *gtid.Set
 	// changed has capacity 1.
 	changed chan struct{}
 
@@ -61,8 +61,8 @@ type chunkQueue struct {
 }
 
 // newChunkQueue returns an empty queue, which the caller must discard.
-func (l *loader) newChunkQueue(ctx context.Context, position *gtid.Set) *chunkQueue {
-	queue := &chunkQueue{loader: l, ctx: ctx, position: position, changed: make(chan struct{}, 1)}
+func (l *loader) newChunkQueue(ctx context.Context, gtidSet *gtid.Set) *chunkQueue {
+	queue := &chunkQueue{loader: l, ctx: ctx, gtidSet: gtidSet, changed: make(chan struct{}, 1)}
 	queue.replications.SetLimit(maximumReplicationCount)
 	return queue
 }
@@ -133,7 +133,7 @@ func (q *chunkQueue) commitAll(ctx context.Context) error {
 		case !isEmpty && (isFull || hasEnded || timeout == nil):
 			timeout = time.After(q.loader.getCommitInterval())
 			chunks, release := q.takeChunks()
-			err := q.loader.commitGroups(ctx, chunks, q.position)
+			err := q.loader.commitGroups(ctx, chunks, q.gtidSet)
 			if release(); err != nil {
 				return err
 			}

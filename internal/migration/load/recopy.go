@@ -33,7 +33,7 @@ const (
 
 // IsPending reports whether Run has work to do.
 func IsPending(state *statemachine.State) bool {
-	return state.Gate.Mode == logentry.GateLoading || needsDefinitions(state) || len(state.Catalog.ListRecopiedTables(catalog.RecopyRunning)) > 0
+	return state.AccessPolicy.Mode == logentry.AccessLoading || needsDefinitions(state) || len(state.Catalog.ListRecopiedTables(catalog.RecopyRunning)) > 0
 }
 
 func needsDefinitions(state *statemachine.State) bool {
@@ -42,7 +42,7 @@ func needsDefinitions(state *statemachine.State) bool {
 
 // ownsTable reports whether the load copies the rows of table.
 func ownsTable(state *statemachine.State, table *catalog.Table) bool {
-	return !table.IsInvalid() && (table.Recopy != nil || (state.Gate.Mode == logentry.GateLoading && isLoaded(state, table.Database)))
+	return !table.IsInvalid() && (table.Recopy != nil || (state.AccessPolicy.Mode == logentry.AccessLoading && isLoaded(state, table.Database)))
 }
 
 // redefineTables replaces the pending tables, and creates the programs that the catalog lacks. The load position must be the snapshot's set.
@@ -52,7 +52,7 @@ func (l *loader) redefineTables(ctx context.Context, conn *source.Conn, snapshot
 		if err != nil {
 			return err
 		}
-		transaction.Conditions.UpstreamGTIDs = &snapshot.GTIDSet
+		transaction.Conditions.SourceGTIDs = &snapshot.GTIDSet
 		if err := l.commitSchema(ctx, transaction); err != nil {
 			return err
 		}
@@ -123,7 +123,7 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 		// No other goroutine has the new definition yet.
 		table.Recopy = &catalog.Recopy{State: catalog.RecopyRunning, Cause: previous.Recopy.Cause, RestartCount: previous.Recopy.RestartCount}
 		if table.IsCopiedWithoutSnapshot() {
-			if table.Recopy.RestartCount >= maximumRecopyRestartCount || l.epoch.State().Gate.Mode == logentry.GateLoading {
+			if table.Recopy.RestartCount >= maximumRecopyRestartCount || l.epoch.State().AccessPolicy.Mode == logentry.AccessLoading {
 				return blockTable(current, ddl.GetTableName(table), fmt.Errorf("table %s has engine %s, which has no consistent snapshots; "+
 					"run ALTER TABLE %[1]s ENGINE=InnoDB on the source", table.QualifiedName(), table.Engine)), nil
 			}
@@ -188,7 +188,7 @@ func blockTable(current *catalog.Catalog, name ddl.Name, cause error) *logentry.
 func (l *loader) abandonRecopy(ctx context.Context, cause error) error {
 	state := l.epoch.State()
 	tables := state.Catalog.ListRecopiedTables(catalog.RecopyPending, catalog.RecopyRunning)
-	if state.Gate.Mode == logentry.GateLoading || len(tables) == 0 {
+	if state.AccessPolicy.Mode == logentry.AccessLoading || len(tables) == 0 {
 		return cause
 	}
 	for _, table := range tables {
@@ -201,9 +201,9 @@ func (l *loader) abandonRecopy(ctx context.Context, cause error) error {
 
 // blockDiscardedTables blocks each table that is being copied again and has no tablespace. During the first load, it returns cause with the remedy.
 func (l *loader) blockDiscardedTables(ctx context.Context, cause error) error {
-	const remedy = "import the tablespace or drop the table on the source"
-	if l.epoch.State().Gate.Mode == logentry.GateLoading {
-		return fmt.Errorf("%w; %s", cause, remedy)
+	const hint = "import the tablespace or drop the table on the source"
+	if l.epoch.State().AccessPolicy.Mode == logentry.AccessLoading {
+		return fmt.Errorf("%w; %s", cause, hint)
 	}
 	conn, err := source.Connect(ctx, l.getSnapshotServer())
 	if err != nil {
@@ -216,7 +216,7 @@ func (l *loader) blockDiscardedTables(ctx context.Context, cause error) error {
 		} else if !isDiscarded {
 			continue
 		}
-		if err := l.commitSchema(ctx, blockTable(l.epoch.State().Catalog, ddl.GetTableName(table), fmt.Errorf("%w; %s", cause, remedy))); err != nil {
+		if err := l.commitSchema(ctx, blockTable(l.epoch.State().Catalog, ddl.GetTableName(table), fmt.Errorf("%w; %s", cause, hint))); err != nil {
 			return err
 		}
 	}
@@ -224,23 +224,23 @@ func (l *loader) blockDiscardedTables(ctx context.Context, cause error) error {
 }
 
 // publishCompleteTables removes the mark of each table whose repeated copy is complete.
-func (l *loader) publishCompleteTables(ctx context.Context, position gtid.Set) error {
+func (l *loader) publishCompleteTables(ctx context.Context, gtidSet gtid.Set) error {
 	state := l.epoch.State()
 	change := &catalog.Change{BaseVersion: state.Catalog.Version}
-	transaction := &logentry.Transaction{Conditions: logentry.Conditions{UpstreamGTIDs: &position}, Catalog: change}
+	transaction := &logentry.Transaction{Conditions: logentry.Conditions{SourceGTIDs: &gtidSet}, Catalog: change}
 	for _, table := range state.Catalog.ListRecopiedTables(catalog.RecopyRunning) {
 		if record, err := readTableRecord(state, table); err != nil {
 			return err
 		} else if !record.isComplete() {
 			continue
 		}
-		if isExact, err := l.isCopyExact(ctx, table, position); err != nil {
+		if isExact, err := l.isCopyExact(ctx, table, gtidSet); err != nil {
 			return err
 		} else if !isExact {
 			continue
 		}
 		change.PutTables = append(change.PutTables, table.WithRecopy(nil))
-		if state.Gate.Mode != logentry.GateLoading {
+		if state.AccessPolicy.Mode != logentry.AccessLoading {
 			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: getTableRecordName(table)})
 		}
 	}
@@ -251,13 +251,13 @@ func (l *loader) publishCompleteTables(ctx context.Context, position gtid.Set) e
 	if err := l.commitSchema(ctx, transaction); err != nil {
 		return err
 	}
-	l.options.Logger.Info("tables copied again", "table_count", len(change.PutTables), "gtid_set", position.String())
+	l.options.Logger.Info("tables copied again", "table_count", len(change.PutTables), "gtid_set", gtidSet.String())
 	return nil
 }
 
 // isCopyExact reports whether the complete copy of table has the rows at position. A copy without a snapshot has them once
 // the stream has passed every transaction that its reads may have seen, because a write would have invalidated it.
-func (l *loader) isCopyExact(ctx context.Context, table *catalog.Table, position gtid.Set) (bool, error) {
+func (l *loader) isCopyExact(ctx context.Context, table *catalog.Table, gtidSet gtid.Set) (bool, error) {
 	if !table.IsCopiedWithoutSnapshot() {
 		return true, nil
 	}
@@ -268,5 +268,5 @@ func (l *loader) isCopyExact(ctx context.Context, table *catalog.Table, position
 			err = l.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{record.encode(table)}})
 		}
 	}
-	return err == nil && position.ContainsSet(*record.ExecutedAfterCopy), err
+	return err == nil && gtidSet.ContainsSet(*record.ExecutedAfterCopy), err
 }

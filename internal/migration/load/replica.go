@@ -14,7 +14,7 @@ import (
 // readsReplica reports whether snapshots are opened on Options.Replica. Published tables must not wait for its lag,
 // so a recopy reads the source.
 func (l *loader) readsReplica() bool {
-	return l.options.Replica != nil && l.epoch.State().Gate.Mode == logentry.GateLoading
+	return l.options.Replica != nil && l.epoch.State().AccessPolicy.Mode == logentry.AccessLoading
 }
 
 func (l *loader) getSnapshotServer() source.Config {
@@ -26,22 +26,22 @@ func (l *loader) getSnapshotServer() source.Config {
 
 // checkReplicaSnapshot returns nil if the source's stream can lead from the load position to snapshotSet and beyond.
 func (l *loader) checkReplicaSnapshot(ctx context.Context, snapshotSet gtid.Set) error {
-	const remedy = "`transload migrate resume --load-from URL` continues from another replica, and `--load-from none` from the source"
-	if missing := l.epoch.State().UpstreamGTIDSet().Subtract(snapshotSet); !missing.IsEmpty() {
-		return fmt.Errorf("%s has not executed %s yet; %s; %w", l.options.Replica, missing, remedy, source.ErrRetry)
+	const hint = "`transload migrate resume --load-from URL` continues from another replica, and `--load-from none` from the source"
+	if missing := l.epoch.State().SourceGTIDSet().Subtract(snapshotSet); !missing.IsEmpty() {
+		return fmt.Errorf("%s has not executed %s yet; %s; %w", l.options.Replica, missing, hint, source.ErrRetry)
 	}
-	if err := CheckReplicaPosition(ctx, l.options.Source, snapshotSet); err != nil {
-		return fmt.Errorf("load from %s: %w; %s", l.options.Replica, err, remedy)
+	if err := CheckReplicaGTIDSet(ctx, l.options.Source, snapshotSet); err != nil {
+		return fmt.Errorf("load from %s: %w; %s", l.options.Replica, err, hint)
 	}
 	return nil
 }
 
-// CheckReplicaPosition returns an error unless replicaSet is a past state of primary, whose binlog has all that followed.
-func CheckReplicaPosition(ctx context.Context, primary source.Config, replicaSet gtid.Set) error {
+// CheckReplicaGTIDSet returns an error unless replicaSet is a past state of primary, whose binlog has all that followed.
+func CheckReplicaGTIDSet(ctx context.Context, primary source.Config, replicaSet gtid.Set) error {
 	if replicaSet.IsEmpty() {
 		return errors.New("its gtid_executed is empty, so nothing shows that it is a copy of the source")
 	}
-	switch err := stream.CheckPosition(ctx, primary, replicaSet); {
+	switch err := stream.CheckGTIDSet(ctx, primary, replicaSet); {
 	case errors.Is(err, stream.ErrPurged):
 		return errors.New("the source has purged transactions that it has not executed")
 	case errors.Is(err, stream.ErrDiverged):

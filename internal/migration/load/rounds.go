@@ -21,7 +21,7 @@ var errPlanOutdated = errors.New("the definition or the copied ranges of a table
 type round struct {
 	// snapshot may be renewed once reached is closed. position is its set during this round.
 	snapshot *source.Snapshot
-	position gtid.Set
+	gtidSet  gtid.Set
 	// received, if set, leads from the previous round's position toward position.
 	received *source.ReceivedTransactions
 	// tables have the definitions with which the chunks of queue are encoded.
@@ -86,8 +86,8 @@ func (l *loader) runRounds(ctx context.Context, snapshot *source.Snapshot, jobs 
 func (l *loader) readRounds(ctx context.Context, snapshot *source.Snapshot, jobs []*scan.Job, snapshotAge time.Duration, rounds chan<- *round) (*source.ReceivedTransactions, error) {
 	var received *source.ReceivedTransactions
 	for {
-		current := &round{snapshot: snapshot, position: snapshot.GTIDSet, received: received, tables: listTargetTables(jobs), reached: make(chan struct{})}
-		current.queue = l.newChunkQueue(ctx, &current.position)
+		current := &round{snapshot: snapshot, gtidSet: snapshot.GTIDSet, received: received, tables: listTargetTables(jobs), reached: make(chan struct{})}
+		current.queue = l.newChunkQueue(ctx, &current.gtidSet)
 		rounds <- current
 		err := l.copyJobsUntilTimeout(ctx, current, jobs, snapshotAge)
 		current.queue.end()
@@ -132,9 +132,9 @@ func (l *loader) replaceSnapshot(ctx context.Context, previous *round) (next *so
 
 func (l *loader) writeRound(ctx context.Context, r *round) error {
 	before := l.epoch.State()
-	if !before.UpstreamGTIDSet().Equal(r.position) {
-		l.options.Received.Store(r.received.RestrictTo(r.position))
-		if err := l.advanceToSnapshot(ctx, r.position); err != nil {
+	if !before.SourceGTIDSet().Equal(r.gtidSet) {
+		l.options.Received.Store(r.received.RestrictTo(r.gtidSet))
+		if err := l.advanceToSnapshot(ctx, r.gtidSet); err != nil {
 			return err
 		}
 	}
@@ -150,7 +150,7 @@ func (l *loader) writeRound(ctx context.Context, r *round) error {
 	if err := l.settleUncoveredRows(ctx); err != nil {
 		return err
 	}
-	if err := l.publishCompleteTables(ctx, r.position); err != nil {
+	if err := l.publishCompleteTables(ctx, r.gtidSet); err != nil {
 		return err
 	}
 	return l.stalls.observeTables(l.epoch.State())

@@ -110,7 +110,7 @@ func (l *loader) copyBesideStream(ctx context.Context, conn *source.Conn, snapsh
 	if err := l.updateTableRecords(ctx, tables, func(record *tableRecord) { record.Copied = scan.RangeSet{{}} }); err != nil {
 		return err
 	}
-	return l.publishCompleteTables(ctx, l.epoch.State().UpstreamGTIDSet())
+	return l.publishCompleteTables(ctx, l.epoch.State().SourceGTIDSet())
 }
 
 // readBesideStream commits the rows of jobs, and calls advanceStream after each interval until then.

@@ -15,7 +15,7 @@ const (
 	defaultStallTimeout = 10 * time.Minute
 	// maximumStallCount is the number of rounds without progress, or of restarts of one table, that is always tolerated.
 	maximumStallCount = 5
-	stallRemedy       = "suspend that DDL until the load has finished, then run `transload migrate resume`"
+	stallHint         = "suspend that DDL until the load has finished, then run `transload migrate resume`"
 )
 
 // stallDetector stops a load that recurring DDL, or a source that yields no snapshot, would keep running forever.
@@ -57,7 +57,7 @@ func (d *stallDetector) observeRound(roundError error, hasProgressed bool) error
 			d.stalledRoundCount, roundError.Error())
 	}
 	return fmt.Errorf("DDL on the source invalidated %d snapshots in a row before a key range was copied (last: %s); %s",
-		d.stalledRoundCount, roundError.Error(), stallRemedy)
+		d.stalledRoundCount, roundError.Error(), stallHint)
 }
 
 // observeTables runs after a round. It returns an error if DDL keeps replacing a table while it is partially copied.
@@ -81,7 +81,7 @@ func (d *stallDetector) observeTables(state *statemachine.State) error {
 			}
 		}
 		if restarts.restartCount > maximumStallCount && time.Since(restarts.firstRestartTime) >= d.timeout {
-			return fmt.Errorf("DDL on the source replaced table %s %d times before its copy was complete; %s", name, restarts.restartCount, stallRemedy)
+			return fmt.Errorf("DDL on the source replaced table %s %d times before its copy was complete; %s", name, restarts.restartCount, stallHint)
 		}
 		if record.CopiedRows > restarts.maximumRowCount {
 			restarts.maximumRowCount, restarts.restartCount = record.CopiedRows, 0

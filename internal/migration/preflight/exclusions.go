@@ -46,8 +46,8 @@ func MergeExclusions(recorded, requested []string) ([]string, error) {
 }
 
 // addOmission reports an item that the cluster will lack: as an error, or as a warning once the operator has excluded it.
-func (c *checker) addOmission(kind, name, subject, problem, remedy string) {
-	finding := Finding{Severity: SeverityError, Subject: subject, Problem: problem, Remedy: remedy, Exclusion: formatExclusion(kind, name)}
+func (c *checker) addOmission(kind, name, subject, problem, hint string) {
+	finding := Finding{Severity: SeverityError, Subject: subject, Problem: problem, Hint: hint, Exclusion: formatExclusion(kind, name)}
 	if slices.Contains(c.options.Exclusions, finding.Exclusion) {
 		finding.Severity, finding.Subject = SeverityWarning, subject+" (excluded)"
 	}

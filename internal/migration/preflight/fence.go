@@ -12,9 +12,9 @@ import (
 // CheckSchemaFence returns what keeps a cutover from making databases read-only with ALTER SCHEMA, or nil.
 func CheckSchemaFence(ctx context.Context, conn *source.Conn, databases []string) (*Finding, error) {
 	const firstVersion = 80022
-	newFinding := func(obstacle, remedy string) *Finding {
+	newFinding := func(pinReason, hint string) *Finding {
 		return &Finding{Severity: SeverityWarning, Subject: "fence", Problem: "the source reads no option file, so a restart may lift super_read_only, " +
-			"and the cutover cannot make its databases read-only " + obstacle, Remedy: remedy + ", or fence it yourself and cut over with --external-fence"}
+			"and the cutover cannot make its databases read-only " + pinReason, Hint: hint + ", or fence it yourself and cut over with --external-fence"}
 	}
 	if conn.VersionNumber() < firstVersion {
 		return newFinding("before MySQL 8.0.22", "start it with an option file that sets a variable"), nil

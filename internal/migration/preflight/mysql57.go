@@ -10,7 +10,7 @@ import (
 )
 
 // mysql57Differences are what an application of MySQL 5.7 may notice after the cutover, since the cluster behaves as MySQL 8.4.
-var mysql57Differences = []struct{ subject, problem, remedy string }{
+var mysql57Differences = []struct{ subject, problem, hint string }{
 	{"collations", "definitions keep their collations, but utf8mb4 without COLLATE means utf8mb4_0900_ai_ci, not utf8mb4_general_ci, in SET NAMES, CONVERT, " +
 		"introducers and new DDL; it compares trailing spaces and some letters differently", "name the collation in the application's statements"},
 	{"GROUP BY", "it does not sort, and does not accept ASC or DESC", "add ORDER BY where the order matters"},
@@ -32,7 +32,7 @@ func (c *checker) checkMySQL57(ctx context.Context) error {
 		return nil
 	}
 	for _, difference := range mysql57Differences {
-		c.addWarning("MySQL 5.7: "+difference.subject, difference.problem, difference.remedy)
+		c.addWarning("MySQL 5.7: "+difference.subject, difference.problem, difference.hint)
 	}
 	if c.options.DumpPath != "" {
 		c.addError("dump", "a dump of MySQL 5.7 cannot be loaded", "load without --dump")
@@ -71,7 +71,7 @@ func CheckMySQL57Replication(ctx context.Context, conn *source.Conn) (*Finding, 
 	return &Finding{
 		Severity: SeverityWarning, Subject: "reverse stream",
 		Problem: "it needs master_info_repository=TABLE, relay_log_info_repository=TABLE and log_slave_updates=ON in the source's option file",
-		Remedy:  "restart the source with these options, or give up rollback with --no-reverse-stream",
+		Hint:    "restart the source with these options, or give up rollback with --no-reverse-stream",
 	}, nil
 }
 

@@ -10,9 +10,9 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 )
 
-// RefuseOmissions returns an error that names each setting, account and object of the source that the cluster would lack,
+// ValidateOmissions returns an error that names each setting, account and object of the source that the cluster would lack,
 // unless it is in options.Exclusions. options.Databases must list every migrated database.
-func RefuseOmissions(ctx context.Context, conn *source.Conn, server *load.ServerState, schema *catalog.Catalog, options Options) error {
+func ValidateOmissions(ctx context.Context, conn *source.Conn, server *load.ServerState, schema *catalog.Catalog, options Options) error {
 	c := &checker{options: options, conn: conn, report: Report{Databases: options.Databases}}
 	if err := c.checkOmissions(ctx, server); err != nil {
 		return err
@@ -60,11 +60,11 @@ func (c *checker) checkLibraries(ctx context.Context) error {
 
 func (c *checker) checkSettings(server *load.ServerState) {
 	for _, setting := range server.Settings.Unsupported {
-		remedy := "make the application independent of it, and change it on the source"
+		hint := "make the application independent of it, and change it on the source"
 		if setting.Name == "time_zone" {
-			remedy = "name the same zone, as in SET PERSIST time_zone = 'Europe/Berlin' (load the zone tables with mysql_tzinfo_to_sql first)"
+			hint = "name the same zone, as in SET PERSIST time_zone = 'Europe/Berlin' (load the zone tables with mysql_tzinfo_to_sql first)"
 		}
-		c.addOmission(kindSetting, setting.Name, setting.Name, setting.Reason, remedy)
+		c.addOmission(kindSetting, setting.Name, setting.Name, setting.Reason, hint)
 	}
 	if names := server.Settings.Unclassified; len(names) > 0 {
 		c.addWarning(strings.Join(names, ", "), "these variables are not part of MySQL 8.0 or 8.4, and are not carried", "check that the application does not depend on them")

@@ -29,13 +29,13 @@ type Finding struct {
 	// Subject is the variable, privilege, object or account.
 	Subject string `json:"subject"`
 	Problem string `json:"problem"`
-	Remedy  string `json:"remedy"`
+	Hint    string `json:"remedy"`
 	// Exclusion is the value of --exclude that accepts the finding. It is empty if nothing does.
 	Exclusion string `json:"exclusion,omitempty"`
 }
 
 func (f Finding) String() string {
-	text := fmt.Sprintf("%s: %s: %s. Remedy: %s.", f.Severity, f.Subject, f.Problem, f.Remedy)
+	text := fmt.Sprintf("%s: %s: %s. Remedy: %s.", f.Severity, f.Subject, f.Problem, f.Hint)
 	if f.Severity == SeverityError && f.Exclusion != "" {
 		text += " Pass --exclude " + f.Exclusion + " to migrate without it."
 	}
@@ -140,16 +140,16 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	c.reportUnusedExclusions()
 	for i := range c.report.Findings {
-		c.report.Findings[i].Remedy = conn.Dialect().TranslateRemedy(c.report.Findings[i].Remedy)
+		c.report.Findings[i].Hint = conn.Dialect().TranslateHint(c.report.Findings[i].Hint)
 	}
 	slices.SortStableFunc(c.report.Findings, func(a, b Finding) int { return strings.Compare(string(a.Severity), string(b.Severity)) })
 	return &c.report, nil
 }
 
-func (c *checker) addError(subject, problem, remedy string) {
-	c.report.Findings = append(c.report.Findings, Finding{Severity: SeverityError, Subject: subject, Problem: problem, Remedy: remedy})
+func (c *checker) addError(subject, problem, hint string) {
+	c.report.Findings = append(c.report.Findings, Finding{Severity: SeverityError, Subject: subject, Problem: problem, Hint: hint})
 }
 
-func (c *checker) addWarning(subject, problem, remedy string) {
-	c.report.Findings = append(c.report.Findings, Finding{Severity: SeverityWarning, Subject: subject, Problem: problem, Remedy: remedy})
+func (c *checker) addWarning(subject, problem, hint string) {
+	c.report.Findings = append(c.report.Findings, Finding{Severity: SeverityWarning, Subject: subject, Problem: problem, Hint: hint})
 }

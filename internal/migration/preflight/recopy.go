@@ -37,7 +37,7 @@ func (c *checker) formatRecopyProblems() string {
 	for _, finding := range c.report.Findings {
 		// The cutover refuses an omission.
 		if finding.Severity == SeverityError && finding.Exclusion == "" {
-			problems = append(problems, finding.Subject+": "+finding.Problem+"; "+finding.Remedy)
+			problems = append(problems, finding.Subject+": "+finding.Problem+"; "+finding.Hint)
 		}
 	}
 	return strings.Join(problems, "; ")

@@ -37,7 +37,7 @@ func CheckReplica(ctx context.Context, options Options, nameCase catalog.NameCas
 	}
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
 	if err == nil {
-		err = load.CheckReplicaPosition(ctx, primary, executed)
+		err = load.CheckReplicaGTIDSet(ctx, primary, executed)
 	}
 	if err != nil {
 		c.addError(replicaSubject, err.Error(), "use a replica or a recent physical backup of the source that has no writes of its own")

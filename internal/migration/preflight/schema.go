@@ -88,12 +88,12 @@ func (c *checker) reportUnsupportedDefinition(kind, database, name string, cause
 		effect = "to run it"
 	}
 	subject, problem := kind+" "+catalog.QuoteQualifiedName(database, name), "it is copied, but the cluster refuses "+effect+": "+cause.Error()
-	const remedy = "change or drop it on the source before the cutover"
+	const hint = "change or drop it on the source before the cutover"
 	if sqlerror.HasNumber(cause, sqlerror.NotSupportedYet) || sqlerror.HasNumber(cause, sqlerror.ParseError) {
-		c.addOmission(strings.ToLower(kind), database+"."+name, subject, problem, remedy)
+		c.addOmission(strings.ToLower(kind), database+"."+name, subject, problem, hint)
 	} else {
 		// It may be invalid on the source too, as a view of a dropped table is.
-		c.addWarning(subject, problem, remedy)
+		c.addWarning(subject, problem, hint)
 	}
 }
 
@@ -176,7 +176,7 @@ func (c *checker) checkKeys(table *catalog.Table) {
 				catalog.QuoteQualifiedName(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable)), "exclude both tables or neither, or drop the foreign key")
 		}
 	}
-	if position := table.FindAutoIncrementColumn(); position >= 0 && !table.HasTransactionalEngine() && table.FindIndexStartingWith([]int{position}) == nil {
+	if columnIndex := table.FindAutoIncrementColumn(); columnIndex >= 0 && !table.HasTransactionalEngine() && table.FindIndexStartingWith([]int{columnIndex}) == nil {
 		c.addOmission(kindTable, table.Database+"."+table.Name, subject, "its AUTO_INCREMENT column starts no index, so the source numbers each group of rows "+
 			"separately, and the cluster would use one sequence", "let the application assign the numbers, and add an index on that column")
 	}

@@ -29,9 +29,9 @@ func (c *checker) checkVersion() bool {
 var requiredVariables = []struct {
 	name string
 	// accepted has each form in which the required value is printed.
-	accepted            []string
-	severity            Severity
-	consequence, remedy string
+	accepted          []string
+	severity          Severity
+	consequence, hint string
 }{
 	{"log_bin", []string{"1", "ON"}, SeverityError, "there is no change stream", "restart the source with --log-bin"},
 	{"gtid_mode", []string{"ON"}, SeverityError, "transactions have no GTID",
@@ -61,7 +61,7 @@ func (c *checker) checkVariables(ctx context.Context) error {
 		}
 		if !slices.Contains(variable.accepted, strings.ToUpper(value)) {
 			c.report.Findings = append(c.report.Findings,
-				Finding{Severity: variable.severity, Subject: variable.name, Problem: "it is " + value + ", so " + variable.consequence, Remedy: variable.remedy})
+				Finding{Severity: variable.severity, Subject: variable.name, Problem: "it is " + value + ", so " + variable.consequence, Hint: variable.hint})
 		}
 	}
 	return nil

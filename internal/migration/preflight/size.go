@@ -89,11 +89,11 @@ func (c *checker) checkFreeSpace(storedBytes int64) error {
 	}
 	freeBytes := int64(status.Bavail) * int64(status.Bsize) //nolint:unconvert // Bsize is narrower on some systems.
 	problem := fmt.Sprintf("the source has %.1f GB of rows and indexes, and the leader has %.1f GB free", float64(storedBytes)/1e9, float64(freeBytes)/1e9)
-	const remedy = "give every node at least 1.5 times the size of the data"
+	const hint = "give every node at least 1.5 times the size of the data"
 	if freeBytes < storedBytes/bestCompressionRatio {
-		c.addError("disk", problem, remedy)
+		c.addError("disk", problem, hint)
 	} else if freeBytes < storedBytes*3/2 {
-		c.addWarning("disk", problem+", which suffices only if the data compresses", remedy)
+		c.addWarning("disk", problem+", which suffices only if the data compresses", hint)
 	}
 	return nil
 }
@@ -102,10 +102,10 @@ func (c *checker) checkDump(ctx context.Context) error {
 	if c.options.DumpPath == "" {
 		return nil
 	}
-	const remedy = "make a new dump of this source, or load without --dump"
+	const hint = "make a new dump of this source, or load without --dump"
 	content, err := dump.Open(ctx, c.options.DumpPath)
 	if err != nil {
-		c.addError("dump", err.Error(), remedy)
+		c.addError("dump", err.Error(), hint)
 		return nil
 	}
 	mode, err := c.conn.ReadVariable(ctx, "sql_mode")
@@ -124,9 +124,9 @@ func (c *checker) checkDump(ctx context.Context) error {
 		return err
 	}
 	if unknown := content.GTIDSet.Subtract(executed); !unknown.IsEmpty() {
-		c.addError("dump", "it contains the transactions "+unknown.String()+", which the source has not executed", remedy)
+		c.addError("dump", "it contains the transactions "+unknown.String()+", which the source has not executed", hint)
 	} else if missing := purged.Subtract(content.GTIDSet); !missing.IsEmpty() {
-		c.addError("dump", "the source has purged the transactions "+missing.String()+", which came after it", remedy)
+		c.addError("dump", "the source has purged the transactions "+missing.String()+", which came after it", hint)
 	}
 	return nil
 }

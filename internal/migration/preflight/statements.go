@@ -41,18 +41,18 @@ func (c *checker) checkRecordedStatements(ctx context.Context, schema *catalog.C
 	for _, row := range rows {
 		database, text, executionCount, isPrepared, sqlMode := row[0], strings.ToValidUTF8(row[1], "_"), row[2], row[3] == "1", row[4]
 		mode := lexer.Mode{NoBackslashEscapes: lexer.ParseMode(sqlMode).NoBackslashEscapes}
-		if !proxy.IsRehearsed(text, mode) {
+		if !proxy.IsShadowValidated(text, mode) {
 			continue
 		}
 		c.report.StatementCount++
 		// Parameters are planned as NULL, which can cause other errors.
 		err := c.options.Statements.CheckStatement(ctx, schema, database, sqlMode, text)
-		if rehearsal.IsRefusal(err, text) && c.needsOtherSQLMode(ctx, database, sqlMode, text, err) {
+		if rehearsal.IsRejection(err, text) && c.needsOtherSQLMode(ctx, database, sqlMode, text, err) {
 			err = c.options.Statements.CheckStatement(ctx, schema, database, "", text)
 		}
-		if rehearsal.IsRefusal(err, text) && (!isPrepared || sqlerror.HasNumber(err, sqlerror.NotSupportedYet)) {
+		if rehearsal.IsRejection(err, text) && (!isPrepared || sqlerror.HasNumber(err, sqlerror.NotSupportedYet)) {
 			c.addWarning("statement "+lexer.Redact(text, mode, maxListedSize), fmt.Sprintf("the cluster refuses it with %s (executions on the source: %s)",
-				rehearsal.DescribeRefusal(err, text, mode), executionCount), "change the application before the cutover")
+				rehearsal.DescribeRejection(err, text, mode), executionCount), "change the application before the cutover")
 		}
 	}
 	return err

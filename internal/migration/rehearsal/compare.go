@@ -64,14 +64,14 @@ func (c *comparison) trySample(ctx context.Context, sample proxy.Sample) (outcom
 	if !utf8.ValidString(text) { // Binary strings and other character sets get the same plan with other bytes.
 		text = strings.ToValidUTF8(text, "_")
 	}
-	refuse := func(err error) outcome {
-		if !IsRefusal(err, text) {
+	reject := func(err error) outcome {
+		if !IsRejection(err, text) {
 			return outcome{}
 		}
-		return outcome{kind: KindRefused, detail: DescribeRefusal(err, text, getRedactionMode(sample))}
+		return outcome{kind: KindRejected, detail: DescribeRejection(err, text, getRedactionMode(sample))}
 	}
 	if err := c.options.Engine.CheckStatement(ctx, schema, sample.Database, sqlMode, text); err != nil {
-		return refuse(err), nil
+		return reject(err), nil
 	}
 	read := repeatedRead{comparison: c, determinism: analyzeDeterminism(text, sqlMode, schema.AllObjects())}
 	if read.dependsOnSession || sample.HasRole || sample.Duration > sourceTimeout || slices.Contains(catalog.ListSystemDatabases(), sample.Database) {
@@ -93,10 +93,10 @@ func (c *comparison) trySample(ctx context.Context, sample proxy.Sample) (outcom
 		_, err = read.session.Execute(ctx, parsed, nil, &resultDigest{})
 	}
 	if err != nil {
-		return refuse(err), nil
+		return reject(err), nil
 	}
 	if parsed, remainder, err := read.session.Parse(text); err != nil || remainder != "" || !parsed.IsPlainRead() {
-		return refuse(err), nil
+		return reject(err), nil
 	}
 	if err := c.openSnapshot(ctx); err != nil {
 		return outcome{}, err
@@ -110,7 +110,7 @@ func (c *comparison) trySample(ctx context.Context, sample proxy.Sample) (outcom
 	}
 	result, clusterErr, sourceErr := read.compareSides(ctx, text)
 	if clusterErr != nil && sourceErr == nil && !sqlerror.HasNumber(clusterErr, sqlerror.OptionPrevents) { // That is a table that is being copied again.
-		result = refuse(clusterErr)
+		result = reject(clusterErr)
 	}
 	// A read that fails on the source says nothing. This shows whether the connection has survived it.
 	return result, c.snapshot.Conn.ReleaseMetadataLocks(ctx)

@@ -35,8 +35,8 @@ type Options struct {
 	OpenViews func(ctx context.Context, openSnapshot func(context.Context) (first, last gtid.Set, err error)) (stream.Views, error)
 }
 
-// Rehearsal holds the statements that one leader has received.
-type Rehearsal struct {
+// Validator holds the statements that one leader has received.
+type Validator struct {
 	// ID is not zero.
 	ID uint64
 
@@ -66,12 +66,12 @@ type outcome struct {
 }
 
 // New returns a rehearsal without statements.
-func New() *Rehearsal {
-	return &Rehearsal{ID: rand.Uint64() | 1, statements: map[proxy.Digest]*statement{}}
+func New() *Validator {
+	return &Validator{ID: rand.Uint64() | 1, statements: map[proxy.Digest]*statement{}}
 }
 
 // AddSamples takes a node's response. It drops what exceeds the limits; nodes sample each statement again.
-func (r *Rehearsal) AddSamples(response proxy.Response) {
+func (r *Validator) AddSamples(response proxy.Response) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for digest, count := range response.ExecutionCounts {
@@ -86,7 +86,7 @@ func (r *Rehearsal) AddSamples(response proxy.Response) {
 	}
 }
 
-func (r *Rehearsal) getStatement(digest proxy.Digest) *statement {
+func (r *Validator) getStatement(digest proxy.Digest) *statement {
 	if r.statements[digest] == nil && len(r.statements) < proxy.MaxDigestCount {
 		r.statements[digest] = &statement{}
 	}
@@ -94,7 +94,7 @@ func (r *Rehearsal) getStatement(digest proxy.Digest) *statement {
 }
 
 // Run tries the samples until ctx ends or the source fails. Only one call may run at a time.
-func (r *Rehearsal) Run(ctx context.Context, options Options) error {
+func (r *Validator) Run(ctx context.Context, options Options) error {
 	for {
 		if err := poll.Sleep(ctx, roundInterval); err != nil {
 			return err
@@ -105,7 +105,7 @@ func (r *Rehearsal) Run(ctx context.Context, options Options) error {
 	}
 }
 
-func (r *Rehearsal) runRound(ctx context.Context, options Options) error {
+func (r *Validator) runRound(ctx context.Context, options Options) error {
 	r.mutex.Lock()
 	queue := r.queue
 	r.mutex.Unlock()
@@ -158,7 +158,7 @@ func getRedactionMode(sample proxy.Sample) lexer.Mode {
 }
 
 // finishSample removes the first queuedSample of the queue. A finding stays, since it may depend on the sample's literals.
-func (r *Rehearsal) finishSample(finished queuedSample, result outcome) {
+func (r *Validator) finishSample(finished queuedSample, result outcome) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.queue = r.queue[1:]

@@ -32,6 +32,6 @@ func TestDeterminismCoversViewsAndFunctions(t *testing.T) {
 
 func TestRefusalsShowNoLiteral(t *testing.T) {
 	const text = "SELECT f('Secret word', 4711)"
-	assert.Equal(t, "error 1064", DescribeRefusal(lexer.NewSyntaxError(text, 1), text, lexer.Mode{}))
-	assert.Contains(t, DescribeRefusal(sqlerror.NewUnsupported("the locale secret of f with 4711"), text, lexer.Mode{}), "the locale ? of f with ?")
+	assert.Equal(t, "error 1064", DescribeRejection(lexer.NewSyntaxError(text, 1), text, lexer.Mode{}))
+	assert.Contains(t, DescribeRejection(sqlerror.NewUnsupported("the locale secret of f with 4711"), text, lexer.Mode{}), "the locale ? of f with ?")
 }

@@ -23,7 +23,7 @@ type Kind string
 // The kinds.
 const (
 	KindDifferent Kind = "different"
-	KindRefused   Kind = "refused"
+	KindRejected  Kind = "refused"
 	KindSlower    Kind = "slower"
 )
 
@@ -49,7 +49,7 @@ type Finding struct {
 }
 
 // GetReport returns the findings so far.
-func (r *Rehearsal) GetReport() *Report {
+func (r *Validator) GetReport() *Report {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report := &Report{StatementCount: len(r.statements)}
@@ -78,18 +78,18 @@ var (
 	wordPattern         = regexp.MustCompile(`[\pL\pN_]+`)
 )
 
-// IsRefusal reports whether err, from planning text, would fail a statement that has succeeded on the source. A missing object
+// IsRejection reports whether err, from planning text, would fail a statement that has succeeded on the source. A missing object
 // may be temporary or the result of later DDL, so it counts only if it is one of the server's own.
-func IsRefusal(err error, text string) bool {
-	failure, isAnswer := sqlerror.As(err)
-	if isAnswer && slices.Contains([]uint16{sqlerror.NoSuchTable, sqlerror.UnknownColumn, sqlerror.UnknownDatabase, sqlerror.RoutineDoesNotExist, sqlerror.WrongValueCountOnRow, sqlerror.UnknownTable, sqlerror.UnknownKey}, failure.Number) {
+func IsRejection(err error, text string) bool {
+	failure, isResponse := sqlerror.As(err)
+	if isResponse && slices.Contains([]uint16{sqlerror.NoSuchTable, sqlerror.UnknownColumn, sqlerror.UnknownDatabase, sqlerror.RoutineDoesNotExist, sqlerror.WrongValueCountOnRow, sqlerror.UnknownTable, sqlerror.UnknownKey}, failure.Number) {
 		return systemSchemaPattern.MatchString(text)
 	}
-	return isAnswer
+	return isResponse
 }
 
-// DescribeRefusal returns the message of err without the words that occur in the literals of text.
-func DescribeRefusal(err error, text string, mode lexer.Mode) string {
+// DescribeRejection returns the message of err without the words that occur in the literals of text.
+func DescribeRejection(err error, text string, mode lexer.Mode) string {
 	failure, _ := sqlerror.As(err)
 	if !slices.Contains([]uint16{sqlerror.NotSupportedYet, sqlerror.NoSuchTable, sqlerror.UnknownColumn, sqlerror.UnknownVariable}, failure.Number) {
 		return fmt.Sprint("error ", failure.Number) // Other messages can quote rows and parts of literals.

@@ -32,17 +32,17 @@ func (p *connPool) use(ctx context.Context, table *catalog.Table, read func(*sou
 	if !isOpen {
 		return p.failure
 	}
-	chosen := conn
+	selected := conn
 	// One thread of the source limits the read of a whole table, and compression would halve its speed.
 	if IsOrdered(table) {
-		chosen = conn.ChooseTransport()
+		selected = conn.SelectTransport()
 	}
-	err := read(chosen)
+	err := read(selected)
 	if err == nil {
 		p.idle <- conn
 		return nil
 	}
-	chosen.Close()
+	selected.Close()
 	// DDL explains a missing table or column, and values that do not fit their type.
 	if changeError := p.snapshot.ConfirmUnchanged(ctx, table); source.IsCausedByDDL(changeError) {
 		err = changeError

@@ -45,8 +45,8 @@ type decoder struct {
 func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, samplers samplersByColumn, formatTypes typesFormatter) *decoder {
 	d := &decoder{table: table, columns: columns, dialect: dialect, samplers: samplers, row: make(rowcodec.Row, len(table.Columns))}
 	expressions := make([]string, len(columns))
-	for i, position := range columns {
-		column := &table.Columns[position]
+	for i, columnIndex := range columns {
+		column := &table.Columns[columnIndex]
 		expression, form, cellCount := formatColumn(column), formText, 1
 		switch kind := column.Type.Kind; {
 		case kind == catalog.KindFloat || (kind == catalog.KindDouble && column.Type.Precision > 0):
@@ -57,7 +57,7 @@ func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, sam
 		case kind == catalog.KindJSON && dialect == source.Transload:
 			expression, form = "TRANSLOAD_JSON_BINARY("+expression+")", formRaw
 		case kind == catalog.KindJSON:
-			cells := d.newJSONDecoder(position).formatCells(expression, dialect, formatTypes)
+			cells := d.newJSONDecoder(columnIndex).formatCells(expression, dialect, formatTypes)
 			expression, form, cellCount = strings.Join(cells, ", "), formTypedJSON, len(cells)
 		case kind.IsString() && kind != catalog.KindChar && kind != catalog.KindBinary:
 			form = formRaw
@@ -68,19 +68,19 @@ func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, sam
 	return d
 }
 
-func (d *decoder) newJSONDecoder(position int) jsonDecoder {
-	return jsonDecoder{sampler: d.samplers[position]}
+func (d *decoder) newJSONDecoder(index int) jsonDecoder {
+	return jsonDecoder{sampler: d.samplers[index]}
 }
 
 // newRowDecoder returns a decoder of whole rows. It does not select a virtual column without a stored value, whose expression may fail.
 func newRowDecoder(table *catalog.Table, dialect source.Dialect, samplers samplersByColumn, formatTypes typesFormatter) *decoder {
 	var columns []int
 	row := make(rowcodec.Row, len(table.Columns))
-	for position := range table.Columns {
-		if table.HasStoredValue(position) {
-			columns = append(columns, position)
+	for columnIndex := range table.Columns {
+		if table.HasStoredValue(columnIndex) {
+			columns = append(columns, columnIndex)
 		} else {
-			row[position] = rowcodec.GetImplicitDefault(&table.Columns[position])
+			row[columnIndex] = rowcodec.GetImplicitDefault(&table.Columns[columnIndex])
 		}
 	}
 	d := newDecoder(table, columns, dialect, samplers, formatTypes)
@@ -92,11 +92,11 @@ func newRowDecoder(table *catalog.Table, dialect source.Dialect, samplers sample
 func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 	// Earlier values stay valid when the buffer grows, because they keep the old array.
 	d.buffer, d.isExact, d.inexactColumns = d.buffer[:0], true, nil
-	for i, position := range d.columns {
-		column, cell, columnCells := &d.table.Columns[position], cells[0], cells[:d.cellCounts[i]]
+	for i, columnIndex := range d.columns {
+		column, cell, columnCells := &d.table.Columns[columnIndex], cells[0], cells[:d.cellCounts[i]]
 		cells = cells[len(columnCells):]
 		if cell == nil || d.forms[i] == formRaw {
-			d.row[position] = cell
+			d.row[columnIndex] = cell
 			continue
 		}
 		start := len(d.buffer)
@@ -111,8 +111,8 @@ func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 			if d.dialect == source.MySQL57 {
 				columnCells = append([][]byte{escapeControlCharacters(cell)}, columnCells[1:]...)
 			}
-			if d.buffer, isExact, err = d.newJSONDecoder(position).appendDocument(d.buffer, columnCells); !isExact {
-				d.isExact, d.inexactColumns = false, append(d.inexactColumns, position)
+			if d.buffer, isExact, err = d.newJSONDecoder(columnIndex).appendDocument(d.buffer, columnCells); !isExact {
+				d.isExact, d.inexactColumns = false, append(d.inexactColumns, columnIndex)
 			}
 		default:
 			d.buffer, err = rowcodec.ParseText(d.buffer, &column.Type, cell)
@@ -120,7 +120,7 @@ func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 		if err != nil {
 			return nil, fmt.Errorf("read column %s of %s: %w", catalog.QuoteIdentifier(column.Name), d.table.QualifiedName(), err)
 		}
-		d.row[position] = d.buffer[start:len(d.buffer):len(d.buffer)]
+		d.row[columnIndex] = d.buffer[start:len(d.buffer):len(d.buffer)]
 	}
 	return d.row, nil
 }

@@ -48,9 +48,9 @@ const (
 
 // Digest summarizes some of the cluster's rows of one table, for comparison with the source.
 type Digest struct {
-	table     *catalog.Table
-	positions []int
-	isOrdered bool
+	table         *catalog.Table
+	columnIndexes []int
+	isOrdered     bool
 	// canJoin is false unless the source aggregates a range in key order.
 	canJoin            bool
 	rowLimit, rowCount int64
@@ -93,7 +93,7 @@ func (p *RangeQuery) NewDigest() *Digest {
 		return nil
 	}
 	p.hasDigest = true
-	return &Digest{table: p.Table, hasher: sha256.New(), positions: ListComparableColumns(p.Table), samplers: p.newSamplers(), isHashedAlone: make([]bool, len(p.Table.Columns)),
+	return &Digest{table: p.Table, hasher: sha256.New(), columnIndexes: ListComparableColumns(p.Table), samplers: p.newSamplers(), isHashedAlone: make([]bool, len(p.Table.Columns)),
 		isOrdered: isOrdered, canJoin: isOrdered && dialect == source.MySQL8 && p.Table.Partitioning == nil, rowLimit: int64(p.rowLimit)}
 }
 
@@ -119,8 +119,8 @@ func (d *Digest) IsFull() bool {
 func (d *Digest) AddRow(row rowcodec.Row) {
 	// The encoding is parts and then encoded, so that a large value is not copied.
 	parts, encoded := make([][]byte, 0, 1), d.encoded[:0]
-	for _, position := range d.positions {
-		column, value := &d.table.Columns[position], row[position]
+	for _, columnIndex := range d.columnIndexes {
+		column, value := &d.table.Columns[columnIndex], row[columnIndex]
 		if value == nil {
 			encoded, d.isInvalid = append(encoded, ",1"...), d.isInvalid || !column.Nullable
 			continue
@@ -130,16 +130,16 @@ func (d *Digest) AddRow(row rowcodec.Row) {
 		}
 		var err error
 		isComplete := true
-		if column.Type.Kind == catalog.KindJSON && len(value) > maximumListedJSONBytes && !d.samplers[position].known.isUsed() {
+		if column.Type.Kind == catalog.KindJSON && len(value) > maximumListedJSONBytes && !d.samplers[columnIndex].known.isUsed() {
 			d.isInvalid, d.lacksPath = true, false
 			return
 		}
 		if column.Type.Kind == catalog.KindJSON {
-			encoded, isComplete, err = appendJSONEncoding(append(encoded, ','), value, d.samplers[position])
-		} else if d.isHashedAlone[position] || (d.rowCount == 0 && column.Type.Kind.IsString() && len(value) >= largeValueBytes) {
+			encoded, isComplete, err = appendJSONEncoding(append(encoded, ','), value, d.samplers[columnIndex])
+		} else if d.isHashedAlone[columnIndex] || (d.rowCount == 0 && column.Type.Kind.IsString() && len(value) >= largeValueBytes) {
 			sum := sha256.Sum256(value)
 			encoded = hex.AppendEncode(append(encoded, ','), sum[:])
-			d.isHashedAlone[position], d.canJoin, d.byteCount = true, false, d.byteCount+int64(len(value))
+			d.isHashedAlone[columnIndex], d.canJoin, d.byteCount = true, false, d.byteCount+int64(len(value))
 		} else if hasRawBytes(column.Type.Kind) && len(value) >= largeValueBytes {
 			parts, encoded = append(parts, fmt.Appendf(encoded, ",%d,", len(value)), value), nil
 		} else {
@@ -216,14 +216,14 @@ func appendFields(dst []byte, t *catalog.Type, value rowcodec.Value) ([]byte, er
 // formatRowEncoding returns the SQL that corresponds to Digest.AddRow. CONCAT_WS omits NULL arguments.
 func (d *Digest) formatRowEncoding() string {
 	var fields []string
-	for _, position := range d.positions {
-		column := &d.table.Columns[position]
+	for _, columnIndex := range d.columnIndexes {
+		column := &d.table.Columns[columnIndex]
 		name := formatColumn(column)
 		if column.Nullable {
 			fields = append(fields, "ISNULL("+name+")")
 		}
 		switch kind := column.Type.Kind; {
-		case d.isHashedAlone[position]:
+		case d.isHashedAlone[columnIndex]:
 			fields = append(fields, "SHA2("+name+", 256)")
 		case kind == catalog.KindVector:
 			// CONCAT_WS refuses a VECTOR.
@@ -235,7 +235,7 @@ func (d *Digest) formatRowEncoding() string {
 		case kind == catalog.KindFloat || kind == catalog.KindDouble:
 			fields = append(fields, "POINT("+name+", 0)")
 		case kind == catalog.KindJSON:
-			fields = append(fields, formatJSONEncoding(name, d.samplers[position].known)...)
+			fields = append(fields, formatJSONEncoding(name, d.samplers[columnIndex].known)...)
 		default:
 			fields = append(fields, name)
 		}

@@ -31,9 +31,9 @@ func (j *Job) canInterleave() bool {
 	return !j.IsAtomic && len(j.Targets) == 1 && j.Targets[0].EstimatedBytes >= minimumInterleavedBytes && IsOrdered(j.Targets[0].Table)
 }
 
-// chooseInterleavedJob considers the first ready job of each bottleneck, and returns the one with an unread range that has read the
+// selectInterleavedJob considers the first ready job of each bottleneck, and returns the one with an unread range that has read the
 // smallest share of its rows. So they end at about the same time. It returns nil if there is none.
-func chooseInterleavedJob(jobs []*Job, isReady func(*Job) bool) (chosen *Job) {
+func selectInterleavedJob(jobs []*Job, isReady func(*Job) bool) (selected *Job) {
 	var isConsidered [bottleneckCount]bool
 	getShare := func(job *Job) float64 {
 		return float64(job.Targets[0].requestedRowCount) / float64(1+job.Targets[0].EstimatedRows)
@@ -44,10 +44,10 @@ func chooseInterleavedJob(jobs []*Job, isReady func(*Job) bool) (chosen *Job) {
 		}
 		target := job.Targets[0]
 		kind := target.getBottleneck()
-		if !isConsidered[kind] && len(target.Ranges) > 0 && (chosen == nil || getShare(job) < getShare(chosen)) {
-			chosen = job
+		if !isConsidered[kind] && len(target.Ranges) > 0 && (selected == nil || getShare(job) < getShare(selected)) {
+			selected = job
 		}
 		isConsidered[kind] = true
 	}
-	return chosen
+	return selected
 }

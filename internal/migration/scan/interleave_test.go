@@ -23,7 +23,7 @@ func TestTablesWithDifferentBottlenecksAreReadTogether(t *testing.T) {
 	}
 	var names []string
 	for range 6 {
-		target := chooseInterleavedJob(jobs, func(job *Job) bool { return job != blocked }).Targets[0]
+		target := selectInterleavedJob(jobs, func(job *Job) bool { return job != blocked }).Targets[0]
 		target.requestedRowCount += target.EstimatedRows / 10
 		names = append(names, target.Table.Name)
 	}

@@ -62,8 +62,8 @@ func formatSmallJSONTypes(column string, dialect source.Dialect) string {
 }
 
 // readDocumentTypes restores the types in the document at position of row, which was parsed from its text. clauses select that row.
-func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, clauses string, row rowcodec.Row, position int) error {
-	root, err := binaryjson.Decode(row[position])
+func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, clauses string, row rowcodec.Row, columnIndex int) error {
+	root, err := binaryjson.Decode(row[columnIndex])
 	if err != nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, c
 		}
 		return p.snapshot.FinishRead(ctx, conn, p.Table)
 	}
-	visitAmbiguousNodes(&root, formatColumn(&p.Table.Columns[position]), "$", func(node *binaryjson.Node, expression string) {
+	visitAmbiguousNodes(&root, formatColumn(&p.Table.Columns[columnIndex]), "$", func(node *binaryjson.Node, expression string) {
 		if err != nil {
 			return
 		}
@@ -100,7 +100,7 @@ func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, c
 		err = readTypes()
 	}
 	if err == nil {
-		row[position], err = binaryjson.Append(nil, &root)
+		row[columnIndex], err = binaryjson.Append(nil, &root)
 	}
 	return err
 }

@@ -116,9 +116,9 @@ type samplersByColumn map[int]*pathSampler
 
 func (p *RangeQuery) newSamplers() samplersByColumn {
 	samplers := samplersByColumn{}
-	for position, column := range p.Table.Columns {
+	for columnIndex, column := range p.Table.Columns {
 		if isJSON(column) {
-			samplers[position] = newPathSampler(p.paths[position], p.hasDigest)
+			samplers[columnIndex] = newPathSampler(p.paths[columnIndex], p.hasDigest)
 		}
 	}
 	return samplers
@@ -129,8 +129,8 @@ func isJSON(column catalog.Column) bool { return column.Type.Kind == catalog.Kin
 // derivePaths returns the paths for later range queries, after one of rowCount rows.
 func (samplers samplersByColumn) derivePaths(rowCount int64) pathsByColumn {
 	paths := pathsByColumn{}
-	for position, sampler := range samplers {
-		paths[position] = sampler.derivePaths(rowCount, maximumPathCount/len(samplers))
+	for index, sampler := range samplers {
+		paths[index] = sampler.derivePaths(rowCount, maximumPathCount/len(samplers))
 	}
 	return paths
 }

@@ -198,21 +198,21 @@ func (p *RangeQuery) throttle(ctx context.Context) error {
 // DescribeKey returns the primary key of row, or all its columns if the table has row IDs, for a message.
 func DescribeKey(table *catalog.Table, row rowcodec.Row) string {
 	const maximumLiteralLength = 200
-	var positions []int
+	var columnIndexes []int
 	for _, part := range table.Primary.Parts {
-		positions = append(positions, part.Column)
+		columnIndexes = append(columnIndexes, part.Column)
 	}
 	if table.HasRowID() {
-		for position := range table.Columns {
-			positions = append(positions, position)
+		for columnIndex := range table.Columns {
+			columnIndexes = append(columnIndexes, columnIndex)
 		}
 	}
 	text := []byte{'('}
-	for i, position := range positions {
-		column := &table.Columns[position]
-		literal, err := formatLiteral(&column.Type, row[position])
+	for i, columnIndex := range columnIndexes {
+		column := &table.Columns[columnIndex]
+		literal, err := formatLiteral(&column.Type, row[columnIndex])
 		if err != nil {
-			literal = fmt.Sprintf("X'%x'", []byte(row[position]))
+			literal = fmt.Sprintf("X'%x'", []byte(row[columnIndex]))
 		}
 		if i > 0 {
 			text = append(text, ", "...)

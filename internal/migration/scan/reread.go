@@ -47,12 +47,12 @@ func (p *RangeQuery) visitDeferredRows(ctx context.Context, conn *source.Conn, r
 			return fmt.Errorf("the source did not find key %s of %s, which it has returned in a scan; its index is corrupt (run CHECK TABLE)",
 				DescribeKey(p.Table, deferred.row), p.Table.QualifiedName())
 		}
-		for _, position := range deferred.largeColumns {
+		for _, columnIndex := range deferred.largeColumns {
 			clauses, err := formatLookup(p.Table, []Bound{NewBound(p.Table, deferred.row)})
 			if err != nil {
 				return err
 			}
-			if err := p.readDocumentTypes(ctx, conn, clauses, deferred.row, position); err != nil {
+			if err := p.readDocumentTypes(ctx, conn, clauses, deferred.row, columnIndex); err != nil {
 				return err
 			}
 		}

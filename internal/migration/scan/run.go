@@ -86,7 +86,7 @@ func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Op
 	if options.MaximumAge > 0 {
 		defer time.AfterFunc(options.MaximumAge, s.expire).Stop()
 	}
-	s.options.RangeQueryBytes = chooseRangeQueryBytes(jobs, options.RangeQueryBytes, s.workerCount)
+	s.options.RangeQueryBytes = selectRangeQueryBytes(jobs, options.RangeQueryBytes, s.workerCount)
 	s.rangeQueryShift = min(2*options.StalledRunCount, maximumRangeQueryShift)
 
 	monitorContext, stopMonitor := context.WithCancel(ctx)
@@ -115,8 +115,8 @@ func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Op
 	return nil
 }
 
-// chooseRangeQueryBytes makes the range queries of a small database small enough to occupy every connection.
-func chooseRangeQueryBytes(jobs []*Job, configured int64, workerCount int) int64 {
+// selectRangeQueryBytes makes the range queries of a small database small enough to occupy every connection.
+func selectRangeQueryBytes(jobs []*Job, configured int64, workerCount int) int64 {
 	if configured > 0 {
 		return configured
 	}
@@ -166,8 +166,8 @@ func (s *scheduler) takeRangeQuery() (*Job, *Target, *RangeQuery, int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for {
-		var chosenJob *Job
-		var chosen *Target
+		var selectedJob *Job
+		var selected *Target
 		availableCount := 0
 		workerLimit := s.getWorkerLimit()
 		for _, job := range s.jobs {
@@ -178,33 +178,33 @@ func (s *scheduler) takeRangeQuery() (*Job, *Target, *RangeQuery, int) {
 				continue
 			}
 			for _, target := range job.Targets {
-				if chosen == nil && len(target.Ranges) > 0 {
-					chosenJob, chosen = job, target
+				if selected == nil && len(target.Ranges) > 0 {
+					selectedJob, selected = job, target
 				}
 				availableCount += len(target.Ranges)
 			}
 		}
-		if chosen != nil {
+		if selected != nil {
 			idleCount := workerLimit - s.activeCount - availableCount
-			if chosenJob.canInterleave() {
-				chosenJob = cmp.Or(chooseInterleavedJob(s.jobs, s.isReady), chosenJob)
-				chosen = chosenJob.Targets[0]
+			if selectedJob.canInterleave() {
+				selectedJob = cmp.Or(selectInterleavedJob(s.jobs, s.isReady), selectedJob)
+				selected = selectedJob.Targets[0]
 				// The ranges of other tables must not leave this one to a single worker.
-				idleCount = max(idleCount, (workerLimit+1)/2-len(chosen.Ranges)-chosenJob.activeCount)
+				idleCount = max(idleCount, (workerLimit+1)/2-len(selected.Ranges)-selectedJob.activeCount)
 			}
-			rangeQuery := &RangeQuery{Table: chosen.Table, Range: chosen.Ranges[0], limiter: s.options.Limiter, rowLimit: s.chooseRowLimit(chosen)}
-			rangeQuery.estimatedRowBytes, rangeQuery.estimatedTableBytes = chosen.estimateRowBytes(), max(chosen.EstimatedBytes, chosen.readBytes)
-			rangeQuery.paths, rangeQuery.estimatedValueBytes = chosen.paths, chosen.estimateValueBytes()
-			if chosen.needsSample() {
+			rangeQuery := &RangeQuery{Table: selected.Table, Range: selected.Ranges[0], limiter: s.options.Limiter, rowLimit: s.selectRowLimit(selected)}
+			rangeQuery.estimatedRowBytes, rangeQuery.estimatedTableBytes = selected.estimateRowBytes(), max(selected.EstimatedBytes, selected.readBytes)
+			rangeQuery.paths, rangeQuery.estimatedValueBytes = selected.paths, selected.estimateValueBytes()
+			if selected.needsSample() {
 				// Each part would start with a sample, whose rows cost the source six times as much.
 				idleCount = 0
 			}
-			chosen.Ranges = chosen.Ranges[1:]
-			chosen.requestedRowCount += int64(rangeQuery.rowLimit)
-			chosenJob.isStarted = true
-			chosenJob.activeCount++
+			selected.Ranges = selected.Ranges[1:]
+			selected.requestedRowCount += int64(rangeQuery.rowLimit)
+			selectedJob.isStarted = true
+			selectedJob.activeCount++
 			s.activeCount++
-			return chosenJob, chosen, rangeQuery, idleCount
+			return selectedJob, selected, rangeQuery, idleCount
 		}
 		if s.activeCount == 0 {
 			return nil, nil, nil, 0
@@ -246,7 +246,7 @@ func (s *scheduler) isReady(job *Job) bool {
 	return !slices.ContainsFunc(job.After, func(earlier *Job) bool { return !earlier.isDone() })
 }
 
-func (s *scheduler) chooseRowLimit(target *Target) int {
+func (s *scheduler) selectRowLimit(target *Target) int {
 	duration := maximumRangeQueryDuration
 	if s.options.MaximumAge > 0 {
 		duration = min(duration, s.options.MaximumAge/2)

@@ -94,8 +94,8 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 		}
 		p.paths = sampler.samplers.derivePaths(sampleRowCount)
 		samplers = p.newSamplers()
-		for position := range samplers {
-			sizeExpression += " + IFNULL(JSON_STORAGE_SIZE(" + formatColumn(&table.Columns[position]) + "), 0)"
+		for columnIndex := range samplers {
+			sizeExpression += " + IFNULL(JSON_STORAGE_SIZE(" + formatColumn(&table.Columns[columnIndex]) + "), 0)"
 		}
 	}
 	decoder, inexactSizes := newRowDecoder(table, conn.Dialect(), samplers, formatTypes), map[string]bool{}

@@ -31,19 +31,19 @@ type BinlogStream struct {
 }
 
 // OpenBinlogStream requests every transaction that is not in position. The stream ends with ctx.
-func OpenBinlogStream(ctx context.Context, config Config, position gtid.Set) (*BinlogStream, error) {
+func OpenBinlogStream(ctx context.Context, config Config, gtidSet gtid.Set) (*BinlogStream, error) {
 	linkRate, err := getLinkRate(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	isCompressed, err := chooseCompression(ctx, config, linkRate < streamCompressionThreshold)
+	isCompressed, err := selectCompression(ctx, config, linkRate < streamCompressionThreshold)
 	if err != nil {
 		return nil, err
 	}
-	return openBinlogStream(ctx, config, position, isCompressed)
+	return openBinlogStream(ctx, config, gtidSet, isCompressed)
 }
 
-func openBinlogStream(ctx context.Context, config Config, position gtid.Set, isCompressed bool) (*BinlogStream, error) {
+func openBinlogStream(ctx context.Context, config Config, gtidSet gtid.Set, isCompressed bool) (*BinlogStream, error) {
 	conn, err := connect(ctx, config, isCompressed)
 	if err != nil {
 		return nil, err
@@ -54,7 +54,7 @@ func openBinlogStream(ctx context.Context, config Config, position gtid.Set, isC
 		"@master_heartbeat_period = %d, @source_heartbeat_period = %[1]d", conn.getHeartbeatPeriod().Nanoseconds()))
 	if err == nil {
 		// A source ends the older of two streams with one server ID, and a random ID avoids those in use.
-		request := binlog.DumpRequest{ServerID: 1<<31 | rand.Uint32(), GTIDSet: &position}
+		request := binlog.DumpRequest{ServerID: 1<<31 | rand.Uint32(), GTIDSet: &gtidSet}
 		conn.client.ResetSequence()
 		err = conn.client.WritePacket(request.AppendCommand(make([]byte, 4)))
 	}

@@ -24,8 +24,8 @@ const (
 	CompressionNone Compression = "none"
 )
 
-// chooseCompression reports whether a bulk transfer should be compressed. isFaster decides that in CompressionAuto.
-func chooseCompression(ctx context.Context, config Config, isFaster bool) (bool, error) {
+// selectCompression reports whether a bulk transfer should be compressed. isFaster decides that in CompressionAuto.
+func selectCompression(ctx context.Context, config Config, isFaster bool) (bool, error) {
 	if config.Compression == CompressionNone || (config.Compression == CompressionAuto && !isFaster) {
 		return false, nil
 	}

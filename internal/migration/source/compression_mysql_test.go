@@ -133,9 +133,9 @@ func requireTwinsFollowTheLink(t *testing.T, config Config) {
 		}
 	}
 	conn := snapshot.Connections[0]
-	require.Same(t, conn, conn.ChooseTransport())
+	require.Same(t, conn, conn.SelectTransport())
 	readUntilShare(1, 0)
-	twin := conn.ChooseTransport()
+	twin := conn.SelectTransport()
 	require.NotSame(t, conn, twin)
 	require.NoError(t, snapshot.watcher.useControl(func(control *Conn) error { return control.Execute(ctx, "DELETE FROM d.t WHERE id = 0") }))
 	row, err := twin.QueryRow(ctx, "SELECT MIN(id) FROM d.t", 1)

@@ -97,7 +97,7 @@ func (h *ddlHistory) addAlter(statement alterStatement) {
 }
 
 // applyIfHarmless reports whether statement keeps the table's rows and columns. If InnoDB rebuilds the table
-// all the same, it refuses older snapshots with error 1412, or refuseIncompleteTable does.
+// all the same, it refuses older snapshots with error 1412, or rejectIncompleteTable does.
 func (h *ddlHistory) applyIfHarmless(statement alterStatement) bool {
 	// The definitions of parent tables may be outdated.
 	statement.session.DisableForeignKeyChecks = true

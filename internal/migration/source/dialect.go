@@ -79,8 +79,8 @@ func FormatSequence(count int) string {
 	return string(text) + ")"
 }
 
-// TranslateRemedy is Translate for advice to an operator, which may contain SET PERSIST.
-func (d Dialect) TranslateRemedy(text string) string {
+// TranslateHint is Translate for advice to an operator, which may contain SET PERSIST.
+func (d Dialect) TranslateHint(text string) string {
 	if d == MySQL57 && strings.Contains(text, "SET PERSIST") {
 		text = strings.ReplaceAll(text, "SET PERSIST", "SET GLOBAL") + "; also set it in the option file"
 	}

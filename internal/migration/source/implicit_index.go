@@ -33,13 +33,13 @@ func ListPartColumns(table *catalog.Table, index *catalog.Index) (names []string
 // created by itself are implicit. It leaves a table that the source refuses to probe, as it does for a FULLTEXT index
 // or an account without CREATE TEMPORARY TABLES. c must not be in a transaction.
 func (c *Conn) MarkImplicitIndexes(ctx context.Context, tables []*catalog.Table) error {
-	for position, table := range tables {
+	for index, table := range tables {
 		// MySQL 5.7 would log the DROP TEMPORARY TABLE.
 		if c.Dialect() != MySQL8 || len(table.ForeignKeys) == 0 || len(ddl.ListPossiblyImplicitIndexes(table)) == 0 {
 			continue
 		}
 		if names, err := c.probeImplicitIndexes(ctx, table); err == nil {
-			tables[position] = ddl.MarkImplicitIndexes(table, names)
+			tables[index] = ddl.MarkImplicitIndexes(table, names)
 		} else if GetErrorNumber(err) == 0 {
 			return err
 		}

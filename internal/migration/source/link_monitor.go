@@ -36,8 +36,8 @@ func (s observedSocket) Read(buffer []byte) (int, error) {
 	return s.socket.Read(buffer)
 }
 
-// ChooseTransport returns c or its compressed twin, which has the same snapshot, for one range of rows.
-func (c *Conn) ChooseTransport() *Conn {
+// SelectTransport returns c or its compressed twin, which has the same snapshot, for one range of rows.
+func (c *Conn) SelectTransport() *Conn {
 	if c.compressedTwin != nil && rand.Float64() < c.usage.link.getCompressedShare() {
 		return c.compressedTwin
 	}

@@ -87,7 +87,7 @@ func (s *Snapshot) startWithLockedCopy(ctx context.Context, isSelected func(ddl.
 		err = fmt.Errorf("it took over %s: %w", lockedCopyTimeout, ErrRetry)
 	}
 	if IsAccessDenied(err) {
-		// A verification then reads the latest rows, and RefuseUnversionedTables stops a load.
+		// A verification then reads the latest rows, and RejectUnversionedTables stops a load.
 		conn.Close()
 		if s.lockedCopy = (lockedCopy{}); !isStarted {
 			return start(ctx)

@@ -40,8 +40,8 @@ func (s *Snapshot) startAndListRebuilds(ctx context.Context, start func() error)
 	return nil
 }
 
-// refuseIncompleteTable returns ErrDefinitionChanged if table was being rebuilt when the snapshot started.
-func (s *Snapshot) refuseIncompleteTable(ctx context.Context, table *catalog.Table) error {
+// rejectIncompleteTable returns ErrDefinitionChanged if table was being rebuilt when the snapshot started.
+func (s *Snapshot) rejectIncompleteTable(ctx context.Context, table *catalog.Table) error {
 	if s.incompleteTableIDs == "" {
 		return nil
 	}

@@ -21,7 +21,7 @@ var ErrEndOfReceived = errors.New("the received transactions have ended")
 // ReceivedTransactions are the first transactions after a snapshot's set, in commit order. The snapshot receives
 // them to detect DDL, and keeps them so that the source need not send them to the stream again. The last may be incomplete.
 type ReceivedTransactions struct {
-	position      gtid.Set
+	gtidSet       gtid.Set
 	serverVersion int
 	transactions  []*binlog.Transaction
 }
@@ -73,11 +73,11 @@ func (c *TransactionCache) Store(received *ReceivedTransactions) {
 }
 
 // Take empties the cache. It returns the content only if that starts exactly at position.
-func (c *TransactionCache) Take(position gtid.Set) *ReceivedTransactions {
+func (c *TransactionCache) Take(gtidSet gtid.Set) *ReceivedTransactions {
 	if c == nil {
 		return nil
 	}
-	if received := c.received.Swap(nil); received != nil && len(received.transactions) > 0 && received.position.Equal(position) {
+	if received := c.received.Swap(nil); received != nil && len(received.transactions) > 0 && received.gtidSet.Equal(gtidSet) {
 		return received
 	}
 	return nil

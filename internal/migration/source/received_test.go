@@ -42,10 +42,10 @@ func TestReceivedTransactionsHaveNoGap(t *testing.T) {
 
 func TestCacheServesOnlyItsPositionAndOnlyOnce(t *testing.T) {
 	var cache TransactionCache
-	received := &ReceivedTransactions{position: newSet(1), transactions: newBuffer(1, 2).transactions}
-	for _, position := range []gtid.Set{newSet(), newSet(1, 2)} {
+	received := &ReceivedTransactions{gtidSet: newSet(1), transactions: newBuffer(1, 2).transactions}
+	for _, gtidSet := range []gtid.Set{newSet(), newSet(1, 2)} {
 		cache.Store(received)
-		require.Nil(t, cache.Take(position))
+		require.Nil(t, cache.Take(gtidSet))
 	}
 	cache.Store(received)
 	require.Same(t, received, cache.Take(newSet(1)))

@@ -19,12 +19,12 @@ type SnapshotOptions struct {
 	ConnectionCount int
 	// Databases are those that will be read; empty means all.
 	Databases []string
-	// RefusePreparedXA requires that no XA transaction is prepared at the snapshot. Its GTID would be
+	// RejectPreparedXA requires that no XA transaction is prepared at the snapshot. Its GTID would be
 	// in the set while its rows are neither in the snapshot nor later in the stream.
-	RefusePreparedXA bool
+	RejectPreparedXA bool
 	// NeedsLockedCopy, if set, selects the MyISAM and MEMORY tables that the snapshot must include; see lockedCopy.
 	NeedsLockedCopy func(ddl.Name) bool
-	// AdaptsCompression lets half of the connections be compressed twins of the others; see Conn.ChooseTransport.
+	// AdaptsCompression lets half of the connections be compressed twins of the others; see Conn.SelectTransport.
 	AdaptsCompression bool
 	// ReceiveBufferBytes bounds the memory of ReceivedTransactions.
 	ReceiveBufferBytes int64
@@ -91,7 +91,7 @@ func (s *Snapshot) open(ctx context.Context) error {
 	const minimumTwinCount = 4
 	count := s.options.ConnectionCount
 	hasTwins := s.options.AdaptsCompression && s.config.Compression == CompressionAuto && !s.HasSlowLink && linkRate < fastLinkRate && count >= 2*minimumTwinCount
-	isCompressed, err := chooseCompression(ctx, s.config, s.HasSlowLink || hasTwins)
+	isCompressed, err := selectCompression(ctx, s.config, s.HasSlowLink || hasTwins)
 	if err != nil {
 		return err
 	}
@@ -193,7 +193,7 @@ func (s *Snapshot) restartReaders(ctx context.Context) error {
 		return err
 	}
 	s.stopWatchdog()
-	s.options.RefusePreparedXA, s.options.NeedsLockedCopy = false, nil
+	s.options.RejectPreparedXA, s.options.NeedsLockedCopy = false, nil
 	if err := s.startReaders(ctx, connector); err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func (s *snapshotStarter) startUnderLock(ctx context.Context) error {
 		if s.GTIDSet, err = s.locker.ReadExecutedGTIDSet(ctx); err != nil {
 			return err
 		}
-		return s.refusePreparedXA(ctx, s.locker)
+		return s.rejectPreparedXA(ctx, s.locker)
 	})
 	if err := group.Wait(); err != nil {
 		return err
@@ -110,7 +110,7 @@ var xaEndPattern = regexp.MustCompile(`(?i)\bXA\s+(?:PREPARE|COMMIT|ROLLBACK)\b`
 func (s *snapshotStarter) startBetweenCommits(ctx context.Context) error {
 	observer := s.Connections[0]
 	// This only saves a try that would fail.
-	if err := s.refuseCommitInProgress(ctx, observer); err != nil {
+	if err := s.rejectCommitInProgress(ctx, observer); err != nil {
 		return err
 	}
 	before, err := observer.ReadExecutedGTIDSet(ctx)
@@ -127,13 +127,13 @@ func (s *snapshotStarter) startBetweenCommits(ctx context.Context) error {
 			return ErrNoPosition
 		}
 	}
-	if err := s.refusePreparedXA(ctx, observer); err != nil {
+	if err := s.rejectPreparedXA(ctx, observer); err != nil {
 		return err
 	}
 	if err := s.startTransactions(ctx); err != nil {
 		return err
 	}
-	if err := s.refuseCommitInProgress(ctx, observer); err != nil {
+	if err := s.rejectCommitInProgress(ctx, observer); err != nil {
 		return err
 	}
 	if s.GTIDSet, err = observer.ReadExecutedGTIDSet(ctx); err == nil && !s.GTIDSet.Equal(before) {
@@ -152,9 +152,9 @@ var (
 	}
 )
 
-// refuseCommitInProgress returns ErrNoPosition if the owner of a GTID may be committing. A replica's
+// rejectCommitInProgress returns ErrNoPosition if the owner of a GTID may be committing. A replica's
 // applier owns one from the start of its transaction, and so also while it waits behind a lock request.
-func (s *snapshotStarter) refuseCommitInProgress(ctx context.Context, observer *Conn) error {
+func (s *snapshotStarter) rejectCommitInProgress(ctx context.Context, observer *Conn) error {
 	owned, err := observer.ReadVariable(ctx, "gtid_owned")
 	if err != nil || owned == "" {
 		return err
@@ -184,8 +184,8 @@ func mayBeCommitting(owned string, sessions map[uint32]sessionActivity) bool {
 	})
 }
 
-func (s *snapshotStarter) refusePreparedXA(ctx context.Context, conn *Conn) error {
-	if !s.options.RefusePreparedXA {
+func (s *snapshotStarter) rejectPreparedXA(ctx context.Context, conn *Conn) error {
+	if !s.options.RejectPreparedXA {
 		return nil
 	}
 	count, err := conn.CountPreparedXA(ctx)

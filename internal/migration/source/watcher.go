@@ -40,11 +40,11 @@ type definitionWatcher struct {
 	buffer           transactionBuffer
 }
 
-func startDefinitionWatcher(ctx context.Context, config Config, position gtid.Set, isCompressed bool, options SnapshotOptions) (*definitionWatcher, error) {
+func startDefinitionWatcher(ctx context.Context, config Config, gtidSet gtid.Set, isCompressed bool, options SnapshotOptions) (*definitionWatcher, error) {
 	connector := startConnector(ctx, config, 1)
 	defer connector.closeUnused()
 	ctx, cancel := context.WithCancel(ctx)
-	stream, err := openBinlogStream(ctx, config, position, isCompressed)
+	stream, err := openBinlogStream(ctx, config, gtidSet, isCompressed)
 	if err != nil {
 		cancel()
 		return nil, err
@@ -61,7 +61,7 @@ func startDefinitionWatcher(ctx context.Context, config Config, position gtid.Se
 		return nil, err
 	}
 	w := &definitionWatcher{
-		cancel: cancel, done: make(chan struct{}), control: control, seen: position.Clone(), nameCase: nameCase,
+		cancel: cancel, done: make(chan struct{}), control: control, seen: gtidSet.Clone(), nameCase: nameCase,
 		history: newDDLHistory(), serverVersion: stream.ServerVersion(), buffer: transactionBuffer{limitBytes: options.ReceiveBufferBytes},
 		unwatchedUUID: options.UnwatchedUUID,
 	}
@@ -134,11 +134,11 @@ func (w *definitionWatcher) readExecuted(ctx context.Context) (executed gtid.Set
 	return executed, err
 }
 
-// purgeCheckDelay is how long check waits before it calls refusePurged.
+// purgeCheckDelay is how long check waits before it calls rejectPurged.
 const purgeCheckDelay = 3 * time.Second
 
-// refusePurged returns an error if w lacks a purged transaction of executed. One that was added to gtid_purged never arrives.
-func (w *definitionWatcher) refusePurged(ctx context.Context, executed gtid.Set) error {
+// rejectPurged returns an error if w lacks a purged transaction of executed. One that was added to gtid_purged never arrives.
+func (w *definitionWatcher) rejectPurged(ctx context.Context, executed gtid.Set) error {
 	return w.useControl(func(control *Conn) error {
 		purged, err := control.ReadPurgedGTIDSet(ctx)
 		w.mutex.Lock()
@@ -155,7 +155,7 @@ func (w *definitionWatcher) check(ctx context.Context, executed gtid.Set, subjec
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(purgeCheckDelay, func() {
-		if err := w.refusePurged(context.WithoutCancel(ctx), executed); err != nil {
+		if err := w.rejectPurged(context.WithoutCancel(ctx), executed); err != nil {
 			cancel(err)
 		}
 	}).Stop()
@@ -224,7 +224,7 @@ func (s *Snapshot) FinishRead(ctx context.Context, conn *Conn, table *catalog.Ta
 }
 
 func (s *Snapshot) confirmUnchangedAt(ctx context.Context, table *catalog.Table, executed gtid.Set) error {
-	if err := s.refuseIncompleteTable(ctx, table); err != nil {
+	if err := s.rejectIncompleteTable(ctx, table); err != nil {
 		return err
 	}
 	return s.watcher.check(ctx, executed, "table "+table.QualifiedName(), func(history *ddlHistory) bool {

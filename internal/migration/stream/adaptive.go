@@ -45,7 +45,7 @@ type adaptiveStream struct {
 
 	// The caller of Next writes the remaining fields under mutex.
 	mutex           sync.Mutex
-	position        gtid.Set
+	gtidSet         gtid.Set
 	connectionCount int
 	counters        readCounters
 }
@@ -56,8 +56,8 @@ type readCounters struct {
 	waitTime time.Duration
 }
 
-func openAdaptiveStream(ctx context.Context, options *Options, server serverProcess, position gtid.Set) (*adaptiveStream, error) {
-	s := &adaptiveStream{options: options, server: server, position: position.Clone()}
+func openAdaptiveStream(ctx context.Context, options *Options, server serverProcess, gtidSet gtid.Set) (*adaptiveStream, error) {
+	s := &adaptiveStream{options: options, server: server, gtidSet: gtidSet.Clone()}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if err := s.openConnections(options.Source.StreamConnectionCount); err != nil {
 		s.cancel()
@@ -74,7 +74,7 @@ func openAdaptiveStream(ctx context.Context, options *Options, server serverProc
 func (s *adaptiveStream) openConnections(connectionCount int) error {
 	if connectionCount > 1 {
 		layout := newStripeLayout(s.options, connectionCount, s.counters.byteCount/max(s.counters.transactionCount, 1))
-		if striped, err := openStripedStream(s.ctx, s.options, s.position, layout); err != nil {
+		if striped, err := openStripedStream(s.ctx, s.options, s.gtidSet, layout); err != nil {
 			s.options.Logger.Warn("the stream continues on one connection", "cause", err)
 		} else if striped != nil {
 			s.replaceStream(striped, connectionCount)
@@ -84,7 +84,7 @@ func (s *adaptiveStream) openConnections(connectionCount int) error {
 	if s.connectionCount == 1 {
 		return nil
 	}
-	single, err := source.OpenBinlogStream(s.ctx, s.options.Source, s.position)
+	single, err := source.OpenBinlogStream(s.ctx, s.options.Source, s.gtidSet)
 	if err == nil {
 		s.replaceStream(single, 1)
 	}
@@ -109,7 +109,7 @@ func (s *adaptiveStream) replaceStream(opened transactionStream, connectionCount
 func (s *adaptiveStream) changeConnections(connectionCount int) error {
 	previous := s.current
 	// The address may lead to another server by now.
-	err := CheckPosition(s.ctx, s.options.Source, s.position)
+	err := CheckGTIDSet(s.ctx, s.options.Source, s.gtidSet)
 	if err == nil {
 		err = s.openConnections(connectionCount)
 	}
@@ -151,7 +151,7 @@ func (s *adaptiveStream) Next() (*binlog.Transaction, error) {
 	s.counters.waitTime += time.Since(startTime) - s.dispatchTime
 	if s.isInTransaction = transaction.HasMore; !transaction.HasMore {
 		s.counters.transactionCount++
-		s.position.Add(transaction.GTID)
+		s.gtidSet.Add(transaction.GTID)
 		s.lastEvent, s.lastDigest = transaction.GTIDEvent, transaction.Digest
 	}
 	return transaction, nil
@@ -193,7 +193,7 @@ func (s *adaptiveStream) takeSample(wait func() error) (readSample, error) {
 	}
 	end := cmp.Or(s.options.Until, s.options.Progress.sourceGTIDSet.Load())
 	if readCount := s.counters.transactionCount - first.transactionCount; end != nil && readCount > 0 {
-		sample.backlogSeconds = seconds * float64(end.Subtract(s.position).Count()) / float64(readCount)
+		sample.backlogSeconds = seconds * float64(end.Subtract(s.gtidSet).Count()) / float64(readCount)
 	}
 	return sample, nil
 }
@@ -205,20 +205,20 @@ func (s *adaptiveStream) controlConnections() {
 		if err != nil {
 			return
 		}
-		if sample.connectionCount > 1 || !policy.shouldStartTrial(sample) {
+		if sample.connectionCount > 1 || !policy.shouldStartProbe(sample) {
 			continue
 		}
-		running := &trial{singleRate: sample.bytesPerSecond}
-		if err := s.runTrial(running); err != nil && s.ctx.Err() == nil {
+		running := &probe{singleRate: sample.bytesPerSecond}
+		if err := s.runProbe(running); err != nil && s.ctx.Err() == nil {
 			s.options.Logger.Warn("the stream continues on one connection", "cause", err)
 			s.requestedCount.Store(1)
 		}
-		policy.finishTrial(running)
+		policy.finishProbe(running)
 	}
 }
 
-// runTrial returns when the stream is on one connection again, or has been asked to be.
-func (s *adaptiveStream) runTrial(running *trial) error {
+// runProbe returns when the stream is on one connection again, or has been asked to be.
+func (s *adaptiveStream) runProbe(running *probe) error {
 	isHealthy, wait := true, func() error { return poll.Sleep(s.ctx, policyInterval) }
 	if !s.options.Source.IgnoresHealth {
 		probe, err := source.OpenHealthProbe(s.ctx, s.options.Source, baselineDuration)

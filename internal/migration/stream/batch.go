@@ -70,10 +70,10 @@ func (r *resolver) newCommand(committed *batch) *logentry.Transaction {
 		records = append(slices.Clip(records), r.server.newBinlogEnd(committed.lastEvent, committed.lastDigest).encode())
 	}
 	return &logentry.Transaction{
-		Origin:     logentry.OriginUpstream,
+		Origin:     logentry.OriginSource,
 		GTIDs:      committed.gtids,
 		CommitTime: committed.lastEvent.CommitTime,
-		Conditions: logentry.Conditions{UpstreamGTIDs: new(r.submitted)},
+		Conditions: logentry.Conditions{SourceGTIDs: new(r.submitted)},
 		Records:    records,
 		Counters:   r.rows.takeCounters(),
 	}

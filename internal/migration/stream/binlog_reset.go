@@ -38,7 +38,7 @@ func (s binlogStart) isResetOf(previous binlogStart) bool {
 
 // CheckSource fails if the source has reused GTIDs of the committed position. No Follower may be running.
 func (f *Follower) CheckSource(ctx context.Context) error {
-	server, err := f.inspectServer(ctx, f.epoch.State().UpstreamGTIDSet())
+	server, err := f.inspectServer(ctx, f.epoch.State().SourceGTIDSet())
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (f *Follower) CheckSource(ctx context.Context) error {
 }
 
 // checkBinlogReset fails if the source has reused GTIDs of position, and otherwise updates the record. It precedes the connection's first transaction.
-func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serverUUID string, position gtid.Set) (err error) {
+func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serverUUID string, gtidSet gtid.Set) (err error) {
 	var previous binlogStart
 	if err := decodeRecord(f.epoch.State(), binlogStartRecordName, &previous); err != nil {
 		return err
@@ -72,10 +72,10 @@ func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serv
 		return err
 	}
 	if current.isResetOf(previous) {
-		for origin := range position.Subtract(current.Purged).Intervals() {
+		for origin := range gtidSet.Subtract(current.Purged).Intervals() {
 			if gtid.FormatUUID(origin.UUID) == serverUUID {
 				return fmt.Errorf("%w: its binlog was reset, and other transactions now have the applied GTIDs %s; %s",
-					ErrDiverged, position.Subtract(current.Purged).FilterByUUID(origin.UUID), restartRemedy)
+					ErrDiverged, gtidSet.Subtract(current.Purged).FilterByUUID(origin.UUID), restartHint)
 			}
 		}
 	}
@@ -93,13 +93,13 @@ func readOldestFileNumber(ctx context.Context, conn *source.Conn) (int, error) {
 
 // completeBinlogStart updates the record once, after the connection's first transaction, if the binlog may have been empty before that.
 func (r *resolver) completeBinlogStart(ctx context.Context) error {
-	if r.isBinlogStartComplete || r.options.Until != nil || r.submitted.Equal(r.initialPosition) {
+	if r.isBinlogStartComplete || r.options.Until != nil || r.submitted.Equal(r.initialGTIDSet) {
 		return nil
 	}
 	r.isBinlogStartComplete = true
 	var recorded binlogStart
 	if json.Unmarshal(r.epoch.State().Record(binlogStartRecordName), &recorded) == nil && recorded.FirstTransaction == "" {
-		if _, err := r.inspectServer(ctx, r.initialPosition); !source.IsTransient(err) {
+		if _, err := r.inspectServer(ctx, r.initialGTIDSet); !source.IsTransient(err) {
 			return err
 		}
 		// The end of the connection would discard received transactions, which a lost source cannot send again.
@@ -127,8 +127,8 @@ func describeTransaction(event binlog.GTIDEvent) string {
 }
 
 // readFirstTransaction returns the oldest transaction that position lacks, or nil if the source refuses or sends none.
-func (f *Follower) readFirstTransaction(ctx context.Context, position gtid.Set, maxHeartbeatCount int) (*binlog.Transaction, error) {
-	stream, err := source.OpenBinlogStream(ctx, f.options.Source, position)
+func (f *Follower) readFirstTransaction(ctx context.Context, gtidSet gtid.Set, maxHeartbeatCount int) (*binlog.Transaction, error) {
+	stream, err := source.OpenBinlogStream(ctx, f.options.Source, gtidSet)
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func (e binlogEnd) validateAgainst(current binlogEnd) error {
 		return nil
 	}
 	return fmt.Errorf("%w: it was restored, or has restarted without the end of its binlog, and another transaction now has the applied GTID %s; %s",
-		ErrDiverged, e.GTID, restartRemedy)
+		ErrDiverged, e.GTID, restartHint)
 }
 
 // CheckBinlogEnd fails if the source has another transaction under the last applied GTID. It may be called while f runs.
@@ -80,18 +80,18 @@ func (f *Follower) CheckBinlogEnd(ctx context.Context) error {
 // checkBinlogEnd is CheckBinlogEnd for server. If that cannot send the transaction, it has all rows compared before a cutover.
 func (f *Follower) checkBinlogEnd(ctx context.Context, server serverProcess) error {
 	state := f.epoch.Machine().State()
-	position := state.UpstreamGTIDSet()
+	gtidSet := state.SourceGTIDSet()
 	var recorded binlogEnd
 	if err := decodeRecord(state, binlogEndRecordName, &recorded); err != nil || f.options.replay != nil {
 		return err
 	}
 	// The many short connections of a copy leave an unchanged process to CheckSource, which precedes each attempt.
-	isRecorded := recorded.ServerUUID == server.uuid && position.ContainsSet(recorded.GTID)
+	isRecorded := recorded.ServerUUID == server.uuid && gtidSet.ContainsSet(recorded.GTID)
 	if f.options.Until != nil && (!isRecorded || recorded.ServerStartTime == server.startTime) {
 		return nil
 	}
 	if !isRecorded { // The position is that of a load, or of another server. A comparison follows either.
-		if recorded = (binlogEnd{ServerStartTime: server.startTime, GTID: selectLastGTIDs(position, server.uuid)}); recorded.GTID.IsEmpty() {
+		if recorded = (binlogEnd{ServerStartTime: server.startTime, GTID: selectLastGTIDs(gtidSet, server.uuid)}); recorded.GTID.IsEmpty() {
 			return nil
 		}
 	}
@@ -104,7 +104,7 @@ func (f *Follower) checkBinlogEnd(ctx context.Context, server serverProcess) err
 		return err
 	}
 	if current.Description == "" && server.isMySQL {
-		if current.FileDigest, err = readFileDigest(ctx, f.options.Source, position); err != nil {
+		if current.FileDigest, err = readFileDigest(ctx, f.options.Source, gtidSet); err != nil {
 			return err
 		}
 	}
@@ -123,8 +123,8 @@ func (f *Follower) checkBinlogEnd(ctx context.Context, server serverProcess) err
 }
 
 // readFileDigest identifies the binlog file in which the source continues after position. It returns 0 if the source cannot send that.
-func readFileDigest(ctx context.Context, config source.Config, position gtid.Set) (uint64, error) {
-	stream, err := source.OpenBinlogStream(ctx, config, position)
+func readFileDigest(ctx context.Context, config source.Config, gtidSet gtid.Set) (uint64, error) {
+	stream, err := source.OpenBinlogStream(ctx, config, gtidSet)
 	if err != nil {
 		return 0, err
 	}
@@ -136,9 +136,9 @@ func readFileDigest(ctx context.Context, config source.Config, position gtid.Set
 }
 
 // selectLastGTIDs returns the largest GTID of serverUUID in position, for each tag.
-func selectLastGTIDs(position gtid.Set, serverUUID string) (last gtid.Set) {
+func selectLastGTIDs(gtidSet gtid.Set, serverUUID string) (last gtid.Set) {
 	lastNumbers := map[gtid.Source]uint64{}
-	for origin, interval := range position.Intervals() {
+	for origin, interval := range gtidSet.Intervals() {
 		if gtid.FormatUUID(origin.UUID) == serverUUID {
 			lastNumbers[origin] = interval.Last
 		}

@@ -23,7 +23,7 @@ func hasReferentialActions(schema *catalog.Catalog, parent *catalog.Table) bool 
 }
 
 // columnSet reports whether an update may change the column at a position. Nil stands for a delete.
-type columnSet func(position int) bool
+type columnSet func(index int) bool
 
 // referentialAction is what one foreign key does to child rows for one change of a parent row.
 type referentialAction struct {
@@ -53,7 +53,7 @@ func (r *rowResolver) listActions(parent *catalog.Table, changed columnSet) []re
 		}
 		action := referentialAction{Reference: reference, parent: parent, parentColumns: parentColumns, setsNull: declared == catalog.ActionSetNull}
 		if changed != nil || action.setsNull {
-			action.changedColumns = func(position int) bool { return slices.Contains(foreignKey.Columns, position) }
+			action.changedColumns = func(index int) bool { return slices.Contains(foreignKey.Columns, index) }
 			action.dependentColumns = reference.Child.ListCascadeDependents(foreignKey.Columns)
 		}
 		actions = append(actions, action)
@@ -85,10 +85,10 @@ func (r *rowResolver) cascade(parent *catalog.Table, before, after rowcodec.Row,
 	var changed columnSet
 	if after != nil {
 		// InnoDB compares bytes, so a change of case cascades too.
-		changed = func(position int) bool { return !isIdentical(before[position], after[position]) }
+		changed = func(columnIndex int) bool { return !isIdentical(before[columnIndex], after[columnIndex]) }
 	}
 	actions := slices.DeleteFunc(r.listActions(parent, changed), func(action referentialAction) bool {
-		return slices.ContainsFunc(action.parentColumns, func(position int) bool { return before[position] == nil })
+		return slices.ContainsFunc(action.parentColumns, func(columnIndex int) bool { return before[columnIndex] == nil })
 	})
 	if err := r.checkActionOrder(parent, after == nil, actions); err != nil {
 		return err
@@ -186,12 +186,12 @@ func (r *rowResolver) resolveCascadedRow(row *decodedRow, cause error) error {
 // updateChild keeps the columns that did not change in the parent, whose bytes may differ from the parent's.
 func (r *rowResolver) updateChild(action referentialAction, child, before, after rowcodec.Row) (rowcodec.Row, error) {
 	updated := slices.Clone(child)
-	for i, position := range action.ForeignKey.Columns {
-		switch parentPosition := action.parentColumns[i]; {
-		case action.setsNull || after[parentPosition] == nil:
-			updated[position] = nil
-		case !isIdentical(before[parentPosition], after[parentPosition]):
-			updated[position] = rowcodec.AppendString(nil, &action.Child.Columns[position].Type, rowcodec.PadChar(action.parent, parentPosition, after[parentPosition]))
+	for i, columnIndex := range action.ForeignKey.Columns {
+		switch parentIndex := action.parentColumns[i]; {
+		case action.setsNull || after[parentIndex] == nil:
+			updated[columnIndex] = nil
+		case !isIdentical(before[parentIndex], after[parentIndex]):
+			updated[columnIndex] = rowcodec.AppendString(nil, &action.Child.Columns[columnIndex].Type, rowcodec.PadChar(action.parent, parentIndex, after[parentIndex]))
 		}
 	}
 	return r.computeDependentColumns(action, child, updated)

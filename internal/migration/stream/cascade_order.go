@@ -109,11 +109,11 @@ func (r *rowResolver) hasDefinedIndexOrder(parent *catalog.Table) (bool, error) 
 		}) {
 			continue
 		}
-		position := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, index.Name) })
-		if position < 0 {
+		ordinal := slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, index.Name) })
+		if ordinal < 0 {
 			return false, nil
 		}
-		names = names[position+1:]
+		names = names[ordinal+1:]
 	}
 	return true, nil
 }

@@ -38,7 +38,7 @@ func (f *Follower) decodeText(ctx context.Context, statement *binlog.Statement) 
 	characterSet, _, _ := strings.Cut(name, "_")
 	text, err := conn.ConvertToUTF8(ctx, statement.SQL, characterSet)
 	if err == nil && text == "" {
-		return "", fmt.Errorf("%w: a statement is not valid in its session's character set %s; %s", binlog.ErrUnsupported, characterSet, restartRemedy)
+		return "", fmt.Errorf("%w: a statement is not valid in its session's character set %s; %s", binlog.ErrUnsupported, characterSet, restartHint)
 	}
 	return text, err
 }

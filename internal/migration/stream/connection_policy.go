@@ -16,8 +16,8 @@ const (
 	// maxUnhealthyCount consecutive intervals halve the connections. One slow interval is as common without them.
 	maxUnhealthyCount = 2
 	// A trial of several connections that was withdrawn is repeated after a number of intervals that doubles between these.
-	minTrialDelay = 5
-	maxTrialDelay = 300
+	minProbeDelay = 5
+	maxProbeDelay = 300
 )
 
 // readSample describes one interval of the read stage.
@@ -30,34 +30,34 @@ type readSample struct {
 
 // connectionPolicy decides when a stream on one connection tries several.
 type connectionPolicy struct {
-	trialDelay, remainingDelay int
+	probeDelay, remainingDelay int
 }
 
-// shouldStartTrial takes a sample of one connection.
-func (p *connectionPolicy) shouldStartTrial(sample readSample) bool {
+// shouldStartProbe takes a sample of one connection.
+func (p *connectionPolicy) shouldStartProbe(sample readSample) bool {
 	p.remainingDelay--
 	return p.remainingDelay < 0 && sample.waitShare >= minWaitShare && sample.backlogSeconds >= minBacklogSeconds && sample.bytesPerSecond < maxSingleRate
 }
 
-// finishTrial delays the next trial, unless this one lasted long enough to have been useful.
-func (p *connectionPolicy) finishTrial(finished *trial) {
+// finishProbe delays the next trial, unless this one lasted long enough to have been useful.
+func (p *connectionPolicy) finishProbe(finished *probe) {
 	if finished.intervalCount > 4*gainIntervalCount {
-		p.trialDelay = 0
+		p.probeDelay = 0
 	} else {
-		p.trialDelay = min(max(2*p.trialDelay, minTrialDelay), maxTrialDelay)
+		p.probeDelay = min(max(2*p.probeDelay, minProbeDelay), maxProbeDelay)
 	}
-	p.remainingDelay = p.trialDelay
+	p.remainingDelay = p.probeDelay
 }
 
-// trial is one period on several connections. It lasts while they are faster than one, and the source's application is healthy.
-type trial struct {
+// probe is one period on several connections. It lasts while they are faster than one, and the source's application is healthy.
+type probe struct {
 	singleRate                    float64
 	recentRates                   [gainIntervalCount]float64
 	intervalCount, unhealthyCount int
 }
 
 // selectConnectionCount returns the count after sample, and the reason if that is lower than before.
-func (t *trial) selectConnectionCount(sample readSample, isHealthy bool) (count int, reason string) {
+func (t *probe) selectConnectionCount(sample readSample, isHealthy bool) (count int, reason string) {
 	t.recentRates[t.intervalCount%gainIntervalCount] = sample.bytesPerSecond
 	t.intervalCount++
 	if t.unhealthyCount++; isHealthy {

@@ -9,7 +9,7 @@ import (
 var sourceLimitedSample = readSample{connectionCount: 1, bytesPerSecond: 200e6, waitShare: 0.95, backlogSeconds: 60}
 
 func TestTrialStartsOnlyIfTheSourceLimitsALongBacklog(t *testing.T) {
-	require.True(t, new(connectionPolicy).shouldStartTrial(sourceLimitedSample))
+	require.True(t, new(connectionPolicy).shouldStartProbe(sourceLimitedSample))
 	for name, change := range map[string]func(*readSample){
 		"limited by the cluster": func(sample *readSample) { sample.waitShare = 0.5 },
 		"short backlog":          func(sample *readSample) { sample.backlogSeconds = 1 },
@@ -17,7 +17,7 @@ func TestTrialStartsOnlyIfTheSourceLimitsALongBacklog(t *testing.T) {
 	} {
 		sample := sourceLimitedSample
 		change(&sample)
-		require.False(t, new(connectionPolicy).shouldStartTrial(sample), name)
+		require.False(t, new(connectionPolicy).shouldStartProbe(sample), name)
 	}
 }
 
@@ -25,9 +25,9 @@ func TestWithdrawnTrialsBecomeRare(t *testing.T) {
 	var policy connectionPolicy
 	var delays []int
 	for _, intervalCount := range []int{6, 6, 6, 6, 6, 6, 6, 6, 100, 6} {
-		policy.finishTrial(&trial{intervalCount: intervalCount})
+		policy.finishProbe(&probe{intervalCount: intervalCount})
 		delay := 0
-		for !policy.shouldStartTrial(sourceLimitedSample) {
+		for !policy.shouldStartProbe(sourceLimitedSample) {
 			delay++
 		}
 		delays = append(delays, delay)
@@ -49,7 +49,7 @@ func TestTrialLastsWhileItIsFasterAndHarmless(t *testing.T) {
 		"two are harmless":   {[]float64{2, 2, 2, 2}, "--++", []int{4, 2, 2, 2}},
 		"saturated source":   {[]float64{2, 2, 2, 2}, "----", []int{4, 2, 2, 1}},
 	} {
-		running, count := trial{singleRate: 1}, automaticConnectionCount
+		running, count := probe{singleRate: 1}, automaticConnectionCount
 		var actual []int
 		for index, rate := range test.rates {
 			count, _ = running.selectConnectionCount(readSample{connectionCount: count, bytesPerSecond: rate}, test.health[index] == '+')

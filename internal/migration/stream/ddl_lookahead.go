@@ -64,11 +64,11 @@ type ddlLookahead struct {
 func (r *resolver) startLookahead() *ddlLookahead {
 	ctx, cancel := context.WithCancel(r.connectionContext)
 	lookahead := &ddlLookahead{received: make(chan laterStatement, maxLookaheadStatementCount), idleTimer: time.AfterFunc(lookaheadIdleTimeout, cancel)}
-	config, position, nameCase := r.options.Source, r.submitted, r.getNameCase()
+	config, gtidSet, nameCase := r.options.Source, r.submitted, r.getNameCase()
 	go func() {
 		defer close(lookahead.received)
 		// After any error, the stream builds the index.
-		stream, err := source.OpenBinlogStream(ctx, config, position)
+		stream, err := source.OpenBinlogStream(ctx, config, gtidSet)
 		if err != nil {
 			return
 		}

@@ -38,7 +38,7 @@ func (r *resolver) runBuild(ctx context.Context, transaction *binlog.Transaction
 	if err := r.epoch.Barrier(ctx); err != nil {
 		return err
 	}
-	if r.epoch.State().UpstreamGTIDSet().Contains(transaction.GTID) {
+	if r.epoch.State().SourceGTIDSet().Contains(transaction.GTID) {
 		return fmt.Errorf("DDL committed during its timeout: %w", source.ErrRetry)
 	}
 	return errBuildTimeout

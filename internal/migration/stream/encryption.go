@@ -13,13 +13,13 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-// These functions find the encryption that refuseUnloggedOptions cannot: that of a tablespace, and that of a table which the source had
+// These functions find the encryption that rejectUnloggedOptions cannot: that of a tablespace, and that of a table which the source had
 // renamed when it was asked. The copy then blocks those tables. No later connection repeats the checks, so their result
 // commits before the statement's GTID, or with it.
 
 const encryptionCause = "the source encrypts the table"
 
-func (r *resolver) refuseEncryption(isEncrypted bool) error {
+func (r *resolver) rejectEncryption(isEncrypted bool) error {
 	if isEncrypted && !r.options.StoresUnencrypted {
 		return sqlerror.NewUnsupported("an encrypted table")
 	}

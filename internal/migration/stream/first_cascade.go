@@ -185,7 +185,7 @@ func formatOrphanCondition(action referentialAction, parentRow, childRow rowcode
 }
 
 // formatRowExists returns SQL that is true if table has a row with the values of row at positions.
-func formatRowExists(table *catalog.Table, positions []int, row rowcodec.Row) (string, error) {
-	condition, err := scan.FormatEqualities(table, positions, row)
+func formatRowExists(table *catalog.Table, columnIndexes []int, row rowcodec.Row) (string, error) {
+	condition, err := scan.FormatEqualities(table, columnIndexes, row)
 	return "EXISTS (SELECT 1 FROM " + table.QualifiedName() + " AS t WHERE " + condition + ")", err
 }

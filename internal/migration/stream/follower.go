@@ -31,8 +31,8 @@ import (
 const (
 	minimumRetryDelay = 20 * time.Millisecond
 	maximumRetryDelay = time.Second
-	// maximumRefusalCount bounds the retries of error 1236, which a source also sends for passing causes.
-	maximumRefusalCount = 3
+	// maximumRejectionCount bounds the retries of error 1236, which a source also sends for passing causes.
+	maximumRejectionCount = 3
 )
 
 // Options configure a Follower.
@@ -84,7 +84,7 @@ func New(epoch *commit.Epoch, options Options) *Follower {
 // It reconnects after other failures.
 func (f *Follower) Run(ctx context.Context) error {
 	defer close(f.stopped)
-	backoff, refusalCount := poll.Backoff{Minimum: minimumRetryDelay, Maximum: maximumRetryDelay}, 0
+	backoff, rejectionCount := poll.Backoff{Minimum: minimumRetryDelay, Maximum: maximumRetryDelay}, 0
 	for {
 		committedCount := f.options.Progress.transactionCount.Load()
 		err := f.runConnection(ctx)
@@ -93,7 +93,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		}
 		if f.options.Progress.transactionCount.Load() != committedCount {
 			backoff.Reset()
-			refusalCount = 0
+			rejectionCount = 0
 		}
 		switch {
 		case errors.Is(err, source.ErrEndOfReceived):
@@ -102,10 +102,10 @@ func (f *Follower) Run(ctx context.Context) error {
 			f.options.Logger.Warn("the stream continues on one connection", "cause", err)
 			f.options.Source.StreamConnectionCount = 1
 			continue
-		case isRefusal(err):
-			refusalCount++
+		case isRejection(err):
+			rejectionCount++
 		}
-		if !IsTransient(err) && (!isRefusal(err) || refusalCount > maximumRefusalCount) {
+		if !IsTransient(err) && (!isRejection(err) || rejectionCount > maximumRejectionCount) {
 			return err
 		}
 		f.options.Logger.Warn("stream interrupted; reconnecting", "error", err, "delay", backoff.Delay())
@@ -124,19 +124,19 @@ func IsTransient(err error) bool {
 		storage.IsCorruption(err) // The next attempt writes its temporary files again.
 }
 
-func (f *Follower) openStream(streamContext context.Context, server serverProcess, position gtid.Set) (transactionStream, error) {
-	if received := f.options.Received.Take(position); received != nil {
+func (f *Follower) openStream(streamContext context.Context, server serverProcess, gtidSet gtid.Set) (transactionStream, error) {
+	if received := f.options.Received.Take(gtidSet); received != nil {
 		return received, nil
 	}
-	required := position
+	required := gtidSet
 	if f.options.replay != nil { // A discard removes the source's transactions from the original cluster's set.
-		required = position.Intersect(*f.options.Until)
+		required = gtidSet.Intersect(*f.options.Until)
 	}
 	// A replay may end before the transactions that the binlog lacks; see planReplay.
-	if err := CheckPosition(streamContext, f.options.Source, required); err != nil && (f.options.replay == nil || !errors.Is(err, ErrPurged)) {
+	if err := CheckGTIDSet(streamContext, f.options.Source, required); err != nil && (f.options.replay == nil || !errors.Is(err, ErrPurged)) {
 		return nil, err
 	}
-	return openAdaptiveStream(streamContext, &f.options, server, position)
+	return openAdaptiveStream(streamContext, &f.options, server, gtidSet)
 }
 
 // serverProcess identifies the source of one connection. startTime is in Unix seconds, or 0 if it is unknown.
@@ -162,7 +162,7 @@ func readServerProcess(ctx context.Context, conn *source.Conn) (server serverPro
 }
 
 // inspectServer fails if the server that the source's address leads to has reused GTIDs of position after a reset of its binlog.
-func (f *Follower) inspectServer(ctx context.Context, position gtid.Set) (server serverProcess, err error) {
+func (f *Follower) inspectServer(ctx context.Context, gtidSet gtid.Set) (server serverProcess, err error) {
 	conn, err := source.Connect(ctx, f.options.Source)
 	if err != nil {
 		return server, err
@@ -174,7 +174,7 @@ func (f *Follower) inspectServer(ctx context.Context, position gtid.Set) (server
 	if server.zoneChangeTime, err = f.recordSystemZone(ctx, conn, server.startTime); err != nil {
 		return server, err
 	}
-	return server, f.checkBinlogReset(ctx, conn, server.uuid, position)
+	return server, f.checkBinlogReset(ctx, conn, server.uuid, gtidSet)
 }
 
 func (f *Follower) runConnection(ctx context.Context) error {
@@ -182,12 +182,12 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	if err := f.epoch.Barrier(ctx); err != nil {
 		return err
 	}
-	position := f.epoch.Machine().State().UpstreamGTIDSet()
-	if f.options.Until != nil && position.ContainsSet(*f.options.Until) {
+	gtidSet := f.epoch.Machine().State().SourceGTIDSet()
+	if f.options.Until != nil && gtidSet.ContainsSet(*f.options.Until) {
 		return nil
 	}
 	monitoredUUID := f.options.Progress.sourceUUID.Load()
-	server, err := f.inspectServer(ctx, position)
+	server, err := f.inspectServer(ctx, gtidSet)
 	if err != nil {
 		return err
 	}
@@ -195,7 +195,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	clear(f.timeZones) // Another process may have other zones.
 	streamContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := f.openStream(streamContext, server, position)
+	stream, err := f.openStream(streamContext, server, gtidSet)
 	if err != nil {
 		return err
 	}
@@ -205,7 +205,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 		return err
 	}
 
-	resolver := newResolver(f, position)
+	resolver := newResolver(f, gtidSet)
 	resolver.serverVersion, resolver.connectionContext = stream.ServerVersion(), streamContext
 	resolver.server, resolver.monitoredUUID = server, monitoredUUID
 	resolver.rows.cascadeChecks = newCascadeChecks(server.startTime)

@@ -18,8 +18,8 @@ import (
 // The cluster can execute the DDL that these functions refuse, but the result, or later rows, could differ from the source's.
 // A refusal has the objects copied again.
 
-// refuseInexactText judges a statement before it is planned.
-func (r *resolver) refuseInexactText(statement *classifiedStatement) error {
+// rejectInexactText judges a statement before it is planned.
+func (r *resolver) rejectInexactText(statement *classifiedStatement) error {
 	switch classification := statement.classification; {
 	case statement.ErrorNumber != 0:
 		return sqlerror.NewUnsupported("DDL that failed on the source with error %d after a part of it had taken effect", statement.ErrorNumber)
@@ -44,8 +44,8 @@ func (r *resolver) refuseInexactText(statement *classifiedStatement) error {
 	}
 }
 
-// refuseInexactPlan judges the result of planning a statement.
-func (r *resolver) refuseInexactPlan(statement *classifiedStatement, plan *ddl.Result) error {
+// rejectInexactPlan judges the result of planning a statement.
+func (r *resolver) rejectInexactPlan(statement *classifiedStatement, plan *ddl.Result) error {
 	if r.options.replay != nil || plan.Change == nil {
 		return nil
 	}
@@ -90,8 +90,8 @@ func mayStoreLocalTimes(table *catalog.Table) bool {
 	return false
 }
 
-// refuseUnloggedOptions asks the source for the options that its variables and tablespaces may have given the table of statement.
-func (r *resolver) refuseUnloggedOptions(ctx context.Context, statement *classifiedStatement, plan *ddl.Result) error {
+// rejectUnloggedOptions asks the source for the options that its variables and tablespaces may have given the table of statement.
+func (r *resolver) rejectUnloggedOptions(ctx context.Context, statement *classifiedStatement, plan *ddl.Result) error {
 	classification := statement.classification
 	if r.options.replay != nil || classification.Object != ddl.ObjectTable || plan.Change == nil || len(plan.Change.PutTables) == 0 {
 		return nil
@@ -102,15 +102,15 @@ func (r *resolver) refuseUnloggedOptions(ctx context.Context, statement *classif
 		return nil
 	}
 	if r.options.Progress.skipsSourceChecks() {
-		return r.refuseEncryption(source.DeclaresEncryption(statement.SQL))
+		return r.rejectEncryption(source.DeclaresEncryption(statement.SQL))
 	}
 	conn, err := r.connectToSource(ctx)
 	if err != nil || !conn.Capabilities().HasStorageEngines {
 		return err
 	}
 	engine, isEncrypted, err := conn.ReadStorageOptions(ctx, classification.Targets[len(classification.Targets)-1])
-	if refusal := r.refuseEncryption(isEncrypted || source.DeclaresEncryption(statement.SQL)); refusal != nil {
-		return refusal
+	if rejection := r.rejectEncryption(isEncrypted || source.DeclaresEncryption(statement.SQL)); rejection != nil {
+		return rejection
 	}
 	switch {
 	case strings.EqualFold(engine, "InnoDB") && !plan.Change.PutTables[0].HasTransactionalEngine():
@@ -124,7 +124,7 @@ func (r *resolver) refuseUnloggedOptions(ctx context.Context, statement *classif
 }
 
 // invalidateSubstitutedParents has each parent copied again, with its children, that only the catalog has outside InnoDB, so that its
-// cascades would not run. refuseUnloggedOptions does not find a table that the source has renamed, and earlier releases did not ask.
+// cascades would not run. rejectUnloggedOptions does not find a table that the source has renamed, and earlier releases did not ask.
 // id is the last transaction, or zero.
 func (r *resolver) invalidateSubstitutedParents(ctx context.Context, id gtid.GTID) error {
 	schema := r.rows.catalog

@@ -41,8 +41,8 @@ func (r *rowResolver) checkKeyCheckFlag(row *decodedRow) error {
 		if err := errors.Join(beforeError, afterError); err != nil {
 			return err
 		}
-		if changed = func(position int) bool {
-			return row.before.partial != nil || !isIdentical(before[position], after[position])
+		if changed = func(columnIndex int) bool {
+			return row.before.partial != nil || !isIdentical(before[columnIndex], after[columnIndex])
 		}; row.after.partial != nil {
 			changed = row.after.partial.IsPresent
 		}

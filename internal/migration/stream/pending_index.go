@@ -63,7 +63,7 @@ type pendingRow struct {
 	changeIndex int
 }
 
-// indexPosition is the result of a lookup.
+// indexOrdinal is the result of a lookup.
 type indexPosition struct {
 	pendingRow
 	// slot has the key's change, or else is free. It is nil if the bucket is full of other keys.

@@ -13,8 +13,8 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
-// restartRemedy ends the message of a failure that only a new load repairs.
-const restartRemedy = "run `transload migrate abort --discard` and then `transload migrate start` to load again"
+// restartHint ends the message of a failure that only a new load repairs.
+const restartHint = "run `transload migrate abort --discard` and then `transload migrate start` to load again"
 
 // divergenceTimeout allows for transactions that the source has streamed but not yet added to gtid_executed.
 const divergenceTimeout = 3 * time.Second
@@ -25,15 +25,15 @@ var ErrPurged = errors.New("the source has purged transactions that the cluster 
 // ErrDiverged means that the cluster's data or history is not a past state of the source.
 var ErrDiverged = errors.New("the cluster has diverged from the source")
 
-// CheckPosition returns an error unless the source has executed all of position and can send the rest.
+// CheckGTIDSet returns an error unless the source has executed all of position and can send the rest.
 // The source itself checks only the GTIDs of its own UUID.
-func CheckPosition(ctx context.Context, config source.Config, position gtid.Set) error {
-	_, purged, err := readGTIDSetsAfter(ctx, config, position)
-	if err != nil || position.ContainsSet(purged) {
+func CheckGTIDSet(ctx context.Context, config source.Config, gtidSet gtid.Set) error {
+	_, purged, err := readGTIDSetsAfter(ctx, config, gtidSet)
+	if err != nil || gtidSet.ContainsSet(purged) {
 		return err
 	}
 	return fmt.Errorf("%w (error %d): missing %s. If a replica still has them, run `transload migrate resume --source URL` with its address; "+
-		"otherwise raise the source's binlog retention, %s", ErrPurged, sqlerror.BinlogReadFailed, purged.Subtract(position), restartRemedy)
+		"otherwise raise the source's binlog retention, %s", ErrPurged, sqlerror.BinlogReadFailed, purged.Subtract(gtidSet), restartHint)
 }
 
 // readGTIDSetsAfter returns the source's sets once it has executed applied.
@@ -53,7 +53,7 @@ func readGTIDSetsAfter(ctx context.Context, config source.Config, applied gtid.S
 		}
 		if time.Now().After(deadline) {
 			return executed, purged, fmt.Errorf("%w: %s lacks the applied transactions %s. If it is a replica, let it catch up and run "+
-				"`transload migrate resume`; otherwise %s", ErrDiverged, config, applied.Subtract(executed), restartRemedy)
+				"`transload migrate resume`; otherwise %s", ErrDiverged, config, applied.Subtract(executed), restartHint)
 		}
 		if err := poll.Sleep(ctx, divergenceTimeout/100); err != nil {
 			return executed, purged, err
@@ -81,7 +81,7 @@ func (r *resolver) checkForGap(ctx context.Context, reader *groupReader) error {
 	if _, err := r.inspectServer(ctx, resolved); err != nil {
 		return err
 	}
-	return CheckPosition(ctx, r.options.Source, resolved)
+	return CheckGTIDSet(ctx, r.options.Source, resolved)
 }
 
 // checkServerChange ends the connection if a later one has reached another server.
@@ -92,4 +92,4 @@ func (r *resolver) checkServerChange() error {
 	return nil
 }
 
-func isRefusal(err error) bool { return source.GetErrorNumber(err) == sqlerror.BinlogReadFailed }
+func isRejection(err error) bool { return source.GetErrorNumber(err) == sqlerror.BinlogReadFailed }

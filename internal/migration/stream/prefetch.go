@@ -91,12 +91,12 @@ func prefetchRows(transactions []decodedTransaction, reader storage.Reader, know
 	// A later change of the same key finds the first one among the pending rows.
 	lookups = slices.CompactFunc(lookups, func(a, b lookup) bool { return bytes.Equal(a.key, b.key) })
 	keys := func(yield func(int, []byte) bool) {
-		for position := 0; position < len(lookups) && yield(position, lookups[position].key); position++ {
+		for ordinal := 0; ordinal < len(lookups) && yield(ordinal, lookups[ordinal].key); ordinal++ {
 		}
 	}
 	size := 0
-	_ = storage.VisitKeys(reader, keys, func(position int, value []byte, found bool) bool {
-		switch row := lookups[position].row; {
+	_ = storage.VisitKeys(reader, keys, func(ordinal int, value []byte, found bool) bool {
+		switch row := lookups[ordinal].row; {
 		case !found:
 			row.isPrefetched = true
 		case bytes.Equal(value, row.before.encoded):

@@ -94,7 +94,7 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 		if r.options.replay.isStopTimeReached(transaction) {
 			return errStopTimeReached
 		}
-		if r.options.replay != nil && transaction.FollowsUpstream && r.options.Until.Contains(transaction.GTID) {
+		if r.options.replay != nil && transaction.FollowsSource && r.options.Until.Contains(transaction.GTID) {
 			return ErrPurged
 		}
 		r.options.Progress.addKnownGTID(transaction.GTID)

@@ -14,11 +14,11 @@ import (
 
 var errUsesInvalidTable = sqlerror.NewUnsupported("DDL that depends on a table that must be copied again")
 
-// convertRefusal returns the Invalidation that replaces statement if cause is the cluster's refusal of it, and otherwise cause with its context.
-func (r *resolver) convertRefusal(statement *classifiedStatement, cause error) error {
+// convertRejection returns the Invalidation that replaces statement if cause is the cluster's refusal of it, and otherwise cause with its context.
+func (r *resolver) convertRejection(statement *classifiedStatement, cause error) error {
 	mode := r.getLexerMode(statement.Statement)
 	described := fmt.Errorf("statement %q: %w", lexer.Redact(statement.SQL, mode, maxStatementTextLength), cause)
-	if _, isRefused := sqlerror.As(cause); IsTransient(cause) || (!isRefused && !errors.Is(cause, binlog.ErrUnsupported)) {
+	if _, isRejected := sqlerror.As(cause); IsTransient(cause) || (!isRejected && !errors.Is(cause, binlog.ErrUnsupported)) {
 		return described
 	}
 	schema := r.epoch.State().Catalog
@@ -29,7 +29,7 @@ func (r *resolver) convertRefusal(statement *classifiedStatement, cause error) e
 		invalid = findNamedObjects(statement.Statement, mode, schema)
 	}
 	if invalid == nil {
-		return fmt.Errorf("%w; %s", described, restartRemedy)
+		return fmt.Errorf("%w; %s", described, restartHint)
 	}
 	invalid.Cause = described.Error()
 	invalid.Programs = slices.DeleteFunc(invalid.Programs, func(key catalog.ObjectKey) bool { return !r.options.IncludesDatabase(key.Database) })

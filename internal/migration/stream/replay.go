@@ -38,7 +38,7 @@ type ReplayResult struct {
 //
 // Unlike a migration, a replay has no later load or cutover that corrects it, so it skips nothing and tracks counters itself.
 func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State, options Options, target ReplayTarget) (ReplayResult, error) {
-	if backup.Gate.Mode.AcceptsUpstream() {
+	if backup.AccessPolicy.Mode.AcceptsSource() {
 		return ReplayResult{}, errors.New("the backup was taken while the cluster followed a source, whose transactions are not in the cluster's binlog; " +
 			"use a backup from after the cutover")
 	}
@@ -46,8 +46,8 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 	if err != nil {
 		return ReplayResult{}, err
 	}
-	position := backup.ExecutedGTIDSet()
-	if err := epoch.Commit(ctx, &logentry.Transaction{ResetGTIDs: &position, Gate: &logentry.Gate{Mode: logentry.GateFollowing}}); err != nil {
+	gtidSet := backup.ExecutedGTIDSet()
+	if err := epoch.Commit(ctx, &logentry.Transaction{ResetGTIDs: &gtidSet, AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing}}); err != nil {
 		return ReplayResult{}, err
 	}
 	options.Until, options.replay, options.Progress, options.Source.StreamConnectionCount = &until, &target, &Progress{}, 1
@@ -55,19 +55,19 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 	if gapTime, isFound := findGapTime(err); isFound && !target.StopTime.IsZero() && !gapTime.Before(target.StopTime) {
 		err = errStopTimeReached
 	}
-	if errors.Is(err, ErrPurged) || isRefusal(err) {
+	if errors.Is(err, ErrPurged) || isRejection(err) {
 		return ReplayResult{}, fmt.Errorf("the binlog of %s has a gap before the target, from a purge or from the writes of its source; raise its --retention, or use a later backup", options.Source.Address)
 	}
 	if err != nil && !errors.Is(err, errStopTimeReached) {
 		return ReplayResult{}, err
 	}
-	result := ReplayResult{epoch.State().UpstreamGTIDSet().Subtract(position), options.Progress.Measure().CommitTime}
-	return result, epoch.Commit(ctx, &logentry.Transaction{Gate: &backup.Gate})
+	result := ReplayResult{epoch.State().SourceGTIDSet().Subtract(gtidSet), options.Progress.Measure().CommitTime}
+	return result, epoch.Commit(ctx, &logentry.Transaction{AccessPolicy: &backup.AccessPolicy})
 }
 
 // findGapTime returns the time until which the binlog is complete, if err is a refusal that tells it.
 func findGapTime(err error) (gapTime time.Time, isFound bool) {
-	if !isRefusal(err) {
+	if !isRejection(err) {
 		return time.Time{}, false
 	}
 	return binlog.ParseGapTime(err.Error())
@@ -147,8 +147,8 @@ func findSetBeforeCommit(ctx context.Context, config source.Config, executed gti
 }
 
 // readNextGTIDEvent returns the start of the first transaction that position lacks, which must exist.
-func readNextGTIDEvent(ctx context.Context, config source.Config, position gtid.Set) (binlog.GTIDEvent, error) {
-	transactions, err := source.OpenBinlogStream(ctx, config, position)
+func readNextGTIDEvent(ctx context.Context, config source.Config, gtidSet gtid.Set) (binlog.GTIDEvent, error) {
+	transactions, err := source.OpenBinlogStream(ctx, config, gtidSet)
 	if err != nil {
 		return binlog.GTIDEvent{}, err
 	}

@@ -49,7 +49,7 @@ type resolver struct {
 	lookahead         *ddlLookahead
 	backlog           ddlBacklog
 	// These are the state of completeBinlogStart.
-	initialPosition       gtid.Set
+	initialGTIDSet        gtid.Set
 	isBinlogStartComplete bool
 	// server is that of this connection, and monitoredUUID is Progress.sourceUUID before it was opened.
 	server        serverProcess
@@ -67,13 +67,13 @@ func (r *resolver) connectToSource(ctx context.Context) (_ *source.Conn, err err
 	return r.conn, err
 }
 
-func newResolver(follower *Follower, position gtid.Set) *resolver {
-	r := &resolver{Follower: follower, initialPosition: position, submitted: position, prepared: loadPreparedTransactions(follower.epoch.Machine().State())}
+func newResolver(follower *Follower, gtidSet gtid.Set) *resolver {
+	r := &resolver{Follower: follower, initialGTIDSet: gtidSet, submitted: gtidSet, prepared: loadPreparedTransactions(follower.epoch.Machine().State())}
 	r.prefetchVersion.generation.Store(newKnownRows(make([]atomic.Uint64, follower.options.getDigestCount())))
 	r.prefetchVersion.pendingIndex = newPendingIndex(follower.options.getTargetBatchSize())
 	r.rows = newRowResolver(follower.options)
 	if until := follower.options.Until; until != nil {
-		r.remainingCount = until.Subtract(position).Count()
+		r.remainingCount = until.Subtract(gtidSet).Count()
 	}
 	return r
 }
@@ -217,7 +217,7 @@ func (r *resolver) finishTransaction(ctx context.Context, id gtid.GTID) (err err
 	}
 	switch {
 	case r.viewRequest != nil && r.viewRequest.advance(id):
-		return r.answerViewRequest(ctx)
+		return r.serveViewRequest(ctx)
 	case len(r.pending.batches) > maxRetainedBatchCount:
 		return r.resetPending(ctx)
 	case r.pending.open.size >= r.getBatchSize() || r.pending.open.transactionCount >= maxBatchTransactionCount:
@@ -252,7 +252,7 @@ func (r *resolver) resolveTransaction(ctx context.Context, transaction *decodedT
 			continue
 		}
 		if cause.Error() == previousCause {
-			return fmt.Errorf("%w; %s", cause, restartRemedy) // The table is not a migrated one.
+			return fmt.Errorf("%w; %s", cause, restartHint) // The table is not a migrated one.
 		}
 		previousCause = cause.Error()
 		if err := r.handleInvalidation(ctx, transaction.GTID, cause); err != nil {
@@ -344,7 +344,7 @@ func (r *resolver) handleInvalidation(ctx context.Context, id gtid.GTID, cause e
 
 // isLoading reports whether Options.Filter has the progress of table, which no client can read then.
 func (r *resolver) isLoading(table *catalog.Table) bool {
-	return r.options.Filter != nil && (table.Recopy != nil || r.epoch.State().Gate.Mode == logentry.GateLoading)
+	return r.options.Filter != nil && (table.Recopy != nil || r.epoch.State().AccessPolicy.Mode == logentry.AccessLoading)
 }
 
 // resetPending commits everything that is resolved, and distrusts every row prefetched so far.

@@ -176,15 +176,15 @@ func (r *rowResolver) resolveInsert(row *decodedRow) error {
 
 // recordAutoIncrement keeps the value of a complete image even if the same batch deletes its row again.
 func (r *rowResolver) recordAutoIncrement(table *catalog.Table, after image) (err error) {
-	position := table.FindAutoIncrementColumn()
-	if position < 0 || after.encoded == nil || table.IsInvalid() {
+	columnIndex := table.FindAutoIncrementColumn()
+	if columnIndex < 0 || after.encoded == nil || table.IsInvalid() {
 		return nil
 	}
 	if r.decodeBuffer, err = rowcodec.DecodeRow(r.decodeBuffer, table, after.encoded); err != nil {
 		return err
 	}
 	id := table.AutoIncrementCounterID
-	r.autoIncrementValues[id] = max(r.autoIncrementValues[id], commit.GetAutoIncrementValue(&table.Columns[position].Type, r.decodeBuffer[position]))
+	r.autoIncrementValues[id] = max(r.autoIncrementValues[id], commit.GetAutoIncrementValue(&table.Columns[columnIndex].Type, r.decodeBuffer[columnIndex]))
 	return nil
 }
 
@@ -192,17 +192,17 @@ func (r *rowResolver) recordAutoIncrement(table *catalog.Table, after image) (er
 // value of every default that is not constant.
 func listDefaults(table *catalog.Table, inserted *binlog.Image) (rowcodec.Row, error) {
 	defaults := make(rowcodec.Row, len(table.Columns))
-	for position := range table.Columns {
-		switch column := &table.Columns[position]; {
-		case inserted.IsPresent(position):
-		case !table.HasStoredValue(position):
-			defaults[position] = rowcodec.GetImplicitDefault(column)
+	for columnIndex := range table.Columns {
+		switch column := &table.Columns[columnIndex]; {
+		case inserted.IsPresent(columnIndex):
+		case !table.HasStoredValue(columnIndex):
+			defaults[columnIndex] = rowcodec.GetImplicitDefault(column)
 		case column.Generated != nil || (column.Default != nil && (column.Default.CurrentTimestamp || column.Default.Expression != "")):
 			return nil, newReplayFailure(table, fmt.Errorf("the inserted row lacks the computed column %s", catalog.QuoteIdentifier(column.Name)))
 		case column.Default != nil:
-			defaults[position] = column.Default.Value
+			defaults[columnIndex] = column.Default.Value
 		case !column.Nullable:
-			defaults[position] = rowcodec.AppendZero(nil, &column.Type)
+			defaults[columnIndex] = rowcodec.AppendZero(nil, &column.Type)
 		}
 	}
 	return defaults, nil
@@ -417,10 +417,10 @@ func findDifference(table *catalog.Table, before image, stored []byte) (*catalog
 	if err != nil {
 		return nil, err
 	}
-	for position := range table.Columns {
-		column := &table.Columns[position]
-		isLogged := before.partial == nil || before.partial.IsPresent(position)
-		if isLogged && (column.Generated == nil || column.Generated.Stored) && !rowcodec.Equal(&column.Type, expected[position], actual[position]) {
+	for columnIndex := range table.Columns {
+		column := &table.Columns[columnIndex]
+		isLogged := before.partial == nil || before.partial.IsPresent(columnIndex)
+		if isLogged && (column.Generated == nil || column.Generated.Stored) && !rowcodec.Equal(&column.Type, expected[columnIndex], actual[columnIndex]) {
 			return column, nil
 		}
 	}

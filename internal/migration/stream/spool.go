@@ -82,8 +82,8 @@ func newSpoolError(cause error) error {
 	return fmt.Errorf("%w: %s", ErrSpoolIncomplete, cause.Error())
 }
 
-// refuseChange keeps DDL from a table whose chunks are being committed.
-func (s *Spool) refuseChange(change *catalog.Change) error {
+// rejectChange keeps DDL from a table whose chunks are being committed.
+func (s *Spool) rejectChange(change *catalog.Change) error {
 	if change != nil && (slices.ContainsFunc(change.PutTables, s.Contains) || slices.ContainsFunc(change.DropTables, s.containsID)) {
 		return newSpoolError(errors.New("DDL changes its table"))
 	}

@@ -92,15 +92,15 @@ func (r *resolver) convertStatement(ctx context.Context, transaction *decodedTra
 	} else if err == nil {
 		transaction.Statement, transaction.classified = statement, classified
 	}
-	return r.skipRefusedDDL(ctx, transaction.GTID, classified, err)
+	return r.skipRejectedDDL(ctx, transaction.GTID, classified, err)
 }
 
-// skipRefusedDDL returns nil if cause is nil, or once it has invalidated what statement changes.
-func (r *resolver) skipRefusedDDL(ctx context.Context, id gtid.GTID, statement *classifiedStatement, cause error) error {
+// skipRejectedDDL returns nil if cause is nil, or once it has invalidated what statement changes.
+func (r *resolver) skipRejectedDDL(ctx context.Context, id gtid.GTID, statement *classifiedStatement, cause error) error {
 	if cause == nil {
 		return nil
 	}
-	return r.handleInvalidation(ctx, id, r.convertRefusal(statement, cause))
+	return r.handleInvalidation(ctx, id, r.convertRejection(statement, cause))
 }
 
 // resolveStatement commits a statement atomically with its GTID.
@@ -114,11 +114,11 @@ func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Tra
 		return nil
 	}
 	// A dump is loaded into the source's current databases, so earlier DDL may find one too many or too few. The load corrects them afterward.
-	if _, isRefused := sqlerror.As(cause); isRefused && !IsTransient(cause) && statement.classification.Object == ddl.ObjectDatabase &&
+	if _, isRejected := sqlerror.As(cause); isRejected && !IsTransient(cause) && statement.classification.Object == ddl.ObjectDatabase &&
 		r.options.Filter != nil && r.options.Filter.IsFollowingDump() {
 		cause = nil
 	}
-	if err := r.skipRefusedDDL(ctx, transaction.GTID, statement, cause); err != nil {
+	if err := r.skipRejectedDDL(ctx, transaction.GTID, statement, cause); err != nil {
 		return err
 	}
 	r.pending.open.addTransaction(transaction, nil)
@@ -242,7 +242,7 @@ func (r *resolver) checkDDL(ctx context.Context, id gtid.GTID, statement *classi
 	if !r.options.IncludesStatement(classification) || dropsUnknownTrigger(classification, r.rows.catalog) {
 		return false, nil
 	}
-	err = r.refuseInexactText(statement)
+	err = r.rejectInexactText(statement)
 	return err == nil, err
 }
 
@@ -263,7 +263,7 @@ func (r *resolver) planCreateTable(ctx context.Context, id gtid.GTID, statement 
 			return result.Change, nil
 		}
 	}
-	return nil, r.skipRefusedDDL(ctx, id, statement, err)
+	return nil, r.skipRejectedDDL(ctx, id, statement, err)
 }
 
 // removeImplicitDefaults corrects change if it is the plan of CREATE TABLE ... SELECT. MySQL logs that as a definition,
@@ -278,9 +278,9 @@ func (r *resolver) removeImplicitDefaults(statement *classifiedStatement, change
 	if err != nil || len(defined.Change.PutTables) != 1 {
 		return
 	}
-	for position, column := range defined.Change.PutTables[0].Columns {
+	for columnIndex, column := range defined.Change.PutTables[0].Columns {
 		if column.Default == nil {
-			change.PutTables[0].Columns[position].Default = nil
+			change.PutTables[0].Columns[columnIndex].Default = nil
 		}
 	}
 }
@@ -310,10 +310,10 @@ func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, statement *classif
 		}
 	}
 	if err == nil {
-		err = r.refuseInexactPlan(statement, result)
+		err = r.rejectInexactPlan(statement, result)
 	}
 	if err == nil {
-		err = r.refuseUnloggedOptions(ctx, statement, result)
+		err = r.rejectUnloggedOptions(ctx, statement, result)
 	}
 	if err != nil || r.options.replay != nil || result.Change == nil {
 		return session, result, err
@@ -341,7 +341,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	if err != nil {
 		return err
 	}
-	if err := r.rows.spool.refuseChange(plan.Change); err != nil {
+	if err := r.rows.spool.rejectChange(plan.Change); err != nil {
 		return err
 	}
 	encryptedNames, err := r.listEncryptedRenameTargets(ctx, statement.classification)
@@ -401,7 +401,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 		request.ListRecords = func(result *ddl.Result) []logentry.RecordWrite { return filter.TransferRanges(result.Work) }
 		// A conversion that is refused has changed nothing, and the load can read its result from the source.
 		err := r.commitAlone(ctx, transaction, nil, execute)
-		if _, isRefused := sqlerror.As(err); !isRefused || IsTransient(err) {
+		if _, isRejected := sqlerror.As(err); !isRejected || IsTransient(err) {
 			return err
 		}
 		request.ListRecords = nil

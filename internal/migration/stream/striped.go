@@ -106,18 +106,18 @@ func (l stripeLayout) assignStripes(backlog gtid.Set) []gtid.Set {
 }
 
 // openStripedStream returns nil if the backlog after position is short, or the source is a Transload node.
-func openStripedStream(ctx context.Context, options *Options, position gtid.Set, layout stripeLayout) (*stripedStream, error) {
+func openStripedStream(ctx context.Context, options *Options, gtidSet gtid.Set, layout stripeLayout) (*stripedStream, error) {
 	conn, err := source.Connect(ctx, options.Source)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
-	backlog := executed.Subtract(position)
+	backlog := executed.Subtract(gtidSet)
 	if err != nil || !conn.Capabilities().HasProtocolCompression || backlog.Count() < uint64(minStripeCount*layout.length) {
 		return nil, err
 	}
-	assignments, covered := layout.assignStripes(backlog), position
+	assignments, covered := layout.assignStripes(backlog), gtidSet
 	for _, stripes := range assignments {
 		covered = covered.Union(stripes)
 	}

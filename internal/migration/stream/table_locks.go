@@ -74,7 +74,7 @@ func (f *Follower) waitForLockTimeout(ctx context.Context, commitTime time.Time)
 		// Successive holders get no minimum time each, which would let the lag grow without bound.
 		f.waitForLagLimit(lagContext, commitTime, 0)
 	}()
-	for f.epoch.State().Gate.Mode != logentry.GateFrozen && f.options.Progress.cutoverRequestCount.Load() == 0 && lagContext.Err() == nil {
+	for f.epoch.State().AccessPolicy.Mode != logentry.AccessFrozen && f.options.Progress.cutoverRequestCount.Load() == 0 && lagContext.Err() == nil {
 		_ = poll.Sleep(lagContext, cutoverCheckInterval) // The loop's condition handles the cancellation.
 	}
 	if ctx.Err() == nil {

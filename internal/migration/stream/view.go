@@ -93,10 +93,10 @@ func (r *resolver) startViewRequest(ctx context.Context, request *viewRequest) (
 	if request.remainingCount = request.first.Subtract(r.submitted.Union(r.pending.open.gtids)).Count(); request.remainingCount > 0 {
 		return nil
 	}
-	return r.answerViewRequest(ctx)
+	return r.serveViewRequest(ctx)
 }
 
-func (r *resolver) answerViewRequest(ctx context.Context) error {
+func (r *resolver) serveViewRequest(ctx context.Context) error {
 	if err := r.drain(ctx); err != nil {
 		return err
 	}

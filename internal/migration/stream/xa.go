@@ -80,7 +80,7 @@ func (r *resolver) resolveXAEnd(ctx context.Context, transaction *binlog.Transac
 	if transaction.Kind == binlog.KindXACommit {
 		if !found {
 			return fmt.Errorf("XA transaction %s was prepared before the load began, so its rows are in neither the snapshot nor the stream; %s",
-				transaction.XID, restartRemedy)
+				transaction.XID, restartHint)
 		}
 		// The prepared transaction held its row and metadata locks, so its images and table maps are still current.
 		if reference, isReference := bytes.CutPrefix(encoded, []byte(referencePrefix)); isReference {
@@ -101,11 +101,11 @@ func (r *resolver) resolveReferencedXACommit(ctx context.Context, commit *binlog
 	if err != nil {
 		return err
 	}
-	position := r.submitted.Union(r.pending.open.gtids).Subtract(prepare)
-	if err := CheckPosition(ctx, r.options.Source, position); err != nil {
+	gtidSet := r.submitted.Union(r.pending.open.gtids).Subtract(prepare)
+	if err := CheckGTIDSet(ctx, r.options.Source, gtidSet); err != nil {
 		return fmt.Errorf("read prepared XA transaction %s again: %w", commit.XID, err)
 	}
-	stream, err := source.OpenBinlogStream(ctx, r.options.Source, position)
+	stream, err := source.OpenBinlogStream(ctx, r.options.Source, gtidSet)
 	if err != nil {
 		return err
 	}

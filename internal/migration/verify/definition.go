@@ -106,8 +106,8 @@ func parseDefinition(database, sql string, serverVersion int) (*catalog.Table, e
 	table := result.Change.PutTables[0]
 	// The binlog omits an engine that comes from default_storage_engine.
 	table.Engine, table.Comment, table.Options = "", "", nil
-	for position := range table.Columns {
-		column := &table.Columns[position]
+	for columnIndex := range table.Columns {
+		column := &table.Columns[columnIndex]
 		column.Comment, column.HasExplicitCollation = "", false
 	}
 	for _, index := range table.ListUserIndexes() {

@@ -29,11 +29,11 @@ func (c *rangeQueryComparison) compareMultisets(ctx context.Context, rangeQuery 
 		return err
 	}
 	rangeQuery.SkippedRowCount = local.rowCount
-	matcher, positions := prefixMatcher{save: c.savePrefix, rowCount: local.rowCount}, scan.ListComparableColumns(c.table)
+	matcher, indexes := prefixMatcher{save: c.savePrefix, rowCount: local.rowCount}, scan.ListComparableColumns(c.table)
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return local.consumeUntil(groupContext, nil, func(row rowcodec.Row) {
-			hash := hashRow(c.table, positions, row)
+			hash := hashRow(c.table, indexes, row)
 			localSums[hash%bucketCount] += hash
 			matcher.addRow(&matcher.cluster, hash, local.iterator.Key())
 		})
@@ -102,9 +102,9 @@ func (c *rangeQueryComparison) compareMultisets(ctx context.Context, rangeQuery 
 }
 
 func (c *rangeQueryComparison) visitSourceRows(ctx context.Context, rangeQuery *scan.RangeQuery, visit func(hash uint64, row rowcodec.Row)) error {
-	positions := scan.ListComparableColumns(c.table)
+	indexes := scan.ListComparableColumns(c.table)
 	return rangeQuery.Read(ctx, func(_ []byte, row rowcodec.Row) error {
-		visit(hashRow(c.table, positions, row), row)
+		visit(hashRow(c.table, indexes, row), row)
 		return nil
 	})
 }
@@ -115,6 +115,6 @@ func (c *rangeQueryComparison) visitClusterRows(ctx context.Context, visit func(
 		return nil, err
 	}
 	defer local.close()
-	positions := scan.ListComparableColumns(c.table)
-	return local, local.consumeUntil(ctx, nil, func(row rowcodec.Row) { visit(hashRow(c.table, positions, row), row) })
+	indexes := scan.ListComparableColumns(c.table)
+	return local, local.consumeUntil(ctx, nil, func(row rowcodec.Row) { visit(hashRow(c.table, indexes, row), row) })
 }

@@ -127,7 +127,7 @@ func (c *rangeQueryComparison) compareRows(ctx context.Context, rangeQuery *scan
 		return local.iterator.Err()
 	}
 	var sourceRowCount int64
-	positions := scan.ListComparableColumns(c.table)
+	indexes := scan.ListComparableColumns(c.table)
 	err = rangeQuery.Read(ctx, func(key []byte, sourceRow rowcodec.Row) error {
 		sourceRowCount++
 		if err := reportExtraRowsBefore(key); err != nil {
@@ -138,7 +138,7 @@ func (c *rangeQueryComparison) compareRows(ctx context.Context, rangeQuery *scan
 			return nil
 		}
 		return local.consume(func(row rowcodec.Row) {
-			if columns := listDifferingColumns(c.table, positions, sourceRow, row); len(columns) > 0 {
+			if columns := listDifferingColumns(c.table, indexes, sourceRow, row); len(columns) > 0 {
 				c.addRowDifference(RowChanged, sourceRow, columns)
 			}
 		})

@@ -114,8 +114,8 @@ func (c *tableComparison) finishSum(addResult func()) {
 	c.checkIndexesIfSummed()
 }
 
-func (c *tableComparison) sumStoredEntries(ctx context.Context, position int) error {
-	iterator, err := c.reader.NewIterator(rowcodec.IndexBounds(c.table.Indexes[position].ID))
+func (c *tableComparison) sumStoredEntries(ctx context.Context, index int) error {
+	iterator, err := c.reader.NewIterator(rowcodec.IndexBounds(c.table.Indexes[index].ID))
 	if err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func (c *tableComparison) sumStoredEntries(ctx context.Context, position int) er
 	if err := cmp.Or(iterator.Close(), context.Cause(ctx)); err != nil {
 		return err
 	}
-	c.finishSum(func() { c.storedSums[position] = sum })
+	c.finishSum(func() { c.storedSums[index] = sum })
 	return nil
 }
 
@@ -138,8 +138,8 @@ func sumIndexes(ctx context.Context, comparisons []*tableComparison, workerCount
 		if c.pendingSumCount == 0 {
 			continue
 		}
-		for position := range c.table.Indexes {
-			group.Go(func() error { return c.sumStoredEntries(ctx, position) })
+		for index := range c.table.Indexes {
+			group.Go(func() error { return c.sumStoredEntries(ctx, index) })
 		}
 		for _, keys := range c.earlierRanges {
 			group.Go(func() error { return c.sumIndexEntries(ctx, keys) })
@@ -154,8 +154,8 @@ func (c *tableComparison) checkIndexesIfSummed() {
 		return
 	}
 	c.CheckedVersion, c.DifferingIndexes = c.table.Version, nil
-	for position, index := range c.table.Indexes {
-		if c.storedSums[position] != c.indexSums[position] {
+	for ordinal, index := range c.table.Indexes {
+		if c.storedSums[ordinal] != c.indexSums[ordinal] {
 			c.DifferingIndexes = append(c.DifferingIndexes, index.Name)
 		}
 	}

@@ -11,10 +11,10 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-func listDifferingColumns(table *catalog.Table, positions []int, a, b rowcodec.Row) []string {
+func listDifferingColumns(table *catalog.Table, columnIndexes []int, a, b rowcodec.Row) []string {
 	var names []string
-	for _, position := range positions {
-		column, valueA, valueB := &table.Columns[position], a[position], b[position]
+	for _, columnIndex := range columnIndexes {
+		column, valueA, valueB := &table.Columns[columnIndex], a[columnIndex], b[columnIndex]
 		if (valueA == nil) != (valueB == nil) ||
 			(!bytes.Equal(valueA, valueB) && !bytes.Equal(normalizeValue(column, valueA), normalizeValue(column, valueB))) {
 			names = append(names, column.Name)
@@ -23,14 +23,14 @@ func listDifferingColumns(table *catalog.Table, positions []int, a, b rowcodec.R
 	return names
 }
 
-func hashRow(table *catalog.Table, positions []int, row rowcodec.Row) uint64 {
+func hashRow(table *catalog.Table, columnIndexes []int, row rowcodec.Row) uint64 {
 	var digest xxhash.Digest
 	digest.Reset()
-	for _, position := range positions {
-		value := row[position]
+	for _, columnIndex := range columnIndexes {
+		value := row[columnIndex]
 		var header [8]byte
 		if value != nil {
-			value = normalizeValue(&table.Columns[position], value)
+			value = normalizeValue(&table.Columns[columnIndex], value)
 			binary.LittleEndian.PutUint64(header[:], uint64(len(value))+1)
 		}
 		// Digest.Write never fails.

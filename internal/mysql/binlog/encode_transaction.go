@@ -79,8 +79,8 @@ func (e *Encoder) AddStatement(statement *Statement) {
 	e.appendQuery(appendStatusVariables(nil, statement), statement.Database, statement.SQL, flags)
 }
 
-// MarkFollowsUpstream sets GTIDEvent.FollowsUpstream.
-func (e *Encoder) MarkFollowsUpstream() { e.pending.gtidFlags |= gtidFlagFollowsUpstream }
+// MarkFollowsSource sets GTIDEvent.FollowsSource.
+func (e *Encoder) MarkFollowsSource() { e.pending.gtidFlags |= gtidFlagFollowsSource }
 
 // MarkContinuesCommit sets GTIDEvent.ContinuesCommit.
 func (e *Encoder) MarkContinuesCommit() { e.pending.gtidFlags |= gtidFlagContinuesCommit }
@@ -175,7 +175,7 @@ func (e *Encoder) CommitTo(file io.WriterAt, clock LogicalClock, position int64)
 
 func (e *Encoder) endTransaction() {
 	switch pending := &e.pending; {
-	case pending.gtidFlags&gtidFlagFollowsUpstream != 0:
+	case pending.gtidFlags&gtidFlagFollowsSource != 0:
 		// MySQL's per-database workers reject an XID event in a transaction without a table.
 		e.appendQuery(beginStatusVariables, "", "COMMIT", flagSuppressUse)
 	case !pending.hasStatement:

@@ -10,7 +10,7 @@ import (
 const (
 	gtidFlagHasStatement    = 0x01
 	gtidFlagContinuesCommit = 0x40
-	gtidFlagFollowsUpstream = 0x80
+	gtidFlagFollowsSource   = 0x80
 )
 
 // GTIDEvent starts a transaction.
@@ -22,8 +22,8 @@ type GTIDEvent struct {
 	Length uint64
 	// SequenceNumber counts the transactions of a binlog file from 1; 0 if unknown.
 	SequenceNumber uint64
-	// FollowsUpstream tells that the cluster applied transactions of its source before this one, which its binlog lacks.
-	FollowsUpstream bool
+	// FollowsSource tells that the cluster applied transactions of its source before this one, which its binlog lacks.
+	FollowsSource bool
 	// ContinuesCommit tells that a cluster committed this transaction atomically with the previous one.
 	ContinuesCommit bool
 }
@@ -46,7 +46,7 @@ func ParseGTIDEvent(header Header, body []byte) (GTIDEvent, error) {
 func (e *GTIDEvent) readFields(fields *cursor) {
 	const logicalClockSize, hasOriginalTimestamp = 17, 1 << 55
 	flags := fields.readUint(1)
-	e.FollowsUpstream, e.ContinuesCommit = flags&gtidFlagFollowsUpstream != 0, flags&gtidFlagContinuesCommit != 0
+	e.FollowsSource, e.ContinuesCommit = flags&gtidFlagFollowsSource != 0, flags&gtidFlagContinuesCommit != 0
 	copy(e.GTID.UUID[:], fields.readBytes(16))
 	e.GTID.Number = fields.readUint(8)
 	if len(fields.data) <= logicalClockSize {

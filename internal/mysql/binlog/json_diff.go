@@ -51,16 +51,16 @@ func applyJSONDiff(node *binaryjson.Node, operation uint64, path jsonpath.Path, 
 		*node = value
 		return operation == diffReplace
 	}
-	position, isFound := path[0].FindChild(node)
+	index, isFound := path[0].FindChild(node)
 	switch {
 	case len(path) > 1 || operation == diffReplace:
-		return isFound && applyJSONDiff(&node.Children[position], operation, path[1:], value)
+		return isFound && applyJSONDiff(&node.Children[index], operation, path[1:], value)
 	case operation == diffRemove && isFound:
-		node.Children = slices.Delete(node.Children, position, position+1)
+		node.Children = slices.Delete(node.Children, index, index+1)
 		return true
-	case operation == diffInsert && position >= 0 && (!isFound || node.Kind == binaryjson.KindArray):
+	case operation == diffInsert && index >= 0 && (!isFound || node.Kind == binaryjson.KindArray):
 		value.Key = path[0].Key
-		node.Children = slices.Insert(slices.Clip(node.Children), position, value)
+		node.Children = slices.Insert(slices.Clip(node.Children), index, value)
 		return true
 	default:
 		return false

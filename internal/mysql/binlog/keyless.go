@@ -41,10 +41,10 @@ func dependsOnUpdateOrder(table *catalog.Table, before, after rowcodec.Row) bool
 
 // hashImage covers no column that a replica's own hash omits.
 func hashImage(table *catalog.Table, row rowcodec.Row) (hash uint64) {
-	for position := range table.Columns {
-		column := &table.Columns[position]
+	for columnIndex := range table.Columns {
+		column := &table.Columns[columnIndex]
 		if kind := column.Type.Kind; !kind.IsLargeObject() && kind != catalog.KindBit && column.Generated == nil {
-			hash = hash*31 + xxhash.Sum64(row[position])
+			hash = hash*31 + xxhash.Sum64(row[columnIndex])
 		}
 	}
 	return hash

@@ -72,9 +72,9 @@ func parseTemporalParts(text []byte) (parts [6]uint32, microseconds uint32) {
 			index = min(index+1, len(parts)-1)
 		}
 	}
-	for position := range 6 {
-		if microseconds *= 10; position < len(fraction) {
-			microseconds += uint32(fraction[position] - '0')
+	for ordinal := range 6 {
+		if microseconds *= 10; ordinal < len(fraction) {
+			microseconds += uint32(fraction[ordinal] - '0')
 		}
 	}
 	return parts, microseconds

@@ -29,13 +29,13 @@ var (
 	errLeaderChanged = errors.New("the leader changed during the call")
 )
 
-// RefusalError is a node's answer that it did not carry out a call.
-type RefusalError struct {
+// RejectionError is a node's answer that it did not carry out a call.
+type RejectionError struct {
 	Message string
 	retry   bool
 }
 
-func (e *RefusalError) Error() string { return e.Message }
+func (e *RejectionError) Error() string { return e.Message }
 
 // Client calls the nodes of one cluster. It is safe for concurrent use.
 type Client struct {
@@ -74,7 +74,7 @@ func (o Operation[Request, Response]) CallNode(ctx context.Context, endpoint sql
 		return result.Response, fmt.Errorf("%s: %w", endpoint.Address, err)
 	}
 	if result.Error != "" {
-		return result.Response, &RefusalError{result.Error, result.Retry}
+		return result.Response, &RejectionError{result.Error, result.Retry}
 	}
 	return result.Response, nil
 }
@@ -90,10 +90,10 @@ func (o Operation[Request, Response]) Call(ctx context.Context, client *Client, 
 		go client.cancelOnNewLeader(callContext, cancel, status)
 		response, err := o.CallNode(callContext, client.getEndpoint(status.Leader), request)
 		cancel(nil)
-		refusal, isRefusal := errors.AsType[*RefusalError](err)
+		rejection, isRejection := errors.AsType[*RejectionError](err)
 		switch {
 		case sqlclient.GetErrorNumber(err) == sqlerror.OptionPrevents: // The node lost its quorum before the operation began.
-		case err == nil, isRefusal && !refusal.retry, sqlclient.GetErrorNumber(err) != 0, sqlclient.IsCertificateError(err):
+		case err == nil, isRejection && !rejection.retry, sqlclient.GetErrorNumber(err) != 0, sqlclient.IsCertificateError(err):
 			return response, err
 		case !o.Idempotent && !sqlclient.IsDialError(err):
 			return response, fmt.Errorf("the outcome is unknown, so check `transload status` before repeating the command: %w", err)
@@ -138,30 +138,30 @@ func (c *Client) WaitForLeader(ctx context.Context) (Status, error) {
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	type answer struct {
+	type response struct {
 		status Status
 		err    error
 	}
-	answers, returned := make(chan answer), make(chan struct{})
+	responses, returned := make(chan response), make(chan struct{})
 	defer close(returned)
 	var fallback *Status
 	var failures []error
 	// Answers may name further members, which are then asked too.
-	for askedCount, answerCount := 0, 0; ; answerCount++ {
+	for askedCount, responseCount := 0, 0; ; responseCount++ {
 		for _, endpoint := range c.listEndpoints()[askedCount:] {
 			askedCount++
 			go func() {
 				status, err := GetStatus.CallNode(ctx, endpoint, Empty{})
 				select {
-				case answers <- answer{status, err}:
+				case responses <- response{status, err}:
 				case <-returned:
 				}
 			}()
 		}
-		if answerCount == askedCount {
+		if responseCount == askedCount {
 			break
 		}
-		next := <-answers
+		next := <-responses
 		if next.err != nil {
 			failures = append(failures, next.err)
 			continue

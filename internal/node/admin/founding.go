@@ -45,7 +45,7 @@ func (c *Client) attemptFounding(ctx context.Context) (clusterID string, err err
 		return "", err
 	}
 	result, err := FoundCluster.CallLiveNode(ctx, c.getEndpoint(address), Empty{})
-	rejection, isRejection := errors.AsType[*RefusalError](err)
+	rejection, isRejection := errors.AsType[*RejectionError](err)
 	switch {
 	case isNodeUnavailable(err), isRejection && rejection.retry:
 		return "", foundingDelayError("a response: " + err.Error())

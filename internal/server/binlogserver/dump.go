@@ -162,14 +162,14 @@ func (s *stream) findFileByGTIDSet(state *statemachine.State) (index int, err er
 	if extra := replicaSet.FilterByUUID(log.serverUUID).Subtract(own); !extra.IsEmpty() {
 		return 0, newFatalError("Replica has more GTIDs than the source has, using the source's SERVER_UUID: '%.300s'", extra)
 	}
-	if missing := s.server.getPurgedGTIDSet(state).Subtract(replicaSet).Subtract(getTrailingUpstreamSet(state)); !missing.IsEmpty() {
+	if missing := s.server.getPurgedGTIDSet(state).Subtract(replicaSet).Subtract(getTrailingSourceSet(state)); !missing.IsEmpty() {
 		s.gapSet, s.lastNumberBeforeGap = missing, state.FindLastNumberBeforeGap(replicaSet)
 		if missing.Intersects(state.OwnGTIDSet()) || replicaSet.ContainsSet(buildOwnGTIDSet(log.serverUUID, s.lastNumberBeforeGap)) {
 			return 0, newPurgedError(missing)
 		}
 	} else if number := state.FindLastNumberBeforeGap(replicaSet); number > 0 && !replicaSet.Contains(gtid.GTID{Source: s.source, Number: number + 1}) {
 		// After a discard, only this record has the source's transactions since the rollback.
-		discarded, _ := state.GetLastUpstreamEnd()
+		discarded, _ := state.GetLastSourceEnd()
 		s.gapSet, s.lastNumberBeforeGap = discarded.Subtract(replicaSet).Subtract(state.OwnGTIDSet()), number
 	}
 	for i, candidate := range slices.Backward(log.files) {

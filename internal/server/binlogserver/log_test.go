@@ -337,12 +337,12 @@ func TestStreamEndsAtPurgedSuccessor(t *testing.T) {
 
 func TestUpstreamTransactionsCountAsPurged(t *testing.T) {
 	n := openNode(t, binlogserver.Options{}, 0)
-	upstream := gtid.NewSet(gtid.GTID{Source: gtid.Source{UUID: [16]byte{2}}, Number: 1})
-	streamed := &replica{onEvent: func([]byte) { n.apply(&logentry.Transaction{ResetGTIDs: &upstream}) }}
-	requireFatal(t, n.Dump(t.Context(), binlog.DumpRequest{GTIDSet: &gtid.Set{}}.AppendCommand(nil), streamed), upstream.String())
+	sourceGTIDSet := gtid.NewSet(gtid.GTID{Source: gtid.Source{UUID: [16]byte{2}}, Number: 1})
+	streamed := &replica{onEvent: func([]byte) { n.apply(&logentry.Transaction{ResetGTIDs: &sourceGTIDSet}) }}
+	requireFatal(t, n.Dump(t.Context(), binlog.DumpRequest{GTIDSet: &gtid.Set{}}.AppendCommand(nil), streamed), sourceGTIDSet.String())
 	n.applyUpTo(1)
-	require.Equal(t, upstream, n.PurgedGTIDSet())
-	require.Equal(t, []uint64{1}, n.requireEvents(binlog.DumpRequest{GTIDSet: &upstream}).listNumbers(t))
+	require.Equal(t, sourceGTIDSet, n.PurgedGTIDSet())
+	require.Equal(t, []uint64{1}, n.requireEvents(binlog.DumpRequest{GTIDSet: &sourceGTIDSet}).listNumbers(t))
 }
 
 func TestHeartbeatsCarryTheTruePositionUntilQuorumIsLost(t *testing.T) {

@@ -98,7 +98,7 @@ func (l *Log) Observe(t *logentry.Transaction, before, after *statemachine.State
 
 // canEncode reports whether a replica can repeat t from either its statement or its rows.
 func canEncode(t *logentry.Transaction, before *catalog.Catalog) bool {
-	if t.Binlog != nil && t.Binlog.FollowsUpstream {
+	if t.Binlog != nil && t.Binlog.FollowsSource {
 		return true
 	}
 	if t.Statement == nil {

@@ -29,7 +29,7 @@ type stream struct {
 	source          gtid.Source
 	// knownSet has the upstream transactions that the replica has, or that precede its request by position.
 	knownSet gtid.Set
-	// trailingSet is the part of getTrailingUpstreamSet that the replica lacks.
+	// trailingSet is the part of getTrailingSourceSet that the replica lacks.
 	trailingSet gtid.Set
 	// gapSet has other upstream transactions that the replica lacked at the start. They follow the own GTID lastNumberBeforeGap.
 	gapSet              gtid.Set
@@ -86,7 +86,7 @@ func (s *stream) run(ctx context.Context) error {
 		}
 		switch {
 		case s.position < status.size:
-			if err = s.checkUpstreamSet(false); err == nil {
+			if err = s.checkSourceSet(false); err == nil {
 				err = s.sendEvents(ctx, status.size)
 			}
 		case status.hasEnded:
@@ -94,7 +94,7 @@ func (s *stream) run(ctx context.Context) error {
 				err = s.sendFileStart()
 			}
 		case s.request.IsNonBlocking:
-			return s.checkUpstreamSet(true)
+			return s.checkSourceSet(true)
 		default:
 			err = s.waitForChange(ctx, status.changed)
 		}
@@ -121,8 +121,8 @@ func (s *stream) getFileStatus() (fileStatus, error) {
 	return status, log.flushBuffer()
 }
 
-// checkUpstreamSet ends a stream that would silently lack transactions applied from upstream since it began.
-func (s *stream) checkUpstreamSet(isAtEnd bool) error {
+// checkSourceSet ends a stream that would silently lack transactions applied from upstream since it began.
+func (s *stream) checkSourceSet(isAtEnd bool) error {
 	if !s.isAutoPositioned() && s.request.IsNonBlocking || !s.gapSet.IsEmpty() && !isAtEnd {
 		return nil
 	}
@@ -133,7 +133,7 @@ func (s *stream) checkUpstreamSet(isAtEnd bool) error {
 	}
 	// After a rollback, the upstream set also has the transactions of this binlog.
 	if missing = missing.Subtract(missing.FilterByUUID(s.source.UUID)); !isAtEnd {
-		s.trailingSet = missing.Intersect(getTrailingUpstreamSet(state))
+		s.trailingSet = missing.Intersect(getTrailingSourceSet(state))
 		missing = missing.Subtract(s.trailingSet)
 	}
 	if !missing.IsEmpty() {
@@ -142,11 +142,11 @@ func (s *stream) checkUpstreamSet(isAtEnd bool) error {
 	return nil
 }
 
-// getTrailingUpstreamSet returns the upstream transactions since a rollback. They follow the logged transactions that are in the upstream set,
+// getTrailingSourceSet returns the upstream transactions since a rollback. They follow the logged transactions that are in the upstream set,
 // and have no known order with the later ones.
-func getTrailingUpstreamSet(state *statemachine.State) gtid.Set {
-	previous, isRecorded := state.GetLastUpstreamEnd()
-	if !isRecorded || !state.Gate.Mode.AcceptsUpstream() {
+func getTrailingSourceSet(state *statemachine.State) gtid.Set {
+	previous, isRecorded := state.GetLastSourceEnd()
+	if !isRecorded || !state.AccessPolicy.Mode.AcceptsSource() {
 		return gtid.Set{}
 	}
 	return state.AppliedGTIDSet().Subtract(previous).Subtract(state.OwnGTIDSet())
@@ -218,10 +218,10 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 	if !s.gapSet.IsEmpty() && event.GTID.Number > s.lastNumberBeforeGap {
 		return false, newPurgedError(s.gapSet)
 	}
-	if !s.trailingSet.IsEmpty() && !s.server.getState().UpstreamGTIDSet().Contains(event.GTID) {
+	if !s.trailingSet.IsEmpty() && !s.server.getState().SourceGTIDSet().Contains(event.GTID) {
 		return false, newPurgedError(s.trailingSet)
 	}
-	if event.FollowsUpstream && !s.isAutoPositioned() {
+	if event.FollowsSource && !s.isAutoPositioned() {
 		return false, newFatalError("Cannot replicate because the source purged required binary logs: the binlog lacks the transactions "+
 			"that the cluster applied from its own source before position %d of '%s'. Copy the data again, or start at position %d",
 			s.position, s.fileName, s.position+int64(event.Length))
@@ -239,7 +239,7 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 // checkUnloggedChange ends the stream at the marker of a discard or a recopy. The old source passes, because the new rows are its own.
 func (s *stream) checkUnloggedChange(event *binlog.GTIDEvent) error {
 	isFirst := event.GTID.Number == 1
-	if !event.FollowsUpstream && !isFirst || s.replica.GetUser() == ReverseUser {
+	if !event.FollowsSource && !isFirst || s.replica.GetUser() == ReverseUser {
 		return nil
 	}
 	state := s.server.getState()
@@ -247,9 +247,9 @@ func (s *stream) checkUnloggedChange(event *binlog.GTIDEvent) error {
 	missing, mayLack := state.MayLackUnloggedChange(s.knownSet, event.GTID.Number)
 	const message = "Cannot replicate because the source purged required binary logs. %sThe cluster then discarded or recopied migrated tables. Copy the data again"
 	switch {
-	case !event.FollowsUpstream && lacksEarlyChange:
+	case !event.FollowsSource && lacksEarlyChange:
 		return newFatalError(message, "The data is from before the cluster's first transaction. ")
-	case !event.FollowsUpstream || !mayLack && !lacksEarlyChange:
+	case !event.FollowsSource || !mayLack && !lacksEarlyChange:
 		return nil
 	case !missing.IsEmpty():
 		return newPurgedError(missing)
@@ -308,7 +308,7 @@ func (s *stream) waitForChange(ctx context.Context, changed <-chan struct{}) err
 	if err := s.server.readIndex(ctx); err != nil {
 		return err
 	}
-	if err := s.checkUpstreamSet(true); err != nil || s.heartbeatPeriod == 0 {
+	if err := s.checkSourceSet(true); err != nil || s.heartbeatPeriod == 0 {
 		return err
 	}
 	return s.sendHeartbeat()

@@ -31,7 +31,7 @@ type transactionWriter struct {
 func (w *transactionWriter) writeTransaction() (err error) {
 	t := w.transaction
 	endNumber := w.id.Number + t.CountGTIDs()
-	if t.Statement != nil || t.Binlog == nil || t.Binlog.FollowsUpstream {
+	if t.Statement != nil || t.Binlog == nil || t.Binlog.FollowsSource {
 		w.beginGTID()
 	}
 	if t.Statement != nil {
@@ -42,8 +42,8 @@ func (w *transactionWriter) writeTransaction() (err error) {
 	case t.Binlog == nil && t.Statement == nil:
 		err = t.VisitRows(w.encodeRows)
 	case t.Binlog == nil:
-	case t.Binlog.FollowsUpstream:
-		w.encoder.MarkFollowsUpstream()
+	case t.Binlog.FollowsSource:
+		w.encoder.MarkFollowsSource()
 	default:
 		logged := logentry.Transaction{RowFiles: &logentry.RowFiles{VisitRows: func(visit func([]logentry.RowChange) error) error {
 			return t.VisitRows(func(rows []logentry.RowChange) error { return visit(omitIntermediateVersions(w.schema, rows)) })

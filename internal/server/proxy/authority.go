@@ -42,8 +42,8 @@ func (s *Session) CheckClusterRead(ctx context.Context, isForwarded bool) error 
 func convertFenceError(err error, found *effects, wasOpen, isOpen bool) error {
 	// The statements that continue after an implicit commit are among those with needsConfirmedRoute.
 	mayHaveCommitted := found.callsProcedure || found.executesByName || found.needsConfirmedRoute && (wasOpen || found.hasSeveralStatements) && !isOpen
-	refusal, hasNumber := sqlerror.As(err)
-	if !hasNumber || refusal.Number != sqlerror.OptionPrevents || !strings.Contains(refusal.Message, "read-only") || !mayHaveCommitted {
+	rejection, hasNumber := sqlerror.As(err)
+	if !hasNumber || rejection.Number != sqlerror.OptionPrevents || !strings.Contains(rejection.Message, "read-only") || !mayHaveCommitted {
 		return err
 	}
 	return &sqlerror.Error{Number: sqlerror.ErrorDuringCommit, SQLState: "40003",

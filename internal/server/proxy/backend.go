@@ -27,8 +27,8 @@ type Connection interface {
 	// SetLastStatementID makes the next COM_STMT_PREPARE assign the ID after id.
 	SetLastStatementID(id uint32)
 	GetStatusFlags() uint16
-	// GetObstacle names the state of the cluster's session that cannot move, other than a transaction, or returns "".
-	GetObstacle() string
+	// GetPinReason names the state of the cluster's session that cannot move, other than a transaction, or returns "".
+	GetPinReason() string
 	GetInventory() Inventory
 	// ResetSession discards all state of the cluster's session but its database.
 	ResetSession()

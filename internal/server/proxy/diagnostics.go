@@ -10,7 +10,7 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-const obstacleRowCounts = "a ROW_COUNT() or FOUND_ROWS() that the source cannot take over"
+const pinReasonRowCounts = "a ROW_COUNT() or FOUND_ROWS() that the source cannot take over"
 
 // RowCounts are ROW_COUNT() and FOUND_ROWS().
 type RowCounts struct{ RowCount, FoundRows int64 }

@@ -24,8 +24,8 @@ type effects struct {
 	text string
 	// digest is zero until a rehearsal needs it.
 	digest Digest
-	// isRehearsed says that the command has only statements that can be planned, which excludes those with passwords.
-	isRehearsed bool
+	// isShadowValidated says that the command has only statements that can be planned, which excludes those with passwords.
+	isShadowValidated bool
 	// database is the argument of USE, or empty.
 	database        string
 	systemVariables []string
@@ -65,13 +65,13 @@ func analyzeText(text string, mode lexer.Mode) (found effects) {
 	found.text = text
 	cursor := lexer.NewCursor(text, mode)
 	found.isKill, found.isAdmin, found.readsDiagnostics = cursor.Token.Is("KILL"), cursor.Token.Is("TRANSLOAD"), isDiagnosticsQuery(cursor)
-	found.control, found.isRehearsed = classifyControl(cursor), true
+	found.control, found.isShadowValidated = classifyControl(cursor), true
 	for isFirst := true; cursor.Token.Kind != lexer.End; isFirst = false {
 		if !isFirst {
 			found.hasSeveralStatements, found.control, found.isAdmin = true, controlOpaque, false
 		}
 		found.analyzePlacement(cursor)
-		found.isRehearsed = found.isRehearsed && (cursor.IsAt("SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH", "(", "TABLE", "VALUES", "CALL", "DO", "XA", "HANDLER") ||
+		found.isShadowValidated = found.isShadowValidated && (cursor.IsAt("SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH", "(", "TABLE", "VALUES", "CALL", "DO", "XA", "HANDLER") ||
 			cursor.Token.Is("SET") && !slices.ContainsFunc([]string{"PASSWORD", "ROLE", "DEFAULT"}, cursor.Peek().Is))
 		isSet := cursor.Token.Is("SET")
 		found.analyzeKeywords(cursor, mode)
@@ -82,8 +82,10 @@ func analyzeText(text string, mode lexer.Mode) (found effects) {
 	return found
 }
 
-// IsRehearsed reports whether a rehearsal covers the statements of text.
-func IsRehearsed(text string, mode lexer.Mode) bool { return analyzeText(text, mode).isRehearsed }
+// IsShadowValidated reports whether a rehearsal covers the statements of text.
+func IsShadowValidated(text string, mode lexer.Mode) bool {
+	return analyzeText(text, mode).isShadowValidated
+}
 
 // analyzePlacement decides how the route is confirmed for a statement on the cluster. The gate covers the writes of rows.
 func (e *effects) analyzePlacement(cursor lexer.Cursor) {

@@ -11,24 +11,24 @@ import (
 func TestTextShowsObstacles(t *testing.T) {
 	for text, expected := range map[string]string{
 		"SELECT 'LOCK TABLES t READ' /* GET_LOCK( */":                          "",
-		"DO 1; /*!40000 LOCK TABLES t READ */":                                 ObstacleTableLock,
+		"DO 1; /*!40000 LOCK TABLES t READ */":                                 PinReasonTableLock,
 		"LOCK TABLES t READ; START TRANSACTION":                                "",
-		"FLUSH TABLES WITH READ LOCK; BEGIN":                                   ObstacleTableLock,
-		"LOCK INSTANCE FOR BACKUP; UNLOCK TABLES":                              ObstacleTableLock,
-		"LOCK TABLES t READ; UNLOCK INSTANCE":                                  ObstacleTableLock,
+		"FLUSH TABLES WITH READ LOCK; BEGIN":                                   PinReasonTableLock,
+		"LOCK INSTANCE FOR BACKUP; UNLOCK TABLES":                              PinReasonTableLock,
+		"LOCK TABLES t READ; UNLOCK INSTANCE":                                  PinReasonTableLock,
 		"LOCK INSTANCE FOR BACKUP; UNLOCK INSTANCE":                            "",
-		"HANDLER t OPEN":                                                       ObstacleTableLock,
-		"create temporary table if not exists d.`t` (id INT)":                  ObstacleTemporaryTable,
+		"HANDLER t OPEN":                                                       PinReasonTableLock,
+		"create temporary table if not exists d.`t` (id INT)":                  PinReasonTemporaryTable,
 		"CREATE TEMPORARY TABLE d.t (id INT); DROP TABLE IF EXISTS other, `t`": "",
-		"SELECT GET_LOCK('a', 0), GET_LOCK('b', 0), RELEASE_LOCK('a')":         ObstacleNamedLock,
+		"SELECT GET_LOCK('a', 0), GET_LOCK('b', 0), RELEASE_LOCK('a')":         PinReasonNamedLock,
 		"SELECT GET_LOCK('a', 0), GET_LOCK('b', 0); DO RELEASE_ALL_LOCKS()":    "",
-		"SELECT GET_LOCK('a', 0); DO RELEASE_ALL_LOCKS(); DO GET_LOCK('b', 0)": ObstacleNamedLock,
+		"SELECT GET_LOCK('a', 0); DO RELEASE_ALL_LOCKS(); DO GET_LOCK('b', 0)": PinReasonNamedLock,
 		"CREATE TEMPORARY TABLE t (id INT); DROP TEMPORARY TABLES t":           "",
 		"PREPARE s FROM @text":                                                 "",
 	} {
 		var state trackedState
 		state.applyEffects(new(analyzeText(text, lexer.Mode{})), false)
-		assert.Equal(t, expected, state.findObstacle(false), text)
+		assert.Equal(t, expected, state.findPinReason(false), text)
 	}
 }
 
@@ -55,9 +55,9 @@ func TestExecutionGetsEarlierParameterTypes(t *testing.T) {
 
 func TestStatementsWithPasswordsAreNotSampled(t *testing.T) {
 	for _, text := range []string{"SET PASSWORD = 'p'", "SELECT 1; ALTER USER u IDENTIFIED BY 'p'", "CHANGE REPLICATION SOURCE TO SOURCE_PASSWORD = 'p'"} {
-		assert.False(t, IsRehearsed(text, lexer.Mode{}), text)
+		assert.False(t, IsShadowValidated(text, lexer.Mode{}), text)
 	}
-	assert.True(t, IsRehearsed("SET time_zone = '+01:00'; (SELECT 1);", lexer.Mode{}))
+	assert.True(t, IsShadowValidated("SET time_zone = '+01:00'; (SELECT 1);", lexer.Mode{}))
 }
 
 func TestTextWithoutAnEffectKeepsTheTrackedState(t *testing.T) {
@@ -74,5 +74,5 @@ func TestRenamedTemporaryTableIsLeftToTheInventory(t *testing.T) {
 	for _, text := range []string{"CREATE TEMPORARY TABLE a (id INT)", "ALTER TABLE a RENAME b"} {
 		state.applyEffects(new(analyzeText(text, lexer.Mode{})), false)
 	}
-	assert.Empty(t, state.findObstacle(true))
+	assert.Empty(t, state.findPinReason(true))
 }

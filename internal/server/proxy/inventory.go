@@ -12,15 +12,15 @@ const inspectionTimeout = 5 * time.Second
 
 // What keeps a session from moving.
 const (
-	ObstacleNamedLock       = "a named lock"
-	ObstacleTemporaryTable  = "a temporary table"
-	ObstacleNamedStatement  = "a PREPARE statement whose text or settings are unknown"
-	ObstacleUnknownState    = "state that the source does not report, because instruments or session tracking are disabled"
-	ObstacleVariableName    = "a user variable whose name the source does not report exactly"
-	obstacleRandomSeed      = "a seed of RAND()"
-	obstacleDroppedDatabase = "no database, which cannot be restored"
-	ObstacleTableLock       = "a table lock or HANDLER"
-	obstacleTransaction     = "a transaction that is older than the drain timeout"
+	PinReasonNamedLock       = "a named lock"
+	PinReasonTemporaryTable  = "a temporary table"
+	PinReasonNamedStatement  = "a PREPARE statement whose text or settings are unknown"
+	PinReasonUnknownState    = "state that the source does not report, because instruments or session tracking are disabled"
+	PinReasonVariableName    = "a user variable whose name the source does not report exactly"
+	pinReasonRandomSeed      = "a seed of RAND()"
+	pinReasonDroppedDatabase = "no database, which cannot be restored"
+	PinReasonTableLock       = "a table lock or HANDLER"
+	pinReasonTransaction     = "a transaction that is older than the drain timeout"
 )
 
 // Inventory lists the state of a session, including what stored programs have created.

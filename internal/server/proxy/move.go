@@ -45,7 +45,7 @@ func (s *Session) failMove(destination Side, cause error) error {
 	return s.endSession(fmt.Sprintf("The migration has moved to the %s, and this session cannot follow: %v", destination, cause))
 }
 
-func newObstacleError(obstacle string) error { return errors.New("it has " + obstacle) }
+func newPinReasonError(pinReason string) error { return errors.New("it has " + pinReason) }
 
 // checkSourceRoute ends a session on a source that the proxy no longer serves.
 func (s *Session) checkSourceRoute(route *Route) error {
@@ -135,13 +135,13 @@ func (s *Session) leaveFormerSide() {
 		s.publishSummary()
 		return s.side == Source
 	}
-	checkObstacles := func() (err error) {
+	checkPinReasons := func() (err error) {
 		if s.exported == nil {
 			_, err = s.readInventory()
 		}
 		return err
 	}
-	if runStep(checkObstacles) && (!s.proxy.getRoute().IsEnabled || poll.Sleep(s.ctx, idleExportDelay) == nil) {
+	if runStep(checkPinReasons) && (!s.proxy.getRoute().IsEnabled || poll.Sleep(s.ctx, idleExportDelay) == nil) {
 		runStep(func() error {
 			if s.side == Cluster { // Only the connection's own goroutine runs commands there.
 				return nil
@@ -155,17 +155,17 @@ func (s *Session) leaveFormerSide() {
 func (s *Session) readInventory() (inventory Inventory, err error) {
 	if s.side == Cluster {
 		inventory = s.connection.GetInventory()
-	} else if inventory.Obstacle = s.tracked.findObstacle(!s.source.isTransload); inventory.Obstacle == "" {
+	} else if inventory.Obstacle = s.tracked.findPinReason(!s.source.isTransload); inventory.Obstacle == "" {
 		inventory, err = s.inspectSource()
 	}
 	if s.inTransaction() {
-		inventory.Obstacle = cmp.Or(inventory.Obstacle, obstacleTransaction)
+		inventory.Obstacle = cmp.Or(inventory.Obstacle, pinReasonTransaction)
 	}
 	if len(inventory.NamedStatements) > len(inventory.NamedSettings) && s.tracked.hasStaleNamedStatements {
-		inventory.Obstacle = cmp.Or(inventory.Obstacle, ObstacleNamedStatement)
+		inventory.Obstacle = cmp.Or(inventory.Obstacle, PinReasonNamedStatement)
 	}
 	if inventory.Obstacle != "" {
-		err = newObstacleError(inventory.Obstacle)
+		err = newPinReasonError(inventory.Obstacle)
 	}
 	return inventory, err
 }

@@ -253,7 +253,7 @@ func (p *Proxy) endBlockers(blockers *Blockers) {
 			continue
 		}
 		if route := p.getRoute(); p.isHeld(route) && session.inTransaction() && session.getActivityAge() >= route.DrainTimeout && blockers.includes(session) {
-			_ = session.endSession("A cutover or rollback has begun, and this session has " + obstacleTransaction) // The next command gets the error.
+			_ = session.endSession("A cutover or rollback has begun, and this session has " + pinReasonTransaction) // The next command gets the error.
 		}
 		session.mutex.Unlock()
 	}

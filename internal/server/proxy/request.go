@@ -7,9 +7,9 @@ import (
 
 // Request is a call from the leader.
 type Request struct {
-	// RehearsalID, unless it is zero, asks for the status and for the samples of that rehearsal.
-	RehearsalID uint64        `json:"rehearsal_id,omitempty"`
-	Drain       *DrainRequest `json:"drain,omitempty"`
+	// ShadowValidationID, unless it is zero, asks for the status and for the samples of that rehearsal.
+	ShadowValidationID uint64        `json:"rehearsal_id,omitempty"`
+	Drain              *DrainRequest `json:"drain,omitempty"`
 	// ConfirmsRoute makes a success mean that the node has applied all that was committed before the call.
 	ConfirmsRoute bool `json:"confirms_route,omitempty"`
 	// UnblocksWrites follows a drain after which a node has reported Response.HasRunningWrite.
@@ -42,9 +42,9 @@ type Response struct {
 
 // HandleRequest answers the leader.
 func (p *Proxy) HandleRequest(ctx context.Context, request Request) (response Response, err error) {
-	if request.RehearsalID != 0 {
+	if request.ShadowValidationID != 0 {
 		response.Status = p.getStatus()
-		response.Samples, response.ExecutionCounts = p.takeSamples(request.RehearsalID)
+		response.Samples, response.ExecutionCounts = p.takeSamples(request.ShadowValidationID)
 		return response, nil
 	}
 	if request.ConfirmsRoute {

@@ -44,7 +44,7 @@ type Sample struct {
 
 // sampler collects the statements of a node for one rehearsal. A statement costs a lookup and an addition, unless it is sampled.
 type sampler struct {
-	rehearsalID uint64
+	shadowValidationID uint64
 	// entries maps a Digest to its *digestEntry.
 	entries    sync.Map
 	entryCount atomic.Int64
@@ -74,11 +74,11 @@ func (s *sampler) countExecution(digest Digest, canSample bool) bool {
 		entry.nextSampleAge.CompareAndSwap(dueAge, int64(age+min(max(age, minSampleInterval), maxSampleInterval)))
 }
 
-// takeSamples returns what the node has collected since the last call. A new rehearsalID starts over.
-func (p *Proxy) takeSamples(rehearsalID uint64) (samples []Sample, executionCounts map[Digest]uint64) {
+// takeSamples returns what the node has collected since the last call. A new shadowValidationID starts over.
+func (p *Proxy) takeSamples(shadowValidationID uint64) (samples []Sample, executionCounts map[Digest]uint64) {
 	current := p.sampler.Load()
-	if current == nil || current.rehearsalID != rehearsalID {
-		p.sampler.Store(&sampler{rehearsalID: rehearsalID, pending: make(chan Sample, maxPendingSamples)})
+	if current == nil || current.shadowValidationID != shadowValidationID {
+		p.sampler.Store(&sampler{shadowValidationID: shadowValidationID, pending: make(chan Sample, maxPendingSamples)})
 		return nil, nil
 	}
 	executionCounts = map[Digest]uint64{}
@@ -103,7 +103,7 @@ func (s *Session) sampleStatement(found *effects, statement *preparedStatement, 
 	current := s.proxy.sampler.Load()
 	canSample := len(execution) <= maxSampleSize && len(s.tracked.temporaryTables) == 0 &&
 		(statement == nil || !statement.hasLongData && statement.settings == nil && len(statement.text) <= maxSampleSize)
-	if current == nil || s.side != Source || !found.isRehearsed {
+	if current == nil || s.side != Source || !found.isShadowValidated {
 		return
 	}
 	if found.digest == 0 {

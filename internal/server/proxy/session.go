@@ -184,11 +184,11 @@ func (s *Session) publishSummary() {
 	current := summary{side: s.side}
 	switch {
 	case s.side == Cluster:
-		current.obstacle = s.connection.GetObstacle()
+		current.pinReason = s.connection.GetPinReason()
 	case s.source == nil || s.exported != nil:
 		current.side = s.proxy.getRoute().Side
 	default:
-		current.obstacle, current.needsInspection = s.tracked.findObstacle(!s.source.isTransload), !s.source.isTransload
+		current.pinReason, current.needsInspection = s.tracked.findPinReason(!s.source.isTransload), !s.source.isTransload
 	}
 	if s.source != nil {
 		current.sourceID = s.source.id
@@ -280,7 +280,7 @@ func (s *Session) beginCommand(ctx context.Context, found *effects) error {
 		}
 	}
 	if found.readsRowCount && s.tracked.hasLostRowCount || found.readsFoundRows && s.tracked.hasLostFoundRows {
-		return s.failMove(s.side, newObstacleError(obstacleRowCounts))
+		return s.failMove(s.side, newPinReasonError(pinReasonRowCounts))
 	}
 	// On the source, the saveParsingSettings of a later EXECUTE would replace the ROW_COUNT() of this command.
 	protectsRowCount := s.tracked.hasNamedStatements && s.side == Source && (found.writesRows || found.hasSelect) && !found.readsRowCount && !found.readsDiagnostics

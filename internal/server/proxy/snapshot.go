@@ -88,10 +88,10 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 	}
 	database, role, isTracked, zoneClass, sqlMode, characterSet := row[0], row[1], string(row[2]) == "1", string(row[3]), string(row[4]), string(row[5])
 	if zoneClass == zoneClassUnknown {
-		return nil, newObstacleError("the time zone SYSTEM, which is neither UTC nor the source's default")
+		return nil, newPinReasonError("the time zone SYSTEM, which is neither UTC nor the source's default")
 	}
 	if !isTracked {
-		return nil, newObstacleError(ObstacleUnknownState)
+		return nil, newPinReasonError(PinReasonUnknownState)
 	}
 	if !strings.HasPrefix(characterSet, "utf8") && !sqlvalue.IsASCII(fmt.Sprint(request.userVariables, request.namedStatements)) {
 		return nil, errors.New("it has a user variable name or PREPARE statement that is not ASCII, and character_set_client is " + characterSet)
@@ -138,7 +138,7 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 	if database != nil {
 		statements = append(statements, "USE "+catalog.QuoteIdentifier(string(database)))
 	} else if request.requiresDatabase {
-		return nil, newObstacleError(obstacleDroppedDatabase)
+		return nil, newPinReasonError(pinReasonDroppedDatabase)
 	}
 	if !sqlvalue.IsASCII(strings.Join(request.userVariables, "")) {
 		statements = append(statements, "SET character_set_client = utf8mb4")

@@ -45,8 +45,8 @@ func (s *Status) Add(other Status) {
 
 // summary is what a session publishes for the status after each command.
 type summary struct {
-	side     Side
-	obstacle string
+	side      Side
+	pinReason string
 	// sourceID is the connection ID on the source, or zero.
 	sourceID        uint32
 	needsInspection bool
@@ -61,15 +61,15 @@ func (p *Proxy) getStatus() (status Status) {
 		} else {
 			status.ClusterConnectionCount++
 		}
-		if published.obstacle == "" && published.needsInspection && route.IsEnabled {
+		if published.pinReason == "" && published.needsInspection && route.IsEnabled {
 			inventory, _ := p.inspector.getInventory(route.Inspector, published.sourceID, minimumTime) // The stream's status shows an unreachable source.
-			published.obstacle = inventory.Obstacle
+			published.pinReason = inventory.Obstacle
 		}
-		if published.obstacle == "" && session.getActivityAge() > route.DrainTimeout {
-			published.obstacle = obstacleTransaction
+		if published.pinReason == "" && session.getActivityAge() > route.DrainTimeout {
+			published.pinReason = pinReasonTransaction
 		}
-		if published.obstacle != "" && len(status.Unmovable) < maxListedConnections {
-			status.Unmovable = append(status.Unmovable, UnmovableConnection{session.login.Client, p.config.NodeAddress, published.obstacle})
+		if published.pinReason != "" && len(status.Unmovable) < maxListedConnections {
+			status.Unmovable = append(status.Unmovable, UnmovableConnection{session.login.Client, p.config.NodeAddress, published.pinReason})
 		}
 	}
 	return status

@@ -103,19 +103,19 @@ func (t *trackedState) hasRecentAcquisition(drainTimeout time.Duration) bool {
 	return (t.namedLockCount > 0 || len(t.temporaryTables) > 0) && time.Since(t.acquisitionTime) < drainTimeout/2
 }
 
-// findObstacle returns what cannot leave the source. isInspected leaves to the Inventory what that knows exactly.
-func (t *trackedState) findObstacle(isInspected bool) string {
+// findPinReason returns what cannot leave the source. isInspected leaves to the Inventory what that knows exactly.
+func (t *trackedState) findPinReason(isInspected bool) string {
 	switch {
 	case t.hasTableLocks || t.hasOtherLocks || t.hasInstanceLock:
-		return ObstacleTableLock
+		return PinReasonTableLock
 	case len(t.temporaryTables) > 0 && !t.mayHaveDroppedTables:
-		return ObstacleTemporaryTable
+		return PinReasonTemporaryTable
 	case t.hasLostParsingSettings:
-		return ObstacleNamedStatement
+		return PinReasonNamedStatement
 	case t.hasRandomSeed:
-		return obstacleRandomSeed
+		return pinReasonRandomSeed
 	case !isInspected && t.namedLockCount > 0:
-		return ObstacleNamedLock
+		return PinReasonNamedLock
 	}
 	return ""
 }

@@ -40,7 +40,7 @@ func (s SessionState) Encode() ([]byte, error) {
 func (s SessionState) BuildInventory(initialVariables map[string]string) Inventory {
 	inventory := Inventory{UserVariables: s.UserVariables, NamedStatements: s.NamedStatements, NamedSettings: s.NamedSettings, Obstacle: s.Obstacle}
 	if s.HasNextTransaction {
-		inventory.Obstacle = obstacleTransaction
+		inventory.Obstacle = pinReasonTransaction
 	}
 	for _, variables := range []map[string]string{s.SystemVariables, initialVariables} {
 		for name := range variables {

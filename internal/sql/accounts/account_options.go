@@ -36,7 +36,7 @@ func (p *parser) parseAccountOptions() (options []accountOption) {
 func (p *parser) parseRequire() accountOption {
 	requiresTLS := p.Accept("SSL")
 	if !requiresTLS && !p.Accept("NONE") {
-		p.refuse("client certificates (REQUIRE X509, CIPHER, ISSUER or SUBJECT)")
+		p.reject("client certificates (REQUIRE X509, CIPHER, ISSUER or SUBJECT)")
 	}
 	return func(account *Account) { account.RequiresTLS = requiresTLS }
 }

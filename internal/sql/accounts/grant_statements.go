@@ -59,24 +59,24 @@ func (p *parser) parsePrivilege(clause *privilegeClause) {
 		words = append(words, strings.ToUpper(p.Advance().Text))
 	}
 	name := strings.Join(words, " ")
-	position := slices.Index(privilegeNames, name)
+	index := slices.Index(privilegeNames, name)
 	switch {
 	case name == "USAGE":
 	case name == "ALL", name == "ALL PRIVILEGES":
 		clause.all = true
 	case name == "PROXY":
-		p.refuse("proxy users")
-	case position < 0 && len(words) == 1 && strings.Contains(name, "_"):
+		p.reject("proxy users")
+	case index < 0 && len(words) == 1 && strings.Contains(name, "_"):
 		clause.dynamic = append(clause.dynamic, name)
-	case position < 0:
+	case index < 0:
 		p.FailSyntax()
-	case Privilege(1<<position)&columnPrivileges != 0 && p.Accept("("):
+	case Privilege(1<<index)&columnPrivileges != 0 && p.Accept("("):
 		for _, column := range lexer.ParseList(&p.Cursor, p.parseIdentifier) {
-			clause.columns[strings.ToLower(column)] |= 1 << position
+			clause.columns[strings.ToLower(column)] |= 1 << index
 		}
 		p.Expect(")")
 	default:
-		clause.static |= 1 << position
+		clause.static |= 1 << index
 	}
 }
 
@@ -224,7 +224,7 @@ func (p *parser) parseGrant() {
 		clause.static |= GrantOption
 	}
 	if p.Accept("AS") {
-		p.refuse("GRANT ... AS")
+		p.reject("GRANT ... AS")
 	}
 	p.statement.apply = func(e *editor) error {
 		err := cmp.Or(e.checkGrantor(clause), e.checkObjectExists(clause))
@@ -290,8 +290,8 @@ func (e *editor) grantRoles(roles, names []Name, adminOption bool) error {
 				return sqlerror.New(sqlerror.RoleGrantedToItself, "User account %s is directly or indirectly granted to the role %s. The GRANT would create a loop", name.Quote(), role.Quote())
 			}
 			if err := e.update(name, newUnknownRoleError(name), func(account *Account) error {
-				if position := account.findRole(role); position >= 0 {
-					account.Roles[position].AdminOption = account.Roles[position].AdminOption || adminOption
+				if index := account.findRole(role); index >= 0 {
+					account.Roles[index].AdminOption = account.Roles[index].AdminOption || adminOption
 				} else {
 					account.Roles = append(account.Roles, RoleGrant{Role: role, AdminOption: adminOption})
 				}

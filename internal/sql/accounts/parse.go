@@ -108,7 +108,7 @@ func Parse(session Session, text string) (statement *Statement, remainder string
 	return nil, "", nil
 }
 
-func (p *parser) refuse(feature string) { p.Fail(sqlerror.NewUnsupported("%s", feature)) }
+func (p *parser) reject(feature string) { p.Fail(sqlerror.NewUnsupported("%s", feature)) }
 
 func (p *parser) parseIdentifier() string {
 	return p.ExpectKind(lexer.Word, lexer.QuotedIdentifier)

@@ -41,7 +41,7 @@ func (p *parser) parseShowGrants() {
 		includeRoles = name == p.session.Account
 	}
 	if p.Accept("USING") {
-		p.refuse("SHOW GRANTS ... USING")
+		p.reject("SHOW GRANTS ... USING")
 	}
 	p.statement.show = func(set *Set, actor *Access) (Listing, error) {
 		account, err := set.lookupVisible(name, actor, newNoGrantError(name))
@@ -220,14 +220,14 @@ func (a *Account) formatPrivileges(object Object) string {
 		return "ALL PRIVILEGES"
 	}
 	var parts []string
-	for position, name := range privilegeNames {
-		if privileges&(1<<position) != 0 {
+	for index, name := range privilegeNames {
+		if privileges&(1<<index) != 0 {
 			parts = append(parts, name)
 		}
 		var columns []string
 		for _, grant := range a.Grants {
 			if object.Level == TableLevel && grant.Level == ColumnLevel && grant.Database == object.Database &&
-				grant.Name == object.Name && grant.Privileges&(1<<position) != 0 {
+				grant.Name == object.Name && grant.Privileges&(1<<index) != 0 {
 				columns = append(columns, catalog.QuoteIdentifier(grant.Column))
 			}
 		}

@@ -38,12 +38,12 @@ func (p *parser) parseAuthentication(specification *userSpecification) {
 	if p.Accept("WITH") {
 		specification.plugin = strings.ToLower(p.parseIdentifierOrString())
 		if credentialFormats[specification.plugin] == nil {
-			p.refuse("the authentication plugin " + specification.plugin)
+			p.reject("the authentication plugin " + specification.plugin)
 		}
 	}
 	switch {
 	case p.Accept("BY", "RANDOM"):
-		p.refuse("RANDOM PASSWORD")
+		p.reject("RANDOM PASSWORD")
 	case p.Accept("BY"):
 		specification.password = p.ExpectKind(lexer.String)
 	case specification.plugin == "":
@@ -54,7 +54,7 @@ func (p *parser) parseAuthentication(specification *userSpecification) {
 		specification.hasOnlyPlugin = true
 	}
 	if p.Token.Is("AND") {
-		p.refuse("multifactor authentication")
+		p.reject("multifactor authentication")
 	}
 }
 

@@ -136,7 +136,7 @@ func (p *parser) parseSetPassword() {
 		specification.name = p.parseName()
 	}
 	if p.Accept("TO", "RANDOM") {
-		p.refuse("RANDOM PASSWORD")
+		p.reject("RANDOM PASSWORD")
 	}
 	p.Expect("=")
 	specification.password = p.ExpectKind(lexer.String)

@@ -88,8 +88,8 @@ type Reference struct {
 // Origin is the stored column that a result column shows unchanged.
 type Origin struct {
 	// Table is nil for a computed column.
-	Table    *catalog.Table
-	Position int
+	Table *catalog.Table
+	Index int
 }
 
 // Column describes a result column.
@@ -176,7 +176,7 @@ func Bind(ctx *expression.Context, environment Environment, database string, tre
 		case *ast.Delete:
 			b.Write = root.bindDelete(tree)
 		default:
-			refuse("this kind of statement")
+			reject("this kind of statement")
 		}
 	})
 }
@@ -188,7 +188,7 @@ func BindRowExpression(ctx *expression.Context, environment Environment, table *
 		reference := &Reference{Relation: Relation{Table: table}, Database: table.Database, Name: table.Name}
 		s.visible = newNamespace(s.bindStoredTable(&ast.Table{}, reference))
 		bound = plan.RowExpression{Value: s.bindScalar(tree), Columns: reference.scan.Output}
-		refuseIf(expression.HasSubquery(bound.Value), "a subquery in a table definition")
+		rejectIf(expression.HasSubquery(bound.Value), "a subquery in a table definition")
 	})
 	return bound, err
 }
@@ -206,5 +206,5 @@ func (b *binder) countNode() {
 func (b *binder) countExpandedNodes(count int) {
 	b.nodeCount += count
 	b.ExpandedNodeCount += count
-	refuseIf(b.ExpandedNodeCount > maxExpandedNodes, "so many columns, nested IN lists of rows, or nested references to views, common table expressions or aliases")
+	rejectIf(b.ExpandedNodeCount > maxExpandedNodes, "so many columns, nested IN lists of rows, or nested references to views, common table expressions or aliases")
 }

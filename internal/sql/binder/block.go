@@ -62,7 +62,7 @@ func (s scope) bindSelect(query *ast.Select, use queryUse) *block {
 	s.blockDepth++
 	defer func() { s.blockDepth-- }()
 	if s.blockDepth > maxBlockDepth {
-		refuse("more than " + strconv.Itoa(maxBlockDepth) + " nested queries, views or common table expressions")
+		reject("more than " + strconv.Itoa(maxBlockDepth) + " nested queries, views or common table expressions")
 	}
 	b := &block{
 		isQuery: true, hasGroupBy: len(query.GroupBy) > 0, hasRollup: query.Rollup, windows: query.Windows, isDistinct: query.Distinct,
@@ -87,7 +87,7 @@ func (s scope) bindSelect(query *ast.Select, use queryUse) *block {
 	b.checkRecursion(query)
 	b.checkVariableAccess(query, use)
 	if use.isResult {
-		b.refuseBitBranches()
+		b.rejectBitBranches()
 	}
 	if use.extendBlock != nil {
 		use.extendBlock(&s)

@@ -83,8 +83,8 @@ func (c *change) finish(selection *ast.RowSelection, ignoresErrors bool) *plan.C
 			}
 		}
 	}
-	refuseIf(result.CheckOption != nil && len(result.Targets) > 1, "CHECK OPTION in an UPDATE of several tables")
-	refuseIf(result.PartitionCheck != nil && len(result.Targets) > 1, "PARTITION selection in an UPDATE of several tables")
+	rejectIf(result.CheckOption != nil && len(result.Targets) > 1, "CHECK OPTION in an UPDATE of several tables")
+	rejectIf(result.PartitionCheck != nil && len(result.Targets) > 1, "PARTITION selection in an UPDATE of several tables")
 	return result
 }
 
@@ -103,16 +103,16 @@ func (s scope) bindUpdate(update *ast.Update) *plan.Change {
 			readsAssignedColumn = slices.ContainsFunc(assigned, func(earlier *column) bool { return read.Contains(earlier.value.(*plan.Column).ID) })
 		}
 		assigned = append(assigned, stored)
-		c.assignments[stored.table] = append(c.assignments[stored.table], plan.Assignment{Position: stored.Origin.Position, Value: value})
+		c.assignments[stored.table] = append(c.assignments[stored.table], plan.Assignment{ColumnIndex: stored.Origin.Index, Value: value})
 	}
-	refuseIf(c.hasSeveralTables && c.block.accessesVariables, unorderedAssignment)
+	rejectIf(c.hasSeveralTables && c.block.accessesVariables, unorderedAssignment)
 	rejectKeyUpdateConflict(assigned)
 	// MySQL gives the old or the new value, depending on its join order.
-	refuseIf(readsAssignedColumn && c.hasSeveralTables, "a value that reads a column assigned earlier in an UPDATE of several tables")
+	rejectIf(readsAssignedColumn && c.hasSeveralTables, "a value that reads a column assigned earlier in an UPDATE of several tables")
 	result := c.finish(&update.RowSelection, update.Ignores)
 	if readsAssignedColumn {
 		prediction := predictBuffering(result)
-		refuseIf(prediction == bufferedBySomePlans,
+		rejectIf(prediction == bufferedBySomePlans,
 			"a value that reads a column assigned earlier in this UPDATE with a subquery; assign it first for the old value, or add ORDER BY for the new one")
 		for i := range result.Targets[0].Assignments {
 			result.Targets[0].Assignments[i].IsBuffered = prediction == alwaysBuffered
@@ -124,7 +124,7 @@ func (s scope) bindUpdate(update *ast.Update) *plan.Change {
 // rejectKeyUpdateConflict rejects an assignment to the primary key of a table that is also updated under another alias.
 func rejectKeyUpdateConflict(assigned []*column) {
 	for _, key := range assigned {
-		if !slices.ContainsFunc(key.Origin.Table.Primary.Parts, func(part catalog.IndexPart) bool { return part.Column == key.Origin.Position }) {
+		if !slices.ContainsFunc(key.Origin.Table.Primary.Parts, func(part catalog.IndexPart) bool { return part.Column == key.Origin.Index }) {
 			continue
 		}
 		for _, other := range assigned {

@@ -42,8 +42,8 @@ func (s scope) defineCommonTables(with *ast.With, use queryUse) scope {
 	return s
 }
 
-// refuseCommonTables returns a scope that refuses names, which an earlier operand defines. MySQL lets them reach some later operands.
-func (s scope) refuseCommonTables(names []string) scope {
+// rejectCommonTables returns a scope that refuses names, which an earlier operand defines. MySQL lets them reach some later operands.
+func (s scope) rejectCommonTables(names []string) scope {
 	for _, name := range names {
 		s.commonTables = &commonTable{name: name, previous: s.commonTables}
 	}
@@ -53,7 +53,7 @@ func (s scope) refuseCommonTables(names []string) scope {
 func (s *scope) findCommonTable(name ast.Name) *commonTable {
 	for link := s.commonTables; link != nil && name.Database == ""; link = link.previous {
 		if link.name == name.Name {
-			refuseIf(link.syntax == nil, "the name of a common table expression of an earlier operand")
+			rejectIf(link.syntax == nil, "the name of a common table expression of an earlier operand")
 			return link
 		}
 	}

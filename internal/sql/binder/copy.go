@@ -13,8 +13,8 @@ import (
 // choosingFunctions return one of their arguments.
 var choosingFunctions = []string{"any_value", "case", "case of", "coalesce", "greatest", "if", "ifnull", "least"}
 
-// refuseTextConversion refuses a value that MySQL may store through its text, if that gives another result than its type does.
-func refuseTextConversion(value plan.Expression, target *catalog.Column) {
+// rejectTextConversion refuses a value that MySQL may store through its text, if that gives another result than its type does.
+func rejectTextConversion(value plan.Expression, target *catalog.Column) {
 	from, to := value.Type().Kind, target.Type.Kind
 	if !from.IsTemporal() && from != catalog.KindJSON {
 		return
@@ -23,14 +23,14 @@ func refuseTextConversion(value plan.Expression, target *catalog.Column) {
 	case *expression.Constant, *expression.Parameter:
 		return
 	case *expression.Subquery:
-		refuseIf(from == catalog.KindDate && to == catalog.KindTime, "storing the DATE of a subquery in a TIME column without CAST")
+		rejectIf(from == catalog.KindDate && to == catalog.KindTime, "storing the DATE of a subquery in a TIME column without CAST")
 	case *expression.Call:
 		if !slices.Contains(choosingFunctions, value.Name) {
 			return
 		}
 	}
 	if from.IsTemporal() && to.IsNumeric() || to.IsTemporal() && from != to && (from == catalog.KindJSON || from == catalog.KindTime) {
-		refuse(fmt.Sprintf("storing this computed %s in the %s column '%s' without CAST", from, to, target.Name))
+		reject(fmt.Sprintf("storing this computed %s in the %s column '%s' without CAST", from, to, target.Name))
 	}
 }
 
@@ -73,9 +73,9 @@ func (b *binder) convertCopiedColumns(source relation, targets []*column) plan.N
 	for i, target := range targets {
 		switch {
 		case source.block == nil || source.block.hasRollup:
-			refuseTextConversion(values[i], target.definition)
+			rejectTextConversion(values[i], target.definition)
 		case source.columns[i].Origin.Table == nil:
-			refuseTextConversion(source.block.items[i].value, target.definition)
+			rejectTextConversion(source.block.items[i].value, target.definition)
 		default:
 			values[i] = b.convertCopiedValue(values[i], target.definition)
 		}

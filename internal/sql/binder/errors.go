@@ -24,11 +24,11 @@ func must[T any](result T, err error) T {
 	return result
 }
 
-func refuse(feature string) { panic(failure{sqlerror.NewUnsupported("%s", feature)}) }
+func reject(feature string) { panic(failure{sqlerror.NewUnsupported("%s", feature)}) }
 
-func refuseIf(condition bool, feature string) {
+func rejectIf(condition bool, feature string) {
 	if condition {
-		refuse(feature)
+		reject(feature)
 	}
 }
 

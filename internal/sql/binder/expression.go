@@ -47,7 +47,7 @@ func (s *scope) bindExpression(e ast.Expression) plan.Expression {
 	case *ast.InsertedValue:
 		return s.bindInsertedValue(e.Column)
 	default:
-		refuse(e.(*ast.Unsupported).Feature)
+		reject(e.(*ast.Unsupported).Feature)
 		return nil
 	}
 }
@@ -179,9 +179,9 @@ func (s *scope) bindDefault(e *ast.Default) plan.Expression {
 	}
 	found := s.visible.requireColumn(e.Column, s.clause)
 	definition := found.definition
-	refuseIf(definition == nil || definition.Default == nil || definition.Default.CurrentTimestamp || found.table.isNullSupplied,
+	rejectIf(definition == nil || definition.Default == nil || definition.Default.CurrentTimestamp || found.table.isNullSupplied,
 		"DEFAULT(column) for a column without a constant default")
-	refuseIf(definition.Type.Kind == catalog.KindTimestamp && definition.Default.Value != nil, "DEFAULT(column) for a TIMESTAMP column")
+	rejectIf(definition.Type.Kind == catalog.KindTimestamp && definition.Default.Value != nil, "DEFAULT(column) for a TIMESTAMP column")
 	if definition.Default.Expression != "" {
 		fail(sqlerror.DefaultAsValueGenerated, "DEFAULT function cannot be used with default value expressions")
 	}

@@ -148,7 +148,7 @@ func (d *dependencies) applyKeys(scan *plan.Scan) {
 }
 
 func (d *dependencies) applyGeneratedColumns(scan *plan.Scan) {
-	for position, stored := range scan.Table.Columns {
+	for columnIndex, stored := range scan.Table.Columns {
 		if stored.Generated == nil {
 			continue
 		}
@@ -160,7 +160,7 @@ func (d *dependencies) applyGeneratedColumns(scan *plan.Scan) {
 			}
 		}
 		if isDetermined {
-			d.add(scan.Output[position])
+			d.add(scan.Output[columnIndex])
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (s scope) bindGroupBy(keys []ast.Expression, use queryUse) {
 		if selected.column != nil {
 			b.groupedColumns = append(b.groupedColumns, selected.column)
 		}
-		refuseIf(b.hasRollup && (expression.IsConstant(selected.value) || findExpression(plan.ListValues(b.keys), selected.value) >= 0),
+		rejectIf(b.hasRollup && (expression.IsConstant(selected.value) || findExpression(plan.ListValues(b.keys), selected.value) >= 0),
 			"ROLLUP of a repeated key or a constant")
 		b.keys = append(b.keys, s.defineGroupKey(selected, use))
 	}

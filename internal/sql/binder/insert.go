@@ -63,7 +63,7 @@ func (i *insertion) listTargetColumns() (listed []*column) {
 	}
 	return slices.DeleteFunc(slices.Clone(i.destination.columns), func(c *column) bool {
 		// MySQL 8.4 does not evaluate that default.
-		refuseIf(c.isInvisible() && c.definition.Default != nil && c.definition.Default.Expression != "",
+		rejectIf(c.isInvisible() && c.definition.Default != nil && c.definition.Default.Expression != "",
 			"INSERT without a column list into a table with an invisible column that has a default expression")
 		return c.isInvisible()
 	})
@@ -90,7 +90,7 @@ func (i *insertion) bindColumnList() {
 		if index > 0 && stored.table != base {
 			destination.failSeveralBaseTables()
 		}
-		base, i.stored, i.result.Positions = stored.table, append(i.stored, stored), append(i.result.Positions, stored.Origin.Position)
+		base, i.stored, i.result.ColumnIndexes = stored.table, append(i.stored, stored), append(i.result.ColumnIndexes, stored.Origin.Index)
 	}
 	i.scan, i.result.PartitionCheck = base.getScan(), newPartitionCheck(base)
 	destination.visitWritePath(func(current *table) {
@@ -129,8 +129,8 @@ func (i *insertion) bindRows() {
 // recordNewRowReads sets result.NewRow if value reads a column of its own row.
 func (i *insertion) recordNewRowReads(value plan.Expression) {
 	for _, id := range expression.ListColumns(value) {
-		position := i.scan.FindPosition(id)
-		refuseIf(position < 0 || i.scan.Table.Columns[position].Generated != nil || expression.HasSubquery(value),
+		columnIndex := i.scan.FindColumnIndex(id)
+		rejectIf(columnIndex < 0 || i.scan.Table.Columns[columnIndex].Generated != nil || expression.HasSubquery(value),
 			"a value in INSERT that reads a generated column, or a column together with a subquery")
 		i.result.NewRow = i.scan.Output
 	}
@@ -142,7 +142,7 @@ func (i *insertion) bindSource() {
 	}
 	i.rejectSubqueryOn(i.References, i.destination, i.scan.Table, writeInsert)
 	limit, hiddenCount := i.syntax.Query.GetClauses().Limit, 0
-	refuseIf(i.assignedVariables != nil && limit != nil && limit.Offset != nil, "an assignment to a user variable in INSERT with OFFSET")
+	rejectIf(i.assignedVariables != nil && limit != nil && limit.Offset != nil, "an assignment to a user variable in INSERT with OFFSET")
 	source := i.bindQuery(i.syntax.Query, queryUse{isOutermost: true, isEvaluatedOnce: true, extendBlock: func(source *scope) {
 		if !source.block.isGrouped() {
 			i.bindUpsert(source.visible)

@@ -128,7 +128,7 @@ func (o joinOperand) markNullSupplied() {
 	// MySQL loses the row of INTERSECT ALL there if the first operand has at most one.
 	plan.VisitNodes(o.node, func(node plan.Node) {
 		operation, isOperation := node.(*plan.SetOperation)
-		refuseIf(isOperation && operation.Operator == plan.Intersect && !operation.IsDistinct, "INTERSECT ALL in the nullable operand of an outer join")
+		rejectIf(isOperation && operation.Operator == plan.Intersect && !operation.IsDistinct, "INTERSECT ALL in the nullable operand of an outer join")
 	})
 }
 

@@ -68,7 +68,7 @@ func (b *binder) bindJSONFallback(target *expression.JSONTableColumn, node ast.J
 	}
 	document, syntaxError := b.ctx.ParseJSON(newString(node.Default.Value, catalog.CollationDefault))
 	value, err := target.Convert(b.ctx.State, document.GetRoot(&b.ctx.Environment.Context))
-	refuseIf(node.Default.Kind != ast.LiteralString || syntaxError != nil || err != nil,
+	rejectIf(node.Default.Kind != ast.LiteralString || syntaxError != nil || err != nil,
 		"a DEFAULT of the JSON_TABLE column '"+target.Name+"' that is not JSON text of the column's type")
 	return expression.JSONTableFallback{Value: value}
 }

@@ -40,7 +40,7 @@ func (s *scope) findKeyItem(key ast.Expression) *item {
 		return nil
 	}
 	// MySQL also finds the column of an outer view by its name in the view's table.
-	refuseIf(s.clause == clauseGroup && name.Table.Name == "" && slices.ContainsFunc(s.block.items, func(other *item) bool {
+	rejectIf(s.clause == clauseGroup && name.Table.Name == "" && slices.ContainsFunc(s.block.items, func(other *item) bool {
 		source, isColumn := other.value.(*plan.Column)
 		return isColumn && s.block.showsOuterColumn(other) && other.column.merge == mergedColumn &&
 			strings.EqualFold(source.Name, name.Name) && !other.column.matches(name)
@@ -66,7 +66,7 @@ func (s *scope) groupsByColumn(name *ast.ColumnName, selected *item) bool {
 		matches = appendMatches(matches, candidate.columns, name)
 	}
 	showsOuterColumn := s.block.showsOuterColumn(selected)
-	refuseIf(len(matches) > 1 && showsOuterColumn, ambiguousGroupKey)
+	rejectIf(len(matches) > 1 && showsOuterColumn, ambiguousGroupKey)
 	if len(matches) != 1 || matches[0] == selected.column {
 		return false
 	}
@@ -75,7 +75,7 @@ func (s *scope) groupsByColumn(name *ast.ColumnName, selected *item) bool {
 	}
 	// MySQL prefers the alias of a column of a merged table, depending on the other aliases of that column and on the kind of statement.
 	isRepeated := slices.ContainsFunc(s.block.items, func(other *item) bool { return other != selected && other.column == selected.column })
-	refuseIf(isRepeated || showsOuterColumn || s.changesRows, ambiguousGroupKey)
+	rejectIf(isRepeated || showsOuterColumn || s.changesRows, ambiguousGroupKey)
 	return false
 }
 

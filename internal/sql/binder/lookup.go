@@ -86,7 +86,7 @@ func (c *column) listUsableIndexes() []*catalog.Index {
 }
 
 func (c *column) isIndexPart(part catalog.IndexPart) bool {
-	return part.Expression == "" && part.Column == c.Origin.Position
+	return part.Expression == "" && part.Column == c.Origin.Index
 }
 
 // isSearchable reports whether an index has key after parts that the conditions restrict to single values.

@@ -209,6 +209,6 @@ func failAmbiguous(name *ast.ColumnName, position clause) {
 }
 
 func failUnknown(name *ast.ColumnName, position clause) {
-	refuseIf(strings.EqualFold(name.Name, "_rowid"), "_rowid")
+	rejectIf(strings.EqualFold(name.Name, "_rowid"), "_rowid")
 	fail(sqlerror.UnknownColumn, "Unknown column '%s' in '%s'", formatColumnName(name), position)
 }

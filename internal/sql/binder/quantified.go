@@ -12,7 +12,7 @@ import (
 
 func (s *scope) bindQuantified(e *ast.Quantified) plan.Expression {
 	left, tested := s.bindTestedOperand(e.Left)
-	refuseIf(hasLimit(e.Query), "LIMIT & IN/ALL/ANY/SOME subquery") // as MySQL does
+	rejectIf(hasLimit(e.Query), "LIMIT & IN/ALL/ANY/SOME subquery") // as MySQL does
 	result, test := s.bindNestedQuery(e.Query, queryUse{isPredicate: true}), memberTest{comparison: expression.Comparison(e.Operator)}
 	if value := findLoneValue(result.block); value != nil {
 		if comparesLoneValueExactly(left, value) {
@@ -21,11 +21,11 @@ func (s *scope) bindQuantified(e *ast.Quantified) plan.Expression {
 		return must(expression.NewComparison(s.ctx, test.comparison, left, value))
 	}
 	// MySQL compares a number with the first or last of the strings in the order of their collation.
-	refuseIf(test.comparison.Swap() != test.comparison && left.Type().IsNumber() && result.columns[0].Type.Kind.IsString(),
+	rejectIf(test.comparison.Swap() != test.comparison && left.Type().IsNumber() && result.columns[0].Type.Kind.IsString(),
 		"ANY or ALL that orders a number and the strings of a subquery")
-	refuseIf(test.comparison.Swap() != test.comparison && left.Type().Class() == sqlvalue.ClassDateTime && result.columns[0].Type.Kind == catalog.KindTime,
+	rejectIf(test.comparison.Swap() != test.comparison && left.Type().Class() == sqlvalue.ClassDateTime && result.columns[0].Type.Kind == catalog.KindTime,
 		"ANY or ALL that orders a date and the TIME values of a subquery")
-	refuseIf(test.comparison.Swap() != test.comparison && left.Type().IsNumber() &&
+	rejectIf(test.comparison.Swap() != test.comparison && left.Type().IsNumber() &&
 		(result.columns[0].Type.Kind == catalog.KindEnum || result.columns[0].Type.Kind == catalog.KindSet),
 		"ANY or ALL that orders a number and the ENUM or SET values of a subquery; add 0 to the column")
 	if test.comparison.Swap() != test.comparison && (s.clause == clauseWhere || s.clause == clauseOn) && isLogicalTerm(s.conjunct, e) {

@@ -104,7 +104,7 @@ func (s *scope) bindRowCount(count ast.Expression) plan.Expression {
 }
 
 func (s scope) bindValues(query *ast.Values, use queryUse) relation {
-	refuseIf(len(query.OrderBy) > 0, "ORDER BY after VALUES, which MySQL ignores")
+	rejectIf(len(query.OrderBy) > 0, "ORDER BY after VALUES, which MySQL ignores")
 	s.block, s.clause, s.visible = &block{}, clauseSelect, namespace{}
 	node, columns := &plan.Values{Rows: make([][]plan.Expression, len(query.Rows))}, make([]Column, len(query.Rows[0]))
 	for rowIndex, row := range query.Rows {
@@ -124,7 +124,7 @@ func (s scope) bindValues(query *ast.Values, use queryUse) relation {
 		}
 	}
 	// MySQL sends the values of an outermost VALUES in their own types.
-	refuseIf(use.isResult && slices.ContainsFunc(node.Rows, func(row []plan.Expression) bool { return !slices.EqualFunc(row, columns, hasSameText) }),
+	rejectIf(use.isResult && slices.ContainsFunc(node.Rows, func(row []plan.Expression) bool { return !slices.EqualFunc(row, columns, hasSameText) }),
 		"a VALUES statement whose column has values of several types")
 	node.Output = s.allocateColumns(columns)
 	return relation{node: node, columns: columns}

@@ -36,7 +36,7 @@ func listUnionOperands(union *ast.SetOperation) (operands []unionOperand) {
 
 func (s scope) bindRecursion(definition *ast.CommonTable) relation {
 	// MySQL ignores such a reference if the nested definition is unused.
-	refuseIf(containsNode(definition.Query, func(query ast.QueryExpression) bool {
+	rejectIf(containsNode(definition.Query, func(query ast.QueryExpression) bool {
 		with := query.GetClauses().With
 		return with != nil && readsTable(query, definition.Name) &&
 			slices.ContainsFunc(with.Tables, func(nested *ast.CommonTable) bool { return readsTable(nested.Query, definition.Name) })
@@ -45,7 +45,7 @@ func (s scope) bindRecursion(definition *ast.CommonTable) relation {
 	if !isOperation || union.Operator != ast.Union {
 		fail(sqlerror.CTERecursiveRequiresUnion, "Recursive Common Table Expression '%s' should contain a UNION", definition.Name)
 	}
-	refuseIf(len(union.OrderBy) > 0, "ORDER BY over UNION in recursive Common Table Expression")
+	rejectIf(len(union.OrderBy) > 0, "ORDER BY over UNION in recursive Common Table Expression")
 	operands := listUnionOperands(union)
 	isSeed := func(operand unionOperand) bool { return !readsTable(operand.query, definition.Name) }
 	seedCount := slices.IndexFunc(operands, func(operand unionOperand) bool { return !isSeed(operand) })
@@ -58,7 +58,7 @@ func (s scope) bindRecursion(definition *ast.CommonTable) relation {
 			fail(sqlerror.CTERecursiveNotUnion, "Recursive table reference in EXCEPT or INTERSECT operand is not allowed.")
 		}
 	}
-	refuseIf(union.All && slices.ContainsFunc(operands[seedCount:], func(operand unionOperand) bool { return operand.isDistinct }),
+	rejectIf(union.All && slices.ContainsFunc(operands[seedCount:], func(operand unionOperand) bool { return operand.isDistinct }),
 		"recursive query blocks with UNION DISTINCT then UNION ALL, in recursive Common Table Expression")
 
 	s = s.defineCommonTables(union.With, queryUse{})
@@ -114,6 +114,6 @@ func (b *block) checkRecursion(query *ast.Select) {
 		fail(sqlerror.CTERecursiveForbidsAggregation, "Recursive Common Table Expression '%s' can contain neither aggregation nor window functions in recursive query block",
 			b.recursion.name)
 	}
-	refuseIf(query.Distinct || len(query.OrderBy) > 0 || query.Limit != nil,
+	rejectIf(query.Distinct || len(query.OrderBy) > 0 || query.Limit != nil,
 		"ORDER BY / LIMIT / SELECT DISTINCT in recursive query block of Common Table Expression")
 }

@@ -190,7 +190,7 @@ func (b *block) findItem(name *ast.ColumnName, position clause) *item {
 // readItem returns an expression, at s, with the value of an item of the block of level.
 func (s *scope) readItem(level *scope, selected *item) plan.Expression {
 	if selected.value == nil {
-		refuseIf(s.clause == clauseWindow, "the alias of a later select item in a window")
+		rejectIf(s.clause == clauseWindow, "the alias of a later select item in a window")
 		fail(sqlerror.IllegalReference, "Reference '%s' not supported (forward reference in item list)", selected.name)
 	}
 	selected.recordReads()
@@ -202,7 +202,7 @@ func (s *scope) readItem(level *scope, selected *item) plan.Expression {
 		fail(sqlerror.IllegalReference, "Reference '%s' not supported (reference to group function)", selected.name)
 	}
 	// MySQL reads the value of the previous group.
-	refuseIf(level.clause == clauseSelect && b.hasGroupBy && selected.reads(b.aggregateColumns), "the alias of an aggregate in a subquery of the select list")
+	rejectIf(level.clause == clauseSelect && b.hasGroupBy && selected.reads(b.aggregateColumns), "the alias of an aggregate in a subquery of the select list")
 	s.countExpandedNodes(selected.nodeCount)
 	// A subquery reads the result of a grouped or distinct item, and not its operands, which the result need not determine.
 	readsResult := level != s && selected.column == nil && (b.hasGroupBy || b.isDistinct) && !expression.IsConstant(selected.value) && !s.isInAggregateOf(level)
@@ -217,17 +217,17 @@ func (s *scope) readItem(level *scope, selected *item) plan.Expression {
 	case selected.reads(b.windowColumns):
 		return s.computeEarly(selected, beforeSort)
 	}
-	refuseIf(isVolatile && level.clause == clauseSelect, "the alias of a random value or stored function in a subquery of the select list")
+	rejectIf(isVolatile && level.clause == clauseSelect, "the alias of a random value or stored function in a subquery of the select list")
 	return s.computeEarly(selected, beforeWindows)
 }
 
 // computeEarly makes the block compute selected only once, at the stage latest or before it, and returns the column with the result.
 func (b *binder) computeEarly(selected *item, latest stage) *plan.Column {
-	refuseIf(expression.AssignsVariables(selected.value), unorderedAssignment)
+	rejectIf(expression.AssignsVariables(selected.value), unorderedAssignment)
 	if selected.computed == nil {
 		selected.computed, selected.stage = b.Allocator.NewColumn(selected.name, selected.value.Type()), latest
 	}
-	refuseIf(selected.stage == asGroupKey && latest == beforeGrouping, "the alias of a random group key in an aggregate or in another key")
+	rejectIf(selected.stage == asGroupKey && latest == beforeGrouping, "the alias of a random group key in an aggregate or in another key")
 	selected.stage = min(selected.stage, latest)
 	return selected.computed
 }
@@ -262,14 +262,14 @@ func (b *block) describeItems() []Column {
 	return columns
 }
 
-// refuseBitBranches refuses the result columns that choose a BIT and that MySQL sends in the form of another type: the bytes of the
+// rejectBitBranches refuses the result columns that choose a BIT and that MySQL sends in the form of another type: the bytes of the
 // BIT for a number, or after a temporary table its digits for a BIT.
-func (b *block) refuseBitBranches() {
+func (b *block) rejectBitBranches() {
 	mayBeStored := b.isDistinct || b.hasGroupBy || len(b.windowCalls) > 0
 	for _, selected := range b.items {
 		if call, isCall := selected.value.(*expression.Call); isCall && mayBeStored == (call.Type().Kind == catalog.KindBit) {
 			for index, operand := range call.Operands() {
-				refuseIf(operand.Type().Kind == catalog.KindBit && isBranch(call, index), "IF, CASE or NULLIF of a BIT as this result column; add 0 to the BIT")
+				rejectIf(operand.Type().Kind == catalog.KindBit && isBranch(call, index), "IF, CASE or NULLIF of a BIT as this result column; add 0 to the BIT")
 			}
 		}
 	}

@@ -57,7 +57,7 @@ func predictIndexBuffering(target plan.Target, conditions []plan.Expression) buf
 	table := target.Scan.Table
 	isChanged := func(part catalog.IndexPart) bool {
 		return part.Expression == "" && (table.Columns[part.Column].OnUpdateCurrentTimestamp ||
-			slices.ContainsFunc(target.Assignments, func(a plan.Assignment) bool { return a.Position == part.Column }))
+			slices.ContainsFunc(target.Assignments, func(a plan.Assignment) bool { return a.ColumnIndex == part.Column }))
 	}
 	if slices.ContainsFunc(table.Primary.Parts, isChanged) {
 		return alwaysBuffered

@@ -60,7 +60,7 @@ func (b *block) storesGroups() bool {
 	group := plan.Group{Aggregates: b.aggregates, IsBigResult: b.isBigResult}
 	return b.hasGroupBy && !b.hasRollup && !group.IsSortedInMySQL() && !slices.ContainsFunc(b.groupedColumns, func(key *column) bool {
 		return key.Origin.Table != nil && slices.ContainsFunc(key.Origin.Table.ListUserIndexes(), func(index *catalog.Index) bool {
-			return index.HasColumn(key.Origin.Position)
+			return index.HasColumn(key.Origin.Index)
 		})
 	})
 }

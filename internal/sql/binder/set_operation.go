@@ -17,7 +17,7 @@ func (s scope) bindSetOperation(operation *ast.SetOperation, use queryUse) relat
 	operandUse := queryUse{isOperand: true, isPredicate: use.isPredicate && operation.Operator == ast.Union}
 	nameCount := len(s.operandTableNames)
 	left := s.bindQuery(operation.Left, operandUse)
-	right := s.refuseCommonTables(s.operandTableNames[nameCount:]).bindQuery(operation.Right, operandUse)
+	right := s.rejectCommonTables(s.operandTableNames[nameCount:]).bindQuery(operation.Right, operandUse)
 	return s.combineRelations(setOperators[operation.Operator], !operation.All, left, right)
 }
 
@@ -77,9 +77,9 @@ func (b *binder) mergeColumnTypes(first, second *sqlvalue.Type) *sqlvalue.Type {
 			t.Kind, t.Length = catalog.KindBinary, max(first.GetMaxSize(), second.GetMaxSize())
 		})
 	case dependsOnWidth(first, second) || dependsOnWidth(second, first):
-		refuse(fmt.Sprintf("a set operation on a %s and a %s", first.Kind, second.Kind))
+		reject(fmt.Sprintf("a set operation on a %s and a %s", first.Kind, second.Kind))
 	case losesCharacters(first, merged) || losesCharacters(second, merged):
-		refuse("a set operation on computed utf8mb4 text and " + merged.Collation.CharsetName() + " text")
+		reject("a set operation on computed utf8mb4 text and " + merged.Collation.CharsetName() + " text")
 	case first.Kind.HasLabels() && second.Kind == sqlvalue.KindNull:
 		return first
 	case second.Kind.HasLabels() && first.Kind == sqlvalue.KindNull:

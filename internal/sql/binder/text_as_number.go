@@ -22,13 +22,13 @@ func convertText(text plan.Expression, target *sqlvalue.Type, warns bool) plan.E
 		if arguments[0].IsNull() {
 			return nil, nil
 		}
-		isClean := ctx.Try(func(trial *sqlvalue.Context) {
+		isClean := ctx.Try(func(dryRun *sqlvalue.Context) {
 			if double, isDouble := arguments[0].Datum.(float64); isDouble && double == math.Trunc(double) {
 				number, _ = sqlvalue.ParseDecimal(strconv.FormatFloat(double, 'f', 0, 64)) // ToDecimal keeps only 17 digits.
 			} else if target == exactNumberType {
-				number = trial.ToDecimal(arguments[0])
+				number = dryRun.ToDecimal(arguments[0])
 			} else {
-				number = trial.ToDouble(arguments[0])
+				number = dryRun.ToDouble(arguments[0])
 			}
 		})
 		if warns && !isClean {
@@ -43,7 +43,7 @@ func convertText(text plan.Expression, target *sqlvalue.Type, warns bool) plan.E
 // isIndexedBigInt reports whether c shows a BIGINT column that is the first part of an index.
 func (c *Column) isIndexedBigInt() bool {
 	return c.Type.Kind == catalog.KindBigInt && c.Origin.Table != nil && slices.ContainsFunc(c.Origin.Table.ListUserIndexes(), func(index *catalog.Index) bool {
-		return !index.Invisible && index.Parts[0].Expression == "" && index.Parts[0].Column == c.Origin.Position
+		return !index.Invisible && index.Parts[0].Expression == "" && index.Parts[0].Column == c.Origin.Index
 	})
 }
 

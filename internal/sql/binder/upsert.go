@@ -15,7 +15,7 @@ func (i *insertion) getRejectedColumn(stored *column) *plan.Column {
 	if i.rejected == nil {
 		i.rejected = i.Allocator.NewTableColumns(i.scan.Table, "values")
 	}
-	return i.rejected[stored.Origin.Position]
+	return i.rejected[stored.Origin.Index]
 }
 
 // defineRowAlias returns the names that VALUES ... AS alias (columns) introduces.
@@ -39,16 +39,16 @@ func (i *insertion) bindUpsert(others namespace) {
 	if len(i.syntax.OnDuplicate) == 0 {
 		return
 	}
-	refuseIf(len(i.destination.listBaseTables()) > 1, "ON DUPLICATE KEY UPDATE on a view of several tables")
-	refuseIf(i.assignedVariables != nil, "an assignment to a user variable in INSERT with ON DUPLICATE KEY UPDATE")
+	rejectIf(len(i.destination.listBaseTables()) > 1, "ON DUPLICATE KEY UPDATE on a view of several tables")
+	rejectIf(i.assignedVariables != nil, "an assignment to a user variable in INSERT with ON DUPLICATE KEY UPDATE")
 	s, upsert, firstReference := i.scope, &plan.Upsert{Existing: i.scan.Output}, len(i.References)
 	s.block, s.clause, s.visible = &block{upsert: i}, clauseSelect, newNamespace(i.destination).concat(others)
 	for _, assignment := range i.syntax.OnDuplicate {
 		stored := newNamespace(i.destination).requireColumn(assignment.Column, clauseSelect).recordWrite(writeUpdate)
-		upsert.Assignments = append(upsert.Assignments, plan.Assignment{Position: stored.Origin.Position, Value: s.bindAssignedValue(stored, assignment.Value)})
+		upsert.Assignments = append(upsert.Assignments, plan.Assignment{ColumnIndex: stored.Origin.Index, Value: s.bindAssignedValue(stored, assignment.Value)})
 	}
 	s.rejectSubqueryOn(s.References[firstReference:], i.destination, i.scan.Table, writeInsert)
-	refuseIf(s.DeferredError == nil && findReference(s.References[firstReference:], i.scan.Table) != nil,
+	rejectIf(s.DeferredError == nil && findReference(s.References[firstReference:], i.scan.Table) != nil,
 		"reading the destination in a subquery of ON DUPLICATE KEY UPDATE")
 	upsert.Rejected, i.result.Upsert = i.rejected, upsert
 }
@@ -66,7 +66,7 @@ func (i *insertion) selectUpsertOperands(source *block) (addedCount int) {
 	}
 	for _, operand := range source.rows.Columns() {
 		if read.Contains(operand.ID) && !slices.ContainsFunc(source.items, func(selected *item) bool { return isSameExpression(selected.value, operand) }) {
-			refuseIf(source.isDistinct, "a column in ON DUPLICATE KEY UPDATE that SELECT DISTINCT does not select")
+			rejectIf(source.isDistinct, "a column in ON DUPLICATE KEY UPDATE that SELECT DISTINCT does not select")
 			source.items = append(source.items, &item{name: operand.Name, value: operand})
 			addedCount++
 		}
@@ -83,7 +83,7 @@ func (s *scope) bindInsertedValue(name *ast.ColumnName) plan.Expression {
 			return upsert.getRejectedColumn(named.findStoredColumn())
 		}
 		if matches := level.visible.listMatches(name); len(matches) > 0 {
-			refuseIf(len(matches) > 1, "VALUES() of a column that several tables of a subquery have")
+			rejectIf(len(matches) > 1, "VALUES() of a column that several tables of a subquery have")
 			return expression.Null
 		}
 	}

@@ -55,7 +55,7 @@ func (s *scope) bindVariableAssignment(assignment *ast.VariableAssignment) plan.
 }
 
 func (s *scope) recordVariableAccess() {
-	refuseIf(!s.block.isEvaluatedOnce || s.clause != clauseSelect || s.isInAggregate, unorderedAssignment)
+	rejectIf(!s.block.isEvaluatedOnce || s.clause != clauseSelect || s.isInAggregate, unorderedAssignment)
 	s.block.accessesVariables = true
 }
 
@@ -94,6 +94,6 @@ func (b *block) checkVariableAccess(query *ast.Select, use queryUse) {
 		}
 	}
 	// The select list of a join may be evaluated before or after the sort, depending on MySQL's plan.
-	refuseIf(len(query.GroupBy) > 0 || query.Having != nil || query.Distinct || query.CountsAllRows || len(b.windowCalls) > 0 ||
+	rejectIf(len(query.GroupBy) > 0 || query.Having != nil || query.Distinct || query.CountsAllRows || len(b.windowCalls) > 0 ||
 		tableCount > 1 && len(query.OrderBy) > 0 || !use.isOutermost && query.Limit != nil && query.Limit.Offset != nil, unorderedAssignment)
 }

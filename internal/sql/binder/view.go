@@ -24,7 +24,7 @@ var errorsHiddenInViews = []uint16{sqlerror.NoSuchTable, sqlerror.UnknownTable, 
 
 func parseView(view *catalog.Object, nameCase catalog.NameCase) ast.QueryExpression {
 	query, isQuery := must(parser.ParseQuery(view.Body, parser.ParseMode(view.SQLMode, nameCase))).Tree.(ast.QueryExpression)
-	refuseIf(!isQuery, "the definition of this view")
+	rejectIf(!isQuery, "the definition of this view")
 	return query
 }
 
@@ -150,10 +150,10 @@ func (s *scope) findExpandedColumn(name *ast.ColumnName) *column {
 		return nil
 	}
 	var names []string
-	var position int
+	var columnIndex int
 	for _, selected := range s.block.items {
 		if selected == s.item {
-			position = len(names)
+			columnIndex = len(names)
 		}
 		if other, isName := selected.syntax.(*ast.ColumnName); isName && other.Table == name.Table {
 			names = append(names, catalog.QuoteQualifiedName(other.Table.Name, other.Name))
@@ -166,7 +166,7 @@ func (s *scope) findExpandedColumn(name *ast.ColumnName) *column {
 		return nil
 	}
 	// The earlier name is the item's whole text: of any length, and with its parentheses, plus sign, introducer or adjacent strings.
-	found, isLiteral := s.visible.tables[index].columns[position], false
+	found, isLiteral := s.visible.tables[index].columns[columnIndex], false
 	if found.source != nil && !found.source.hasAlias {
 		_, isLiteral = found.source.syntax.(*ast.Literal)
 	}

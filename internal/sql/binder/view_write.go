@@ -87,14 +87,14 @@ func (t *table) requireWritable(kind writeKind) {
 			failNotWritable(kind, t.name)
 		case reference == nil:
 		case reference.System != nil:
-			refuse("writes to a system table")
+			reject("writes to a system table")
 		case reference.Table != nil:
 			storedCount++
 		case current.isWritableView:
-			refuseIf(kind != writeInsert && len(current.block.order) > 0, "UPDATE and DELETE on a view with ORDER BY")
-			refuseIf(kind != writeDelete && len(bases) > 1 && reference.View.CheckOption != "", "CHECK OPTION of a view of several tables")
+			rejectIf(kind != writeInsert && len(current.block.order) > 0, "UPDATE and DELETE on a view with ORDER BY")
+			rejectIf(kind != writeDelete && len(bases) > 1 && reference.View.CheckOption != "", "CHECK OPTION of a view of several tables")
 		default:
-			refuseIf(current.isMerged, "changing a view in the nullable operand of an outer join")
+			rejectIf(current.isMerged, "changing a view in the nullable operand of an outer join")
 		}
 	})
 	if storedCount == 0 || kind == writeInsert && storedCount < len(bases) {
@@ -151,7 +151,7 @@ func newCheckOption(written *table, scan *plan.Scan, statement *binder) *plan.Ch
 	if len(written.checkedConditions) > 1 {
 		condition = statement.newCall(ast.OperatorAnd, written.checkedConditions...)
 	}
-	refuseIf(!expression.IsMovable(condition), "CHECK OPTION with a subquery, random value or stored function")
+	rejectIf(!expression.IsMovable(condition), "CHECK OPTION with a subquery, random value or stored function")
 	return &plan.CheckOption{View: written.reference.View, Table: scan.Table, Condition: plan.RowExpression{Value: condition, Columns: scan.Output}}
 }
 
@@ -184,7 +184,7 @@ func (s *scope) bindAssignedValue(stored *column, value ast.Expression) plan.Exp
 	if source != nil && source.Origin.Table != nil {
 		return s.convertCopiedValue(bound, stored.definition)
 	}
-	refuseTextConversion(bound, stored.definition)
+	rejectTextConversion(bound, stored.definition)
 	return s.convertStoredParameter(bound, stored.definition)
 }
 

@@ -22,7 +22,7 @@ func (s *scope) bindWindowCall(call *ast.Call) plan.Expression {
 	if s.isInAggregate || !b.isQuery || s.clause != clauseSelect && s.clause != clauseOrder {
 		failMisplacedWindow(call.Name)
 	}
-	refuseIf(!builtin.IsAggregate(call.Name) && !expression.IsWindowFunction(call.Name), "the function "+call.Name)
+	rejectIf(!builtin.IsAggregate(call.Name) && !expression.IsWindowFunction(call.Name), "the function "+call.Name)
 	s.checkWindowCount(call)
 	function := s.bindAggregateFunction(call)
 	if expression.ListColumns(function.Arguments...).Intersects(b.windowColumns) {
@@ -31,7 +31,7 @@ func (s *scope) bindWindowCall(call *ast.Call) plan.Expression {
 	bound := s.bindWindow(call.Over)
 	bound.Function = function
 	// MySQL takes the first or last row of the frame, although it sorts labels by their index and compares them by their text.
-	refuseIf((call.Name == "min" || call.Name == "max") && function.Arguments[0].Type().Kind.HasLabels() && len(bound.OrderBy) > 0 &&
+	rejectIf((call.Name == "min" || call.Name == "max") && function.Arguments[0].Type().Kind.HasLabels() && len(bound.OrderBy) > 0 &&
 		findExpression(function.Arguments, bound.OrderBy[0].Value) == 0, "MIN or MAX of an ENUM or SET over a window that is ordered by it")
 	for i := range b.windowCalls {
 		if isSameWindowCall(&b.windowCalls[i], &bound) && (s.clause != clauseSelect || !hasVolatileOperand(function)) {
@@ -138,7 +138,7 @@ func (s *scope) bindFrameBound(bound ast.FrameBound) *expression.FrameBound {
 		result.Sign = 1
 	}
 	literal, isLiteral := bound.Offset.(*ast.Literal)
-	refuseIf(!isLiteral, "a window frame whose offset is not a literal")
+	rejectIf(!isLiteral, "a window frame whose offset is not a literal")
 	if result.Distance = s.bindLiteral(literal); bound.Unit != "" {
 		result.Unit = s.bindLiteral(&ast.Literal{Kind: ast.LiteralName, Value: bound.Unit})
 	}

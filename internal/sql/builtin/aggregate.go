@@ -168,7 +168,7 @@ type extreme struct {
 func (e *extreme) Add(c *sqlvalue.Context, arguments []value) {
 	candidate := arguments[0].Datum
 	if e.resultType.ZeroMayBeNull && candidate == sqlvalue.DateTime(0) {
-		c.Refuse("MIN or MAX of a zero date from FROM_DAYS")
+		c.Reject("MIN or MAX of a zero date from FROM_DAYS")
 	}
 	if arguments[0].Type.Kind.HasLabels() {
 		candidate = c.Coerce(arguments[0], e.resultType)
@@ -193,7 +193,7 @@ func (a *bitAccumulator) GetResult(*sqlvalue.Context) datum { return a.bits }
 
 func defineBitAggregate(identity uint64, apply func(a, b uint64) uint64) aggregateDefinition {
 	return aggregateDefinition{1, 1, func(b *binder) *Aggregate {
-		refuseBinaryString(b, b.types[0])
+		rejectBinaryString(b, b.types[0])
 		return &Aggregate{Type: sqlvalue.TypeUnsigned, NewAccumulator: func() Accumulator { return &bitAccumulator{identity, apply} }}
 	}}
 }
@@ -218,7 +218,7 @@ func (v *variance) GetResult(c *sqlvalue.Context) datum {
 	case v.count <= v.correction:
 		return nil
 	case math.IsInf(result, 0) || math.IsNaN(result):
-		return c.Refuse("a variance beyond the range of DOUBLE")
+		return c.Reject("a variance beyond the range of DOUBLE")
 	case v.isDeviation:
 		return math.Sqrt(result)
 	default:

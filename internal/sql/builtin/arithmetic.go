@@ -25,7 +25,7 @@ var arithmeticDefinitions = map[string]definition{
 	">>":      defineBitOperator(2, func(a, b uint64) uint64 { return a >> b }),
 	"~":       defineBitOperator(1, func(a, _ uint64) uint64 { return ^a }),
 	"bit_count": {1, 1, func(b *binder) *Function {
-		refuseBinaryString(b, b.types[0])
+		rejectBinaryString(b, b.types[0])
 		return newStrict(sqlvalue.TypeSigned, func(c *Call) datum { return int64(bits.OnesCount64(c.getInteger(0).Bits)) })
 	}},
 	// These are ? / ? where MySQL takes it for an integer. The result of the second one is rounded anyway.
@@ -46,7 +46,7 @@ func defineIntegerQuotient(adjust func(sqlvalue.Decimal) sqlvalue.Decimal) defin
 				return nil
 			}
 			if !adjust(quotient).Equal(quotient.Truncate(0)) {
-				return c.Refuse(FractionalQuotientFeature)
+				return c.Reject(FractionalQuotientFeature)
 			}
 			return truncated.evaluate(c)
 		})
@@ -138,7 +138,7 @@ func multiplyDecimals(c *Call, a, b sqlvalue.Decimal) sqlvalue.Decimal {
 	}
 	product := a.Mul(b)
 	if product.Exponent() < -safeGroupCount*groupSize && countGroups(a)+countGroups(b) > maxGroupCount && !product.IsZero() {
-		c.Refuse("a DECIMAL product of more than %d digits", maxGroupCount*groupSize)
+		c.Reject("a DECIMAL product of more than %d digits", maxGroupCount*groupSize)
 	}
 	return product
 }
@@ -335,7 +335,7 @@ func bindNegation(b *binder) *Function {
 		case sqlvalue.ClassInteger:
 			number := c.getInteger(0)
 			if argument := &b.arguments[0]; argument.IsComputed && argument.Known == nil && argument.isResolvable() && number.GetMagnitude() >= 1<<63 {
-				return c.Refuse("negating a computed constant of 2^63 or more")
+				return c.Reject("negating a computed constant of 2^63 or more")
 			}
 			return c.checkInteger(signedMagnitude{magnitude: number.GetMagnitude(), isNegative: !number.IsNegative()})
 		case sqlvalue.ClassDecimal:
@@ -360,18 +360,18 @@ func bindAbsolute(b *binder) *Function {
 	})
 }
 
-// refuseBinaryString refuses the operands for which a bit operation works on bytes instead of integers.
-func refuseBinaryString(b *binder, t *sqlvalue.Type) {
+// rejectBinaryString refuses the operands for which a bit operation works on bytes instead of integers.
+func rejectBinaryString(b *binder, t *sqlvalue.Type) {
 	if t.IsBinaryString() && !t.IsBitLiteral {
-		b.Refuse("the bit operation %s on a binary string", b.name)
+		b.Reject("the bit operation %s on a binary string", b.name)
 	}
 }
 
 func defineBitOperator(operandCount int, apply func(a, b uint64) uint64) definition {
 	return definition{operandCount, operandCount, func(b *binder) *Function {
 		for i, t := range b.types {
-			if refuseBinaryString(b, t); t.Kind == sqlvalue.KindNull && !b.arguments[i].isNullLiteral() && !b.arguments[i].IsParameter {
-				b.Refuse("the bit operation %s on a computed NULL without a type", b.name)
+			if rejectBinaryString(b, t); t.Kind == sqlvalue.KindNull && !b.arguments[i].isNullLiteral() && !b.arguments[i].IsParameter {
+				b.Reject("the bit operation %s on a computed NULL without a type", b.name)
 			}
 		}
 		return newOrdered(sqlvalue.TypeUnsigned, listSteps(operandCount, asInteger), func(c *Call) datum {

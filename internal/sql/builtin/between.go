@@ -10,16 +10,16 @@ import (
 
 // bindBetween compares all three arguments in one type, unless the bounds are tried in a column's type.
 func bindBetween(b *binder) *Function {
-	b.refuseJSON()
+	b.rejectJSON()
 	joint, err := b.NewComparison(b.name, b.types...)
 	b.FailWith(err)
 	if b.types[0].Class() == sqlvalue.ClassDateTime && b.types[1].Class() == sqlvalue.ClassString && b.types[2].Class() == sqlvalue.ClassString &&
 		b.types[1].Collation != b.types[2].Collation && b.types[1].Coercibility == b.types[2].Coercibility {
-		return b.refuse("BETWEEN of a date and strings in two collations")
+		return b.reject("BETWEEN of a date and strings in two collations")
 	}
 	if b.types[0].IsColumn && b.types[0].Class() == sqlvalue.ClassDateTime && slices.ContainsFunc(b.types, (*sqlvalue.Type).IsNumber) &&
 		slices.ContainsFunc(b.arguments[1:], func(bound Argument) bool { return b.mayBeMorePrecise(&bound, b.types[0]) }) {
-		return b.refuse("BETWEEN of a date column, a number and a more precise bound") // MySQL rounds that bound to the column's type.
+		return b.reject("BETWEEN of a date column, a number and a more precise bound") // MySQL rounds that bound to the column's type.
 	}
 	if joint.Type.Class() == sqlvalue.ClassDateTime { // The collations must agree although no text is compared.
 		_, err = sqlvalue.MergeCollations(b.Collation, b.name, true, b.types...)
@@ -30,11 +30,11 @@ func bindBetween(b *binder) *Function {
 		comparator.general.DateText = getDateTextRule(b.arguments[0], b.arguments[i+1])
 		if other := &b.arguments[2-i]; b.types[0].IsColumn && b.types[0].Kind == catalog.KindYear && b.arguments[i+1].IsConstant &&
 			!other.IsConstant && other.Type.Class() != sqlvalue.ClassInteger {
-			return b.refuse("BETWEEN of a YEAR, a constant and a computed value that is no integer")
+			return b.reject("BETWEEN of a YEAR, a constant and a computed value that is no integer")
 		}
 		if bound := b.arguments[i+1].Known; bound != nil && b.types[0].IsColumn && !b.arguments[2-i].IsConstant && joint.Type.Class() == sqlvalue.ClassDouble &&
 			bound.Type.Class() == sqlvalue.ClassInteger && b.ToInteger(*bound).GetMagnitude() > 1<<53 {
-			return b.refuse("BETWEEN with a floating-point bound and an integer bound above 2^53")
+			return b.reject("BETWEEN with a floating-point bound and an integer bound above 2^53")
 		}
 		if convertsConstant(b.types[0], b.types[i+1]) {
 			b.checkConstants(asIs(i + 1))
@@ -68,32 +68,32 @@ func (b *binder) bindTimeBound(index, otherIndex int, comparator *Comparator) *C
 	isConverted := func(a *Argument) bool { return a.IsConstant && !a.HasFromClause }
 	needsConversion := func(a *Argument) bool { return a.Type.IsNumber() || a.Type.Class() == sqlvalue.ClassString }
 	if bound.Type.IsNumber() && bound.isResolvable() {
-		b.constantChecks = append(b.constantChecks, step{index, refuseNumberBeyondTime})
+		b.constantChecks = append(b.constantChecks, step{index, rejectNumberBeyondTime})
 	}
 	switch {
 	case !isConverted(bound):
 	case !isConverted(other) && other.Type.Class() == sqlvalue.ClassString:
-		b.Refuse("BETWEEN of a TIME column, a constant and a string that is not constant")
+		b.Reject("BETWEEN of a TIME column, a constant and a string that is not constant")
 	case !needsConversion(bound):
 	case other.Type.Kind == catalog.KindTime:
 		return b.newComparator(0, index)
 	case !isConverted(other):
-		b.Refuse("BETWEEN of a TIME column, a constant and a %s that is not constant; CAST the bounds to TIME", other.Type.Kind)
+		b.Reject("BETWEEN of a TIME column, a constant and a %s that is not constant; CAST the bounds to TIME", other.Type.Kind)
 	case bound.isResolvable() && needsConversion(other) && comparator.column != nil:
 		b.constantChecks = append(b.constantChecks, step{index, func(c *Call, index int) {
 			if v := c.get(index); !v.IsNull() && comparator.Prepare(&c.Context, v).Comparison == &comparator.general {
-				c.Refuse("BETWEEN of a TIME column and the bound '%.32s', which is no time", c.ToUTF8(v))
+				c.Reject("BETWEEN of a TIME column and the bound '%.32s', which is no time", c.ToUTF8(v))
 			}
 		}})
 	}
 	return comparator
 }
 
-// refuseNumberBeyondTime refuses a bound of BETWEEN that MySQL compares with the packed form of a TIME column.
-func refuseNumberBeyondTime(c *Call, index int) {
+// rejectNumberBeyondTime refuses a bound of BETWEEN that MySQL compares with the packed form of a TIME column.
+func rejectNumberBeyondTime(c *Call, index int) {
 	const maxTimeNumber = 838_59_59
 	if !c.get(index).IsNull() && math.Abs(c.getDouble(index)) > maxTimeNumber {
-		c.Refuse("BETWEEN of a TIME column and a number outside the range of TIME")
+		c.Reject("BETWEEN of a TIME column and a number outside the range of TIME")
 	}
 }
 

@@ -134,7 +134,7 @@ func (b *binder) getCharacterSet(index int) catalog.Collation {
 	collation, isSupported := catalog.LookupExpressionCollation(name)
 	if !isSupported {
 		if catalog.IsKnownCollation(name + "_bin") {
-			b.Refuse("the character set %s", name)
+			b.Reject("the character set %s", name)
 		}
 		b.Fail(sqlerror.UnknownCharacterSet, "Unknown character set: '%.64s'", name)
 		return b.Collation
@@ -161,11 +161,11 @@ func bindStringCast(b *binder, length int, collation catalog.Collation) *Functio
 	return newCast(rule.NewString(resultLength), func(c *Call) datum {
 		original, from := c.GetText(c.get(0))
 		if from == catalog.CollationBinary && sqlvalue.IsWide(collation) {
-			return c.Refuse("converting a binary string to %s", collation.CharsetName())
+			return c.Reject("converting a binary string to %s", collation.CharsetName())
 		}
 		text, _ := sqlvalue.Transcode(original, collation, from)
 		if text != original {
-			c.RefuseMislabeledASCII(c.get(0).Type, original, collation)
+			c.RejectMislabeledASCII(c.get(0).Type, original, collation)
 		}
 		if validLength := sqlvalue.GetValidLength(text, collation); validLength < len(text) {
 			c.Advise(sqlerror.InvalidCharacterString, "Invalid %s character string: '%X'", collation.CharsetName(), text[validLength:min(len(text), validLength+3)])
@@ -200,7 +200,7 @@ func bindCollate(b *binder) *Function {
 	t := b.types[0]
 	switch {
 	case !isSupported && catalog.IsKnownCollation(name):
-		return b.refuse("the collation %s", name)
+		return b.reject("the collation %s", name)
 	case !isSupported:
 		b.Fail(sqlerror.UnknownCollation, "Unknown collation: '%.64s'", name)
 		return nil
@@ -271,7 +271,7 @@ func bindTimeCast(scale int) *Function {
 		case !isValid:
 			return nil
 		case rounded == 0 && (duration < 0 || c.get(0).Type.Class() == sqlvalue.ClassString && strings.HasPrefix(strings.TrimSpace(c.getUTF8(0)), "-")):
-			return c.Refuse("the time -00:00:00")
+			return c.Reject("the time -00:00:00")
 		default:
 			return rounded
 		}
@@ -281,7 +281,7 @@ func bindTimeCast(scale int) *Function {
 func bindYearCast(b *binder) *Function {
 	t := b.types[0]
 	if !t.IsNumber() && !t.Kind.IsText() && t.Class() != sqlvalue.ClassDateTime && t.Kind != sqlvalue.KindNull || t.HasMixedSources {
-		return b.refuse("CAST of this %s to YEAR", t.Kind)
+		return b.reject("CAST of this %s to YEAR", t.Kind)
 	}
 	return newCast(sqlvalue.TypeYear.With(func(t *sqlvalue.Type) { t.ZeroFill = false }), func(c *Call) datum {
 		var year int
@@ -308,12 +308,12 @@ func bindUniversalTimeCast(b *binder) *Function {
 	if zone, _ := b.getKnownText(1); !strings.EqualFold(zone, "UTC") && zone != "+00:00" {
 		b.Fail(sqlerror.UnknownTimeZone, "Unknown or incorrect time zone: '%.64s'", zone)
 	} else if kind := b.types[0].Kind; kind != catalog.KindTimestamp && kind != sqlvalue.KindNull {
-		b.Refuse("AT TIME ZONE of a %s", kind)
+		b.Reject("AT TIME ZONE of a %s", kind)
 	}
 	return newCast(sqlvalue.NewTemporal(catalog.KindDateTime, b.types[0].Scale), func(c *Call) datum {
 		instant, isInRange := getInstant(c.get(0).Datum.(sqlvalue.DateTime).Fields(), c.GetZone(c.get(0)))
 		if !isInRange {
-			return c.Refuse("AT TIME ZONE of the zero TIMESTAMP")
+			return c.Reject("AT TIME ZONE of the zero TIMESTAMP")
 		}
 		return sqlvalue.NewDateTime(scalar.NewDateTime(instant.UTC()))
 	})

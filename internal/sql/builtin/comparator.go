@@ -156,7 +156,7 @@ func (m *Comparator) Compare(c *sqlvalue.Context, left, right sqlvalue.Value) in
 	prepared := m.Prepare(c, right)
 	converted := prepared.Comparison.Convert(c, left)
 	if converted == nil || prepared.Datum == nil {
-		c.Refuse("comparing the date from a subquery with a parameter that is no date")
+		c.Reject("comparing the date from a subquery with a parameter that is no date")
 		return 0
 	}
 	return prepared.Comparison.Compare(c, converted, prepared.Datum) * sign
@@ -196,26 +196,26 @@ func (m *Comparator) convertToColumnType(c *sqlvalue.Context, v sqlvalue.Value) 
 			return nil, false
 		}
 	}
-	fits = c.Try(func(trial *sqlvalue.Context) {
-		trial.Mode.NoZeroDate, trial.Mode.NoZeroInDate, trial.Mode.AllowInvalidDates = false, false, true
+	fits = c.Try(func(dryRun *sqlvalue.Context) {
+		dryRun.Mode.NoZeroDate, dryRun.Mode.NoZeroInDate, dryRun.Mode.AllowInvalidDates = false, false, true
 		// A DATE drops the time of a number, with a note that does not count.
 		if m.column.Type.Kind == catalog.KindDate {
-			if date, isValid := trial.ToDateTime(v, sqlvalue.DateRules{}); isValid {
+			if date, isValid := dryRun.ToDateTime(v, sqlvalue.DateRules{}); isValid {
 				v = value{Type: sqlvalue.TypeDate, Datum: sqlvalue.NewDateTime(sqlvalue.GetDate(date.Fields))}
 			}
 		}
-		converted = trial.Load(&m.column.Type, trial.Store(nil, m.column, v))
+		converted = dryRun.Load(&m.column.Type, dryRun.Store(nil, m.column, v))
 		// A BIGINT must not be rounded.
-		if m.column.Type.Kind == catalog.KindBigInt && !trial.ToDecimal(v).Equal(trial.ToDecimal(value{Type: m.inColumnType.Type, Datum: converted})) {
-			trial.Note(0, "")
+		if m.column.Type.Kind == catalog.KindBigInt && !dryRun.ToDecimal(v).Equal(dryRun.ToDecimal(value{Type: m.inColumnType.Type, Datum: converted})) {
+			dryRun.Note(0, "")
 		}
 	})
 	if text, isText := v.Datum.(string); isText && !fits && m.column.Type.Kind != catalog.KindBigInt && !v.Type.IsBitLiteral &&
 		(m.column.Type.Kind != catalog.KindYear || strings.TrimLeftFunc(text, unicode.IsDigit) != "") && strings.IndexFunc(strings.TrimLeft(text, " -"), unicode.IsDigit) == 0 {
-		c.Refuse("comparing a %s column with the string '%.32s'", m.column.Type.Kind, text)
+		c.Reject("comparing a %s column with the string '%.32s'", m.column.Type.Kind, text)
 	}
 	if !fits && c.IsStrict && m.column.Type.Kind.IsTemporal() {
-		c.Refuse("comparing a %s column with '%.32s' in a strict write", m.column.Type.Kind, c.ToUTF8(v))
+		c.Reject("comparing a %s column with '%.32s' in a strict write", m.column.Type.Kind, c.ToUTF8(v))
 	}
 	return converted, fits
 }
@@ -288,7 +288,7 @@ func (c *Call) isInvalidTimeText(index int) bool {
 func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 	v := m.convertDateVariable(&c.Context, c.get(index))
 	if m.isInTimeList && c.isInvalidTimeText(index) {
-		c.Refuse("comparing a TIME column with several strings of which '%.32s' is no time", c.ToUTF8(v))
+		c.Reject("comparing a TIME column with several strings of which '%.32s' is no time", c.ToUTF8(v))
 	}
 	if m.general.Type.Class() == sqlvalue.ClassDateTime && v.Type.Class() == sqlvalue.ClassString && !v.IsNull() && !c.function.arguments[index].IsParameter &&
 		!m.acceptsInvalidDate && (!m.hasDateVariable || c.function.isCondition) {
@@ -298,7 +298,7 @@ func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 		}
 		if _, isValid := c.ToComparedDateTime(v, rule); !isValid && c.function.rejectsInvalidDates && !c.function.arguments[index].ReadsClock {
 			if c.function.arguments[index].HasFromClause { // MySQL fails only for some plans.
-				c.Refuse("comparing a date with the string '%.32s' from a subquery", c.ToUTF8(v))
+				c.Reject("comparing a date with the string '%.32s' from a subquery", c.ToUTF8(v))
 			}
 			c.WarnInvalidDate(v)
 			c.Fail(sqlerror.WrongValue, "Incorrect DATETIME value: '%.128s'", c.ToUTF8(v))
@@ -334,7 +334,7 @@ func (b *binder) treatJSONAsText(indexes ...int) {
 	for _, index := range indexes {
 		if b.types[index].Class() == sqlvalue.ClassJSON {
 			if slices.ContainsFunc(indexes, func(other int) bool { return b.types[other].Kind.IsTemporal() }) {
-				b.Refuse("CASE that compares JSON with a date or time")
+				b.Reject("CASE that compares JSON with a date or time")
 			}
 			b.types[index], b.arguments[index].Type = sqlvalue.TypeJSONText, sqlvalue.TypeJSONText
 		}
@@ -380,13 +380,13 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 	isVariableList := b.name == "in" && slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant })
 	isString := func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassString }
 	if b.name == "in" && joint.Type.Class() == sqlvalue.ClassDateTime && isString(types[0]) && slices.ContainsFunc(types[1:], isString) {
-		b.Refuse("IN of a string and a list of both dates and strings")
+		b.Reject("IN of a string and a list of both dates and strings")
 	}
 	if b.name == "case of" && isString(types[0]) && slices.ContainsFunc(types[1:], func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassDateTime }) {
-		b.Refuse("CASE that compares a string with a date")
+		b.Reject("CASE that compares a string with a date")
 	}
 	if isVariableList && types[0].Kind == catalog.KindTime && slices.ContainsFunc(types[1:], isString) {
-		b.Refuse("IN of a TIME and a list of strings that is not constant")
+		b.Reject("IN of a TIME and a list of strings that is not constant")
 	}
 	isIntegerList := b.name == "in" && joint.Type.Class() == sqlvalue.ClassInteger &&
 		!slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant })

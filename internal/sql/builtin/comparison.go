@@ -33,12 +33,12 @@ var comparisonDefinitions = map[string]definition{
 			collation = b.mergeCollations(true, b.types...).Collation
 		}
 		if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Kind.IsTemporal() || t.Class() == sqlvalue.ClassDouble }) {
-			return b.refuse("STRCMP of a date, time or floating-point number")
+			return b.reject("STRCMP of a date, time or floating-point number")
 		}
 		// MySQL converts the constant to the column's type first, as for a comparison operator.
 		for i, t := range b.types {
 			if t.IsColumn && (t.Kind == catalog.KindBigInt || t.Kind == catalog.KindYear) && b.arguments[1-i].IsConstant {
-				return b.refuse("STRCMP of a constant and a BIGINT or YEAR column")
+				return b.reject("STRCMP of a constant and a BIGINT or YEAR column")
 			}
 		}
 		steps := []step{{0, func(c *Call, index int) { c.ToString(c.get(index), collation) }}, asIs(1)}
@@ -80,9 +80,9 @@ func bindNullSafeEqual(b *binder) *Function {
 	return function
 }
 
-func (b *binder) refuseJSON() {
+func (b *binder) rejectJSON() {
 	if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassJSON }) {
-		b.Refuse("JSON values in %s", b.name)
+		b.Reject("JSON values in %s", b.name)
 	}
 }
 
@@ -96,11 +96,11 @@ type constantList struct {
 func bindIn(b *binder) *Function {
 	const minSortedCount = 4
 	if b.types[0].Class() != sqlvalue.ClassJSON {
-		b.refuseJSON()
+		b.rejectJSON()
 	}
 	indexes := b.listMemberIndexes()
 	comparators := b.newListComparators(indexes)
-	b.refuseMixedTemporalList()
+	b.rejectMixedTemporalList()
 	isConstant := len(indexes) >= minSortedCount && !b.arguments[0].IsConstant &&
 		!slices.ContainsFunc(b.arguments[1:], func(argument Argument) bool { return !argument.IsConstant })
 	// MySQL sorts a list of constants that compare in one type before it evaluates the first argument. It evaluates the
@@ -148,8 +148,8 @@ func bindIn(b *binder) *Function {
 	})
 }
 
-// refuseMixedTemporalList refuses the lists of IN in which MySQL does not convert a constant to the type of the tested column, as = does.
-func (b *binder) refuseMixedTemporalList() {
+// rejectMixedTemporalList refuses the lists of IN in which MySQL does not convert a constant to the type of the tested column, as = does.
+func (b *binder) rejectMixedTemporalList() {
 	column, members := b.types[0], b.types[1:]
 	needsConversion := func(t *sqlvalue.Type) bool {
 		if column.Kind == catalog.KindTime {
@@ -159,12 +159,12 @@ func (b *binder) refuseMixedTemporalList() {
 	}
 	if column.IsColumn && column.Kind.IsTemporal() && column.Kind != catalog.KindDate && slices.ContainsFunc(members, needsConversion) &&
 		slices.ContainsFunc(members, func(t *sqlvalue.Type) bool { return !needsConversion(t) }) {
-		b.Refuse("IN of a %s column and a list of mixed types", column.Kind)
+		b.Reject("IN of a %s column and a list of mixed types", column.Kind)
 	}
 	if column.Kind == catalog.KindTime && slices.ContainsFunc(b.arguments[1:], func(member Argument) bool {
 		return member.Type.Kind == catalog.KindTime && member.Type.Scale != column.Scale && !member.IsParameter
 	}) {
-		b.Refuse("IN of TIME values with different counts of fractional digits") // MySQL may compare their text.
+		b.Reject("IN of TIME values with different counts of fractional digits") // MySQL may compare their text.
 	}
 }
 
@@ -191,7 +191,7 @@ func sortConstants(c *Call, comparators []*Comparator) *constantList {
 
 // bindExtreme binds GREATEST, which prefers the last of equal values, or LEAST, which prefers the first.
 func bindExtreme(b *binder, isGreatest bool) *Function {
-	b.refuseJSON()
+	b.rejectJSON()
 	resultType := b.mergeTypes(b.types...).WithDigitText(true).With(markQuietAsDouble)
 	resultType.HasMixedSources = resultType.HasMixedSources || b.hasOnlyLabels()
 	comparedType := resultType
@@ -199,7 +199,7 @@ func bindExtreme(b *binder, isGreatest bool) *Function {
 	for _, t := range b.types {
 		if t.Kind.IsTemporal() && !resultType.Kind.IsTemporal() {
 			if dateTypes = append(dateTypes, t); t.Kind == catalog.KindTime || slices.ContainsFunc(b.types, (*sqlvalue.Type).IsNumber) {
-				return b.refuse("%s of a temporal value and a value of another type", b.name)
+				return b.reject("%s of a temporal value and a value of another type", b.name)
 			}
 			comparedType, resultType.HasMixedSources = b.mergeTypes(dateTypes...), true
 		}
@@ -214,7 +214,7 @@ func bindExtreme(b *binder, isGreatest bool) *Function {
 			if len(dateTypes) > 0 && !v.Type.Kind.IsTemporal() {
 				if parsed, isValid := c.ParseTemporal(v, false, c.GetDateRules()); !isValid || parsed.Scale > comparedType.Scale ||
 					parsed.HasTime && comparedType.Kind == catalog.KindDate {
-					return c.Refuse("%s of a date and a string of another form", b.name)
+					return c.Reject("%s of a date and a string of another form", b.name)
 				}
 			}
 			if candidate := c.Coerce(v, comparedType); i == 0 || (c.Compare(comparedType, candidate, best) >= 0) == isGreatest {
@@ -238,7 +238,7 @@ func bindInterval(b *binder) *Function {
 		}
 		for i := 2; isSorted && i < c.count(); i++ {
 			if c.getDouble(i) < c.getDouble(i-1) { // MySQL bisects such a list.
-				return c.Refuse("INTERVAL with %d or more constants that do not ascend", minSortedCount-1)
+				return c.Reject("INTERVAL with %d or more constants that do not ascend", minSortedCount-1)
 			}
 		}
 		number := c.getDouble(0)

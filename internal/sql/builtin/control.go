@@ -100,7 +100,7 @@ func bindCoalesce(b *binder) *Function {
 		for i := range c.count() {
 			if v := c.get(i); !v.IsNull() {
 				if resultType.MayBeBinary && v.Type.IsBinaryString() != resultType.IsBinaryString() && !sqlvalue.IsASCII(c.getBytes(i)) {
-					return c.Refuse("%s of binary strings and text that is not ASCII", b.name)
+					return c.Reject("%s of binary strings and text that is not ASCII", b.name)
 				}
 				return c.Coerce(v, resultType)
 			}
@@ -117,13 +117,13 @@ func bindNullIf(b *binder) *Function {
 	if t := b.types[0]; t.Kind.IsTemporal() || t.Kind == catalog.KindYear {
 		resultType = sqlvalue.GetTextRule(t).NewString(t.Length)
 	} else if other := b.types[1]; b.arguments[0].IsConstant && other.IsColumn && (other.Kind == catalog.KindBigInt || other.Kind == catalog.KindYear) {
-		return b.refuse("NULLIF of a constant and a BIGINT or YEAR column")
+		return b.reject("NULLIF of a constant and a BIGINT or YEAR column")
 	} else if t.IsBinaryString() && other.Kind.IsText() && other.Collation.CharsetName() != "utf8mb4" {
-		return b.refuse("NULLIF of a binary string and %s text", other.Collation.CharsetName())
+		return b.reject("NULLIF of a binary string and %s text", other.Collation.CharsetName())
 	}
 	if t := b.types[0]; t.Kind.IsText() && comparator.general.Type.Class() == sqlvalue.ClassString && b.arguments[0].IsConstant &&
 		t.Collation.CharsetName() != comparator.general.Type.Collation.CharsetName() && !comparator.general.Type.IsBinaryString() {
-		return b.refuse("NULLIF of a constant and text in another character set")
+		return b.reject("NULLIF of a constant and text in another character set")
 	}
 	if resultType.Kind.IsString() {
 		resultType.HasMixedSources, resultType.IsQuietAsDouble = hasNumberOfItsOwn(b.types[0]), b.types[0].IsQuietAsDouble

@@ -26,7 +26,7 @@ var dateArithmeticDefinitions = map[string]definition{
 	"period_add": definePeriodFunction(func(c *Call, months int) datum {
 		switch months += c.getInt(1); {
 		case months <= 0 || months > math.MaxUint32:
-			return c.Refuse("PERIOD_ADD with a result outside the calendar")
+			return c.Reject("PERIOD_ADD with a result outside the calendar")
 		case months < 100*12:
 			return int64(sqlvalue.ExpandYear(months/12)*100 + months%12 + 1)
 		default:
@@ -60,7 +60,7 @@ func (c *Call) getPeriod(name string, index int) int {
 	case period <= 0 || month < 1 || month > 12:
 		c.Fail(sqlerror.WrongArguments, "Incorrect arguments to %s", name)
 	case period > math.MaxUint32:
-		c.Refuse("%s of a period above 2^32", name)
+		c.Reject("%s of a period above 2^32", name)
 	case year < 100:
 		year = sqlvalue.ExpandYear(year)
 	}
@@ -250,7 +250,7 @@ func (c *Call) addTime(base sqlvalue.Temporal, sign time.Duration, keepsDate boo
 	added, isValid := c.getTemporal(1, keepsDate)
 	if t := c.get(1).Type; added.HasDate && base.HasDate && t.Kind == catalog.KindDate &&
 		(!t.IsColumn || c.get(0).Type.Class() != sqlvalue.ClassDateTime) {
-		c.Refuse("adding a DATE to a date")
+		c.Reject("adding a DATE to a date")
 	}
 	if !isValid || added.HasDate && (added.HasTime || base.HasDate || c.get(1).Type.Class() == sqlvalue.ClassString) {
 		return base, false
@@ -261,7 +261,7 @@ func (c *Call) addTime(base sqlvalue.Temporal, sign time.Duration, keepsDate boo
 	}
 	// MySQL rejects such an operand or not as the enclosing function would.
 	if c.get(0).Type.Class() == sqlvalue.ClassDateTime && !base.IsZero() && (base.Month == 0 || base.Day == 0) {
-		c.Refuse("adding a time to a date with a zero month or day")
+		c.Reject("adding a time to a date with a zero month or day")
 	}
 	microseconds := sqlvalue.GetMicroseconds(base.Fields) + (sign * added.Duration).Microseconds()
 	if base.Fields, isValid = sqlvalue.ConvertMicroseconds(microseconds); !isValid && microseconds > 0 {
@@ -313,7 +313,7 @@ func bindTimestamp(b *binder) *Function {
 
 func bindTimeDifference(b *binder) *Function {
 	if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.HasMixedSources && t.Kind.IsTemporal() }) {
-		return b.refuse("TIMEDIFF of a value that may be a DATE or a DATETIME")
+		return b.reject("TIMEDIFF of a value that may be a DATE or a DATETIME")
 	}
 	hasDate := b.types[0].Class() == sqlvalue.ClassDateTime || b.types[1].Class() == sqlvalue.ClassDateTime
 	hasTime := b.types[0].Kind == catalog.KindTime || b.types[1].Kind == catalog.KindTime

@@ -22,7 +22,7 @@ func (b *binder) keepsDateAsTime(index int) bool {
 		return true
 	case slices.Contains(dateDroppingFunctions, argument.FunctionName), argument.FunctionName == "" && argument.Known != nil:
 	default:
-		b.Refuse("%s with this computed date as a time, for which MySQL may drop the day", b.name)
+		b.Reject("%s with this computed date as a time, for which MySQL may drop the day", b.name)
 	}
 	return false
 }

@@ -163,7 +163,7 @@ func bindTimeZoneConversion(b *binder) *Function {
 		if instant, isInRange := getInstant(date.Fields, from); isInRange {
 			date.Fields = scalar.NewDateTime(instant.In(to))
 		} else if !date.HasTime && !resultType.HasMixedSources {
-			return c.Refuse("CONVERT_TZ of a date without a time that is out of its range")
+			return c.Reject("CONVERT_TZ of a date without a time that is out of its range")
 		}
 		return sqlvalue.NewDateTime(date.Fields)
 	})
@@ -223,7 +223,7 @@ func bindSecondsToTime(b *binder) *Function {
 	return newStrict(sqlvalue.NewTemporal(catalog.KindTime, b.types[0].Scale), func(c *Call) datum {
 		if t := c.get(0).Type; t.Class() == sqlvalue.ClassDouble || t.Class() == sqlvalue.ClassDecimal {
 			if seconds := c.getDouble(0); seconds < 0 && seconds > -1e-6 {
-				return c.Refuse("the time -00:00:00")
+				return c.Reject("the time -00:00:00")
 			}
 		}
 		const limit = int64(maxHourCount * time.Hour / time.Microsecond)

@@ -57,7 +57,7 @@ func (b *binder) newFormattedType(formatIndex int) *sqlvalue.Type {
 // formatTemporal is NULL if the format is empty or asks for a part that t does not have.
 func (c *Call) formatTemporal(t sqlvalue.Temporal, formatIndex int) datum {
 	if raw := c.get(formatIndex); raw.Type.IsBinaryString() && !sqlvalue.IsASCII(c.getBytes(formatIndex)) {
-		return c.Refuse("a date format that is a binary string and not ASCII")
+		return c.Reject("a date format that is a binary string and not ASCII")
 	}
 	format := c.getText(formatIndex)
 	var result []byte
@@ -147,7 +147,7 @@ func (c *Call) formatDatePart(specifier byte, t sqlvalue.Temporal) (text string,
 		return "", false
 	}
 	if t.Year == 0 || t.Month == 0 || t.Day == 0 {
-		c.Refuse("the format %%%c for a date with a zero year, month or day", specifier)
+		c.Reject("the format %%%c for a date with a zero year, month or day", specifier)
 		return "", false
 	}
 	weekday := getWeekday(sqlvalue.GetDayNumber(t.Fields))
@@ -305,7 +305,7 @@ func (p *dateParser) parseField(specifier byte) (isValid bool) {
 	case 'T':
 		return p.parse("%H:%i:%S")
 	default:
-		p.call.Refuse("the format %%%c in STR_TO_DATE", specifier)
+		p.call.Reject("the format %%%c in STR_TO_DATE", specifier)
 		return false
 	}
 }

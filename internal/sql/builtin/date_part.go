@@ -212,7 +212,7 @@ func bindExtract(b *binder) *Function {
 		case extracted.factor == 3:
 			return int64((f.Month + 2) / 3)
 		case extracted.factor == 7 && !f.IsValidDate():
-			return c.Refuse("the week of a date that is not in the calendar")
+			return c.Reject("the week of a date that is not in the calendar")
 		case extracted.factor == 7:
 			_, week := getWeek(f, c.DefaultWeekFormat)
 			return int64(week)

@@ -75,7 +75,7 @@ func (c *Call) warnIncorrectString(name, text string) datum {
 // bindBaseConversion converts from base 10 to fixedBase, or between the bases in the arguments if that is 0.
 func bindBaseConversion(b *binder, fixedBase int) *Function {
 	if t := b.types[0]; t.Kind.IsTemporal() || t.HasMixedSources && t.Kind.IsString() {
-		return b.refuse("%s of a value that may be a date or time", b.name)
+		return b.reject("%s of a value that may be a date or time", b.name)
 	}
 	return newOrdered(b.newASCIIType(65).With(markNonASCII), []step{asIs(0), asInteger(1), asInteger(2)}, func(c *Call) datum {
 		from, to := 10, fixedBase
@@ -141,7 +141,7 @@ func bindCharacters(b *binder) *Function {
 
 func bindFormat(b *binder) *Function {
 	if locale, _ := b.getKnownText(2); len(b.arguments) == 3 && !strings.EqualFold(locale, "en_US") {
-		return b.refuse("FORMAT with a locale other than en_US")
+		return b.reject("FORMAT with a locale other than en_US")
 	}
 	return newOrdered(b.newASCIIType(b.types[0].Length*4/3+32), []step{asInteger(1), asIs(0)}, func(c *Call) datum {
 		scale := min(max(int(int32(c.getInteger(1).Bits)), 0), sqlvalue.MaxScale)
@@ -207,7 +207,7 @@ func bindSHA2(b *binder) *Function {
 func bindWeightString(b *binder) *Function {
 	t := b.types[0]
 	if t.Class() != sqlvalue.ClassString || t.Kind.HasLabels() {
-		return b.refuse("WEIGHT_STRING of a value that is not a string")
+		return b.reject("WEIGHT_STRING of a value that is not a string")
 	}
 	return newStrict(sqlvalue.NewString(catalog.CollationBinary, t.Coercibility, 16*t.Length), func(c *Call) datum {
 		return string(t.Collation.Implementation().WeightString(nil, sqlvalue.ViewBytes(c.getBytes(0)), 0))

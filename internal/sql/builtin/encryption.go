@@ -43,7 +43,7 @@ func defineCipher(apply func(aesCipher, []byte) datum) definition {
 	const vectorIndex, wrongParameterCount, invalidVector = 2, 1582, 1882
 	return definition{2, 6, func(b *binder) *Function {
 		if len(b.arguments) > vectorIndex+1 {
-			return b.refuse("%s with a key derivation function", b.name)
+			return b.reject("%s with a key derivation function", b.name)
 		}
 		return newOrdered(newBinaryType(b.types[0].GetMaxSize()+aes.BlockSize), listSteps(2, asIs), func(c *Call) datum {
 			keySize, chaining := parseEncryptionMode(cmp.Or(c.BlockEncryptionMode, BlockEncryptionModes[0]))
@@ -155,8 +155,8 @@ func (a aesCipher) applyBitFeedback(data []byte, isDecrypting bool) string {
 			if isDecrypting {
 				carry = input >> shift & 1
 			}
-			for position, part := range slices.Backward(a.vector) {
-				a.vector[position], carry = part<<1|carry, part>>7
+			for ordinal, part := range slices.Backward(a.vector) {
+				a.vector[ordinal], carry = part<<1|carry, part>>7
 			}
 		}
 	}

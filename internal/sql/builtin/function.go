@@ -212,7 +212,7 @@ func (b *binder) mergeCollations(isComparison bool, types ...*sqlvalue.Type) sql
 	if rule.Collation == catalog.CollationBinary && slices.ContainsFunc(b.arguments, func(a Argument) bool {
 		return a.IsComputed && a.Known != nil && a.Type.Kind.IsText() && slices.Contains(types, a.Type) && !sqlvalue.IsASCII(b.ToUTF8(*a.Known))
 	}) { // MySQL computes such a constant again, on bytes instead of characters.
-		b.Refuse("%s of a binary string and constant text that is computed and not ASCII", b.name)
+		b.Reject("%s of a binary string and constant text that is computed and not ASCII", b.name)
 	}
 	return rule
 }
@@ -246,7 +246,7 @@ func (b *binder) checkConversions(collation catalog.Collation, types []*sqlvalue
 				}
 			}})
 		} else if !isConvertible && !isKnown {
-			b.Refuse("%s of computed %s text and %s text", b.name, t.Collation.CharsetName(), collation.CharsetName())
+			b.Reject("%s of computed %s text and %s text", b.name, t.Collation.CharsetName(), collation.CharsetName())
 		} else if !isConvertible {
 			b.FailWith(sqlvalue.NewCollationError(b.name, types))
 		}
@@ -269,7 +269,7 @@ func (b *binder) getConnectionRule() sqlvalue.TextRule {
 
 func (b *binder) newASCIIType(length int) *sqlvalue.Type {
 	if sqlvalue.IsWide(b.Collation) {
-		b.Refuse("%s with the connection character set %s", b.name, b.Collation.CharsetName())
+		b.Reject("%s with the connection character set %s", b.name, b.Collation.CharsetName())
 	}
 	return b.getConnectionRule().NewString(length)
 }
@@ -288,9 +288,9 @@ func (b *binder) adviseDeprecated(feature, replacement string) {
 	}})
 }
 
-// refuse ends a bind function with error 1235.
-func (b *binder) refuse(format string, arguments ...any) *Function {
-	b.Refuse(format, arguments...)
+// reject ends a bind function with error 1235.
+func (b *binder) reject(format string, arguments ...any) *Function {
+	b.Reject(format, arguments...)
 	return nil
 }
 
@@ -383,8 +383,8 @@ func (c *Call) getUTF8(index int) string              { return c.ToUTF8(c.get(in
 func (c *Call) getDecimal(index int) sqlvalue.Decimal {
 	v := c.get(index)
 	// Some string functions of MySQL ignore text after the number, and others fail in strict mode.
-	if c.IsStrict && c.function.arguments[index].isComputedString() && !c.Try(func(trial *sqlvalue.Context) { trial.ToDecimal(v) }) {
-		c.Refuse("a DECIMAL from a computed string that is not a number in a strict write")
+	if c.IsStrict && c.function.arguments[index].isComputedString() && !c.Try(func(dryRun *sqlvalue.Context) { dryRun.ToDecimal(v) }) {
+		c.Reject("a DECIMAL from a computed string that is not a number in a strict write")
 	}
 	return c.ToDecimal(v)
 }

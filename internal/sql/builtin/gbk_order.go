@@ -32,7 +32,7 @@ var getGBKWeights = sync.OnceValue(func() map[rune]rune {
 // bindGBKSortKey binds CONVERT(text USING gbk) as a key of ORDER BY, by which applications sort Chinese by pinyin.
 func bindGBKSortKey(b *binder) *Function {
 	if b.types[0].Collation == catalog.CollationBinary {
-		return b.refuse("the character set gbk for a binary string")
+		return b.reject("the character set gbk for a binary string")
 	}
 	return newStrict(sqlvalue.NewString(catalog.CollationUTF8MB4Binary, sqlvalue.CoercibilityImplicit, b.types[0].Length), func(c *Call) datum {
 		weights := getGBKWeights()

@@ -231,7 +231,7 @@ func bindJSONQuote(b *binder) *Function {
 
 func bindJSONValid(b *binder) *Function {
 	if t := b.types[0]; t.MayBeBinary || t.HasMixedSources && t.Kind.IsString() {
-		return b.refuse("JSON_VALID of a string that may stand for a value of another type")
+		return b.reject("JSON_VALID of a string that may stand for a value of another type")
 	}
 	return newLazy(sqlvalue.TypeSigned.With(func(t *sqlvalue.Type) { t.IsBoolean = true }), func(c *Call) datum {
 		switch kind := c.function.arguments[0].Type.Kind; {

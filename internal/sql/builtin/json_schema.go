@@ -34,7 +34,7 @@ func bindJSONSchemaValid(b *binder) *Function {
 		})
 		isValid := c.evaluateInterruptibly(func() bool { return schema.Validate(document) == nil })
 		if isValid && hasWholeDouble && schema.hasIntegerType { // The validator takes 1.0 for an integer, and MySQL does not.
-			return c.Refuse("JSON_SCHEMA_VALID of a schema with the type integer and a number such as 1.0")
+			return c.Reject("JSON_SCHEMA_VALID of a schema with the type integer and a number such as 1.0")
 		}
 		return sqlvalue.NewBoolean(isValid)
 	})
@@ -51,7 +51,7 @@ func (c *Call) compileJSONSchema(root *node) (schema jsonSchema) {
 			return true
 		}
 		if string(n.Key) == "$ref" { // References can name files, and can make the time of a validation exponential.
-			c.Refuse("$ref in a JSON schema")
+			c.Reject("$ref in a JSON schema")
 		}
 		schema.hasIntegerType = schema.hasIntegerType || string(n.Bytes) == "integer"
 		return !slices.Contains([]string{"$schema", "id", "format"}, string(n.Key)) // MySQL ignores these.
@@ -67,7 +67,7 @@ func (c *Call) compileJSONSchema(root *node) (schema jsonSchema) {
 		schema.Schema, err = compiler.Compile(location)
 	}
 	if err != nil {
-		c.Refuse("a JSON schema that is invalid in draft 4")
+		c.Reject("a JSON schema that is invalid in draft 4")
 	}
 	return schema
 }

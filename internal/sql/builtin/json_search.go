@@ -54,7 +54,7 @@ func bindJSONSearch(b *binder) *Function {
 	// The strings of the document are literals in utf8mb4_bin.
 	collation := b.mergeCollations(true, typeJSONResultText, b.types[patternIndex]).Collation
 	if collation.CharsetName() != "utf8mb4" {
-		return b.refuse("JSON_SEARCH for a string in the character set %s", collation.CharsetName())
+		return b.reject("JSON_SEARCH for a string in the character set %s", collation.CharsetName())
 	}
 	return newLazy(sqlvalue.TypeJSON, func(c *Call) datum {
 		root := c.getRoot(b.name, 0)

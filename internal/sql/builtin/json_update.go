@@ -149,10 +149,10 @@ func (e jsonEdit) assign(inserts, replaces bool) {
 	if last.Kind == jsonpath.StepElement {
 		replaceNode(parent, newArray(getElements(parent)...))
 	}
-	if position, _ := last.FindChild(parent); position >= 0 {
+	if index, _ := last.FindChild(parent); index >= 0 {
 		inserted := e.getValue()
 		inserted.Key = last.Key
-		parent.Children = slices.Insert(parent.Children, position, inserted)
+		parent.Children = slices.Insert(parent.Children, index, inserted)
 	}
 }
 
@@ -160,8 +160,8 @@ func (e jsonEdit) remove() {
 	if len(e.path) == 0 {
 		e.call.Fail(sqlerror.JSONVacuousPath, "The path expression '$' is not allowed in this context.")
 	} else if parent, last := e.findParent(); parent != nil {
-		if position, isFound := last.FindChild(parent); isFound {
-			parent.Children = slices.Delete(parent.Children, position, position+1)
+		if index, isFound := last.FindChild(parent); isFound {
+			parent.Children = slices.Delete(parent.Children, index, index+1)
 		} else if len(e.path) > 1 && len(e.path.Find(e.root)) > 0 { // [0] of a value that is no array is that value.
 			e.path = e.path[:len(e.path)-1]
 			e.remove()
@@ -179,8 +179,8 @@ func (e jsonEdit) insertElement() {
 	if len(e.path) == 0 || e.path[len(e.path)-1].Kind != jsonpath.StepElement {
 		e.call.Fail(sqlerror.InvalidJSONPathArrayCell, "A path expression is not a path to a cell in an array.")
 	} else if parent, last := e.findParent(); parent != nil {
-		if position, _ := last.FindChild(parent); position >= 0 {
-			parent.Children = slices.Insert(parent.Children, position, e.getValue())
+		if index, _ := last.FindChild(parent); index >= 0 {
+			parent.Children = slices.Insert(parent.Children, index, e.getValue())
 		}
 	}
 }

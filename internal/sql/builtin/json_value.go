@@ -36,12 +36,12 @@ func (b *binder) getJSONValueType() *sqlvalue.Type {
 func bindJSONValue(b *binder) *Function {
 	resultType := b.getJSONValueType()
 	if resultType.Kind == catalog.KindYear {
-		return b.refuse("JSON_VALUE with RETURNING YEAR")
+		return b.reject("JSON_VALUE with RETURNING YEAR")
 	}
 	for _, index := range []int{onEmptyIndex + 1, onErrorIndex + 1} {
 		b.constantChecks = append(b.constantChecks, step{index, func(c *Call, index int) {
 			if _, isValid := c.convertJSONValue(c.get(index)); !isValid {
-				c.Refuse("the DEFAULT '%.64s' of JSON_VALUE, which does not fit the returned type", c.getUTF8(index))
+				c.Reject("the DEFAULT '%.64s' of JSON_VALUE, which does not fit the returned type", c.getUTF8(index))
 			}
 		}})
 	}
@@ -116,28 +116,28 @@ func (c *Call) convertJSONValue(v value) (result datum, isValid bool) {
 		return nil, true
 	}
 	t := c.function.Type
-	isClean := c.Try(func(trial *sqlvalue.Context) {
+	isClean := c.Try(func(dryRun *sqlvalue.Context) {
 		switch t.Class() {
 		case sqlvalue.ClassString:
-			text := trial.ToString(v, t.Collation)
+			text := dryRun.ToString(v, t.Collation)
 			result, isValid = text, sqlvalue.CountCharacters(text, t.Collation) <= t.Length
 		case sqlvalue.ClassInteger:
-			number := sqlvalue.Integer{Bits: trial.ToInteger(v).Bits, IsUnsigned: t.Unsigned}
-			result, isValid = number.Datum(), number.Bits == 0 || number.IsNegative() == (trial.ToDouble(v) < 0)
+			number := sqlvalue.Integer{Bits: dryRun.ToInteger(v).Bits, IsUnsigned: t.Unsigned}
+			result, isValid = number.Datum(), number.Bits == 0 || number.IsNegative() == (dryRun.ToDouble(v) < 0)
 		case sqlvalue.ClassDecimal:
-			number := trial.ToDecimal(v).Round(int32(t.Scale))
+			number := dryRun.ToDecimal(v).Round(int32(t.Scale))
 			result, isValid = number, number.FitsDigits(t.GetIntegerDigits())
 		case sqlvalue.ClassDouble:
-			number := trial.ToDouble(v)
+			number := dryRun.ToDouble(v)
 			if t.Kind == catalog.KindFloat {
 				number = float64(float32(number))
 			}
 			result, isValid = number, !math.IsInf(number, 0)
 		case sqlvalue.ClassTime:
-			duration, isTime := trial.ToTime(v)
-			result, isValid = duration.Truncate(rowcodec.GetScaleUnit(t.Scale)), isTime && strings.Contains(trial.ToUTF8(v), ":")
+			duration, isTime := dryRun.ToTime(v)
+			result, isValid = duration.Truncate(rowcodec.GetScaleUnit(t.Scale)), isTime && strings.Contains(dryRun.ToUTF8(v), ":")
 		case sqlvalue.ClassDateTime:
-			date, isDate := trial.ParseTemporal(v, false, trial.GetDateRules())
+			date, isDate := dryRun.ParseTemporal(v, false, dryRun.GetDateRules())
 			if date.Microsecond -= date.Microsecond % int(rowcodec.GetScaleUnit(t.Scale).Microseconds()); t.Kind == catalog.KindDate {
 				date.Fields = sqlvalue.GetDate(date.Fields)
 			}

@@ -38,7 +38,7 @@ func defineAddressTest(test func(content string, isBinary bool) bool) definition
 	return definition{1, 1, func(b *binder) *Function {
 		t := b.types[0]
 		if sqlvalue.IsWide(sqlvalue.GetTextRule(t).Collation) {
-			return b.refuse("%s in the character set %s", b.name, t.Collation.CharsetName())
+			return b.reject("%s in the character set %s", b.name, t.Collation.CharsetName())
 		}
 		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum {
 			return sqlvalue.NewBoolean(!t.IsNumber() && test(c.getBytes(0), t.IsBinaryString()))

@@ -41,11 +41,11 @@ func newRegexpFunction(b *binder, positionIndex, flagsIndex int) *regexpFunction
 	if isBinary := b.types[0].IsBinaryString(); isBinary != b.types[1].IsBinaryString() && b.types[0].Collation != 0 && b.types[1].Collation != 0 &&
 		b.types[0].Kind != sqlvalue.KindNull && b.types[1].Kind != sqlvalue.KindNull {
 		if slices.ContainsFunc(b.arguments[:2], func(a Argument) bool { return !a.IsConstant && !a.ReadsColumns }) { // MySQL converts a variable.
-			b.Refuse("%s of a binary string and text, one of which comes from a variable", b.name)
+			b.Reject("%s of a binary string and text, one of which comes from a variable", b.name)
 		}
 		b.Fail(sqlerror.CharacterSetMismatch, "Character set '%s' cannot be used in conjunction with '%s' in call to %s.", b.types[0].Collation.Name(), b.types[1].Collation.Name(), b.name)
 	} else if (isBinary || b.types[1].IsBinaryString()) && b.name != "regexp_like" {
-		b.Refuse("%s of binary strings", b.name)
+		b.Reject("%s of binary strings", b.name)
 	}
 	return &regexpFunction{b.name, b.mergeCollations(true, b.types[:2]...), flagsIndex, positionIndex}
 }
@@ -88,7 +88,7 @@ func (f *regexpFunction) compile(c *Call) *icuregex.Pattern {
 	case errors.As(err, &compileError):
 		c.Fail(compileErrorNumbers[compileError.Code], "Invalid regular expression: %v", err)
 	case err != nil:
-		c.Refuse("this regular expression: %v", err)
+		c.Reject("this regular expression: %v", err)
 	}
 	return pattern
 }
@@ -146,7 +146,7 @@ func (f *regexpFunction) startSearch(c *Call, defaultOccurrence int) *search {
 			c.Fail(sqlerror.RegexpIndexOutOfBounds, "Index out of bounds in regular expression search.")
 		case s.start > 0 && f.name != "regexp_instr" && hasContextAssertion(c.getUTF8(1)):
 			// MySQL lets these see the text before the position, which this matcher cannot.
-			c.Refuse("a start position with a pattern that has ^, \\b or a look-behind")
+			c.Reject("a start position with a pattern that has ^, \\b or a look-behind")
 		}
 		if f.positionIndex+1 < c.count() {
 			s.occurrence = c.getInt(f.positionIndex + 1)
@@ -258,7 +258,7 @@ func (s *search) writeReplacement(result *strings.Builder, replacement string) {
 	for i := 0; i < len(replacement) && !s.call.HasFailed() && result.Len() <= s.call.MaxPacketSize; i++ {
 		switch rest := replacement[i:]; {
 		case strings.HasPrefix(rest, "${") || strings.HasPrefix(rest, `\u`) || strings.HasPrefix(rest, `\U`):
-			s.call.Refuse("named groups and Unicode escapes in the replacement of REGEXP_REPLACE")
+			s.call.Reject("named groups and Unicode escapes in the replacement of REGEXP_REPLACE")
 		case rest[0] == '\\':
 			i++
 			result.WriteString(rest[1:min(len(rest), 2)])

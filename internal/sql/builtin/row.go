@@ -58,11 +58,11 @@ func (b *binder) convertRowMember(leftIndex, index int) {
 		b.types[index] = b.arguments[index].Type
 	case left.Class() != sqlvalue.ClassInteger || member.Class() == sqlvalue.ClassInteger || member.Kind == sqlvalue.KindNull:
 	case !b.arguments[index].IsConstant || b.arguments[index].ReadsTables:
-		b.Refuse("IN of rows with an integer on the left and a computed value of another type in the list")
+		b.Reject("IN of rows with an integer on the left and a computed value of another type in the list")
 	default:
 		b.constantChecks = append(b.constantChecks, step{index, func(c *Call, index int) {
 			if _, fraction := math.Modf(c.getDouble(index)); fraction != 0 {
-				c.Refuse("IN of rows with an integer on the left and a fraction in the list")
+				c.Reject("IN of rows with an integer on the left and a fraction in the list")
 			}
 		}})
 	}

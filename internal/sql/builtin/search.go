@@ -26,7 +26,7 @@ var searchDefinitions = map[string]definition{
 // requireSearchable refuses the character sets in which matching bytes need not be matching characters.
 func (b *binder) requireSearchable(t *sqlvalue.Type) *sqlvalue.Type {
 	if t.Collation.MaxBytesPerCharacter() > 1 && !isUTF8(t.Collation) {
-		b.Refuse("%s in the character set %s", b.name, t.Collation.CharsetName())
+		b.Reject("%s in the character set %s", b.name, t.Collation.CharsetName())
 	}
 	return t
 }
@@ -143,7 +143,7 @@ func bindLocate(b *binder, textIndex, searchedIndex int) *Function {
 func (c *Call) getUnconvertedText(name string, index int, collation catalog.Collation) string {
 	text, from := c.GetText(c.get(index))
 	if converted, _ := sqlvalue.Transcode(text, collation, from); converted != text || sqlvalue.GetValidLength(text, collation) < len(text) {
-		c.Refuse("%s of text that is not ASCII in two character sets", name)
+		c.Reject("%s of text that is not ASCII in two character sets", name)
 	}
 	return text
 }
@@ -198,7 +198,7 @@ func bindField(b *binder) *Function {
 		searched := comparison.Convert(&c.Context, c.get(0))
 		for i := 1; i < c.count() && searched != nil; i++ {
 			if isText && (b.types[0].Collation == 0 || b.types[0].Coercibility == sqlvalue.CoercibilityNumeric) && !sqlvalue.IsASCII(c.getBytes(i)) {
-				return c.Refuse("FIELD of a date or number as text and text that is not ASCII")
+				return c.Reject("FIELD of a date or number as text and text that is not ASCII")
 			}
 			if member := comparison.Convert(&c.Context, c.get(i)); member != nil &&
 				(comparison.Compare(&c.Context, searched, member) == 0 || isInteger && c.getInteger(0).Bits == c.getInteger(i).Bits) {

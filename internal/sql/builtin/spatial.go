@@ -54,7 +54,7 @@ func (c *Call) failInvalidGeometry(name string) datum {
 
 func (c *Call) checkSRID(srid int64) uint32 {
 	if srid != 0 && srid != webMercatorSRID && srid != wgs84SRID {
-		c.Refuse("the spatial reference system %d", srid)
+		c.Reject("the spatial reference system %d", srid)
 	}
 	return uint32(srid)
 }
@@ -84,7 +84,7 @@ func (c *Call) orderAxes(g *geometry.Geometry, srid uint32, optionIndex int) {
 			g.VisitPoints(func(point *[2]float64) { point[0], point[1] = point[1], point[0] })
 		}
 	default:
-		c.Refuse("the spatial option %.40q", option)
+		c.Reject("the spatial option %.40q", option)
 	}
 }
 
@@ -93,7 +93,7 @@ func (c *Call) encodeGeometry(name string, g *geometry.Geometry, srid uint32, er
 	g.VisitPoints(func(point *[2]float64) {
 		switch longitude, latitude := point[0], point[1]; {
 		case math.IsNaN(longitude-longitude) || math.IsNaN(latitude-latitude):
-			c.Refuse("a coordinate that is not finite")
+			c.Reject("a coordinate that is not finite")
 		case srid == wgs84SRID && math.Abs(longitude) > 180:
 			c.Fail(errorNumber, "Longitude %f is out of range in function %s. It must be within (-180.000000, 180.000000].", longitude, name)
 		case srid == wgs84SRID && math.Abs(latitude) > 90:
@@ -168,7 +168,7 @@ func bindCoordinate(b *binder) *Function {
 	const radiansPerDegree = 0.017453292519943278
 	name := b.name
 	if len(b.arguments) > 1 {
-		return b.refuse("%s with two arguments", name)
+		return b.reject("%s with two arguments", name)
 	}
 	return b.newGeometryReader(sqlvalue.TypeDouble, func(c *Call, g *geometry.Geometry, srid uint32) datum {
 		isGeographic := c.checkSRID(int64(srid)) == wgs84SRID

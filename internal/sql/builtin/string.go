@@ -149,7 +149,7 @@ func bindCaseChange(b *binder, isUpper bool) *Function {
 				return sqlvalue.ViewString(changed)
 			}
 		}
-		return c.Refuse("%s of this text in the collation %s", b.name, collation.Name())
+		return c.Reject("%s of this text in the collation %s", b.name, collation.Name())
 	})
 }
 
@@ -222,11 +222,11 @@ func bindInsert(b *binder) *Function {
 	})
 }
 
-// refuseLatin1Label is for a function whose result has, in MySQL, the character set of the text of the argument at index.
-func (c *Call) refuseLatin1Label(name string, index int, addedText string) {
+// rejectLatin1Label is for a function whose result has, in MySQL, the character set of the text of the argument at index.
+func (c *Call) rejectLatin1Label(name string, index int, addedText string) {
 	if argument := &c.function.arguments[index]; (argument.Type.MayBeLatin1 || argument.mayGiveBinaryText()) &&
 		!sqlvalue.IsASCII(addedText) && sqlvalue.IsASCII(c.getBytes(index)) {
-		c.Refuse("%s of text that may come from a number or date and text that is not ASCII", name)
+		c.Reject("%s of text that may come from a number or date and text that is not ASCII", name)
 	}
 }
 
@@ -249,7 +249,7 @@ func bindPad(b *binder) *Function {
 			return ""
 		}
 		padding := takeCharacters(strings.Repeat(filler, missingCount/sqlvalue.CountCharacters(filler, collation)+1), collation, missingCount)
-		c.refuseLatin1Label(b.name, 0, padding)
+		c.rejectLatin1Label(b.name, 0, padding)
 		if b.name == "lpad" {
 			return padding + text
 		}

@@ -38,7 +38,7 @@ func bindMakeSet(b *binder) *Function {
 		for members := c.getInteger(0).Bits; members != 0; members &= members - 1 {
 			if index := bits.TrailingZeros64(members) + 1; index < c.count() && !c.get(index).IsNull() {
 				firstIndex, parts = cmp.Or(firstIndex, index), append(parts, c.getText(index))
-				c.refuseLatin1Label(b.name, firstIndex, parts[len(parts)-1])
+				c.rejectLatin1Label(b.name, firstIndex, parts[len(parts)-1])
 			}
 		}
 		return c.joinTexts(b.name, parts, ",")
@@ -74,7 +74,7 @@ func bindSoundex(b *binder) *Function {
 		if resultType.IsBinaryString() { // Only ASCII bytes are letters.
 			text = string(slices.DeleteFunc([]byte(text), func(b byte) bool { return b >= utf8.RuneSelf }))
 		} else if !isUTF8(resultType.Collation) && !sqlvalue.IsASCII(text) {
-			return c.Refuse("SOUNDEX of %s text that is not ASCII", resultType.Collation.CharsetName())
+			return c.Reject("SOUNDEX of %s text that is not ASCII", resultType.Collation.CharsetName())
 		}
 		var result []rune
 		var lastCode rune

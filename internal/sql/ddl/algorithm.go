@@ -29,8 +29,8 @@ func (b *tableBuilder) isCopiedByMySQL() bool {
 		(b.addsStoredColumn() || !b.hasSameEntries(old.Primary, table.Primary)) && countIndexes(table, catalog.IndexFullText) > 1:
 		return true
 	}
-	for position := range table.Columns {
-		if b.requiresCopy(position) {
+	for columnIndex := range table.Columns {
+		if b.requiresCopy(columnIndex) {
 			return true
 		}
 	}
@@ -44,8 +44,8 @@ func (b *tableBuilder) setsOption(names ...string) bool {
 // changesStoredColumn reports whether the statement reorders the stored columns, changes the nullability of one, or isChanged is true for one.
 func (b *tableBuilder) changesStoredColumn(isChanged func(from, to *catalog.Type) bool) bool {
 	lastSource := NewColumn
-	for position, source := range b.sources {
-		column := &b.table.Columns[position]
+	for columnIndex, source := range b.sources {
+		column := &b.table.Columns[columnIndex]
 		if source == NewColumn || column.IsVirtual() {
 			continue
 		}
@@ -72,8 +72,8 @@ func (b *tableBuilder) rebuildsInnoDBTable() bool {
 	if numbered := b.table.FindAutoIncrementColumn(); numbered >= 0 && b.sources[numbered] == NewColumn {
 		return false // MySQL then locks the table, and rebuilds it in place.
 	}
-	for position := range b.old.Columns {
-		if !b.old.Columns[position].IsVirtual() && b.findNewPosition(position) < 0 {
+	for columnIndex := range b.old.Columns {
+		if !b.old.Columns[columnIndex].IsVirtual() && b.findNewColumnIndex(columnIndex) < 0 {
 			return true
 		}
 	}
@@ -100,8 +100,8 @@ func (b *tableBuilder) renamesForeignKeyColumn() bool {
 	isKept := func(key *catalog.ForeignKey) bool {
 		return !slices.ContainsFunc(b.change.DropConstraints, func(dropped syntax.ConstraintName) bool { return catalog.EqualNames(dropped.Name, key.Name) })
 	}
-	for position, source := range b.sources {
-		if source != NewColumn && !catalog.EqualNames(b.old.Columns[source].Name, b.table.Columns[position].Name) && slices.ContainsFunc(b.listForeignKeys(source), isKept) {
+	for columnIndex, source := range b.sources {
+		if source != NewColumn && !catalog.EqualNames(b.old.Columns[source].Name, b.table.Columns[columnIndex].Name) && slices.ContainsFunc(b.listForeignKeys(source), isKept) {
 			return true
 		}
 	}
@@ -118,8 +118,8 @@ func countIndexes(table *catalog.Table, kind catalog.IndexKind) (count int) {
 }
 
 func (b *tableBuilder) addsStoredColumn() bool {
-	for position, source := range b.sources {
-		if source == NewColumn && !b.table.Columns[position].IsVirtual() {
+	for columnIndex, source := range b.sources {
+		if source == NewColumn && !b.table.Columns[columnIndex].IsVirtual() {
 			return true
 		}
 	}
@@ -127,17 +127,17 @@ func (b *tableBuilder) addsStoredColumn() bool {
 }
 
 // requiresCopy reports whether InnoDB cannot add or change the column at position in place.
-func (b *tableBuilder) requiresCopy(position int) bool {
-	column := &b.table.Columns[position]
-	if b.sources[position] == NewColumn {
+func (b *tableBuilder) requiresCopy(columnIndex int) bool {
+	column := &b.table.Columns[columnIndex]
+	if b.sources[columnIndex] == NewColumn {
 		return getExpression(column) != "" && !column.IsVirtual()
 	}
-	old := &b.old.Columns[b.sources[position]]
+	old := &b.old.Columns[b.sources[columnIndex]]
 	to, from := &column.Type, &old.Type
-	isIndexed := slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return index.HasColumn(position) })
+	isIndexed := slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return index.HasColumn(columnIndex) })
 	switch {
 	case (to.Kind != from.Kind || !convert.KeepsBytes(to, from)) && (IsMySQL57(b.session.ServerVersion) || b.old.Engine != innoDB || !isBinaryCounterpart(to, from)),
-		column.AutoIncrement != old.AutoIncrement, b.revalidatesCheck(position), IsMySQL57(b.session.ServerVersion) && to.Collation != from.Collation,
+		column.AutoIncrement != old.AutoIncrement, b.revalidatesCheck(columnIndex), IsMySQL57(b.session.ServerVersion) && to.Collation != from.Collation,
 		old.Nullable && !column.Nullable && !b.session.isStrict(), isIndexed && !convert.KeepsKeys(to, from),
 		column.Generated != nil && (old.Generated == nil || *old.Generated != *column.Generated || old.Nullable != column.Nullable):
 		return true
@@ -149,13 +149,13 @@ func (b *tableBuilder) requiresCopy(position int) bool {
 }
 
 // revalidatesCheck reports whether the statement redefines a checked column of a type that MySQL always takes for a changed one.
-func (b *tableBuilder) revalidatesCheck(position int) bool {
+func (b *tableBuilder) revalidatesCheck(columnIndex int) bool {
 	const plainTextSize = 65535
-	column := &b.table.Columns[position]
+	column := &b.table.Columns[columnIndex]
 	kind := column.Type.Kind
 	countsAsChanged := kind.HasLabels() || kind.IsTemporal() && kind != catalog.KindYear ||
 		(kind == catalog.KindText || kind == catalog.KindBlob) && column.Type.MaxSize() != plainTextSize
-	return countsAsChanged && b.definitions[position] != nil && slices.ContainsFunc(b.table.Checks, func(check catalog.Check) bool {
+	return countsAsChanged && b.definitions[columnIndex] != nil && slices.ContainsFunc(b.table.Checks, func(check catalog.Check) bool {
 		return check.Enforced && containsName(b.parseStored(check.Expression).Columns, column.Name)
 	})
 }
@@ -173,19 +173,19 @@ func isBinaryCounterpart(to, from *catalog.Type) bool {
 // while it rebuilds the table for a new primary key or AUTO_INCREMENT column, or renames a column of a foreign key.
 func (b *tableBuilder) requiresCopyForVirtualColumns() bool {
 	var sources []int
-	for position, source := range b.sources {
+	for columnIndex, source := range b.sources {
 		if source == NewColumn {
 			source = len(b.old.Columns)
 		}
-		if b.table.Columns[position].IsVirtual() {
+		if b.table.Columns[columnIndex].IsVirtual() {
 			sources = append(sources, source)
 		}
 	}
 	// A functional index has a hidden virtual column.
 	isAffected := slices.Contains(sources, len(b.old.Columns)) ||
 		countIndexes(b.old, catalog.IndexFunctional) != countIndexes(b.table, catalog.IndexFunctional)
-	for position := range b.old.Columns {
-		isAffected = isAffected || b.old.Columns[position].IsVirtual() && b.findNewPosition(position) != position
+	for columnIndex := range b.old.Columns {
+		isAffected = isAffected || b.old.Columns[columnIndex].IsVirtual() && b.findNewColumnIndex(columnIndex) != columnIndex
 	}
 	numbered := b.table.FindAutoIncrementColumn()
 	rebuilds := numbered >= 0 && b.sources[numbered] == NewColumn || !b.hasSameEntries(b.old.Primary, b.table.Primary)

@@ -53,9 +53,9 @@ func (p *planner) buildTable(old *catalog.Table, change *syntax.TableChange) *ca
 
 func (b *tableBuilder) isCreate() bool { return b.old.Primary == nil }
 
-// findNewPosition returns the position in the new table of an old column, or -1 if it is dropped.
-func (b *tableBuilder) findNewPosition(oldPosition int) int {
-	return slices.Index(b.sources, oldPosition)
+// findNewColumnIndex returns the position in the new table of an old column, or -1 if it is dropped.
+func (b *tableBuilder) findNewColumnIndex(oldIndex int) int {
+	return slices.Index(b.sources, oldIndex)
 }
 
 // engineNames maps the accepted engines to their spelling. All tables are stored alike.
@@ -112,7 +112,7 @@ func (b *tableBuilder) setEngine(name string) {
 		b.table.Engine = engine
 	case slices.Contains([]string{"blackhole", "federated", "merge", "mrg_myisam"}, name) ||
 		(!b.session.isClient() && b.session.hasMode("NO_ENGINE_SUBSTITUTION")):
-		b.refuse("storage engine %s", name)
+		b.reject("storage engine %s", name)
 	case b.session.hasMode("NO_ENGINE_SUBSTITUTION", "TRADITIONAL"):
 		b.fail(sqlerror.UnknownStorageEngine, "Unknown storage engine '%s'", name)
 	default:
@@ -140,7 +140,7 @@ func (b *tableBuilder) setOption(option catalog.TableOption) {
 func (b *tableBuilder) checkTablespace(option catalog.TableOption) {
 	if b.session.isClient() && !strings.HasPrefix(option.Value, "`innodb_") && !b.session.DisableForeignKeyChecks &&
 		!slices.ContainsFunc(b.catalog.AllTables(), func(table *catalog.Table) bool { return slices.Contains(table.Options, option) }) {
-		b.refuse("the tablespace %s, which no table uses", option.Value)
+		b.reject("the tablespace %s, which no table uses", option.Value)
 	}
 }
 

@@ -88,8 +88,8 @@ func (b *tableBuilder) buildChecks() {
 		}
 		return i
 	}
-	for position, constraint := range b.change.DropConstraints {
-		if constraint.Keyword != "check" || slices.Index(b.change.DropConstraints, constraint) < position {
+	for index, constraint := range b.change.DropConstraints {
+		if constraint.Keyword != "check" || slices.Index(b.change.DropConstraints, constraint) < index {
 			continue
 		}
 		if i := findExisting(constraint.Name); i >= 0 {

@@ -20,10 +20,10 @@ func (b *tableBuilder) reinterpretLabels(column *catalog.Column, from catalog.Co
 		from.CharsetName() == "utf8mb3" && t.Collation.CharsetName() == "utf8mb4" {
 		return
 	}
-	refusal := sqlerror.NewUnsupported("CONVERT TO CHARACTER SET that changes the text of the labels of column %s", column.Name)
+	rejection := sqlerror.NewUnsupported("CONVERT TO CHARACTER SET that changes the text of the labels of column %s", column.Name)
 	isUTF8 := strings.HasPrefix(t.Collation.CharsetName(), "utf8")
 	if b.session.isClient() || len(b.change.Columns)+len(b.change.ColumnEdits) > 0 || sqlvalue.IsWide(from) || !isUTF8 && t.Collation.CharsetName() != "latin1" {
-		b.failWith(refusal)
+		b.failWith(rejection)
 		return
 	}
 	labels := make([]string, len(t.Labels))
@@ -37,7 +37,7 @@ func (b *tableBuilder) reinterpretLabels(column *catalog.Column, from catalog.Co
 			if t.Kind == catalog.KindSet {
 				condition = fmt.Sprintf("((%s & %d) = 0)", catalog.QuoteIdentifier(column.Name), uint64(1)<<i)
 			}
-			b.work.Conditions = append(b.work.Conditions, Condition{Expression: condition, Error: refusal})
+			b.work.Conditions = append(b.work.Conditions, Condition{Expression: condition, Error: rejection})
 		}
 		text, _ := rowcodec.Transcode(nil, catalog.CollationDefault, t.Collation, stored)
 		labels[i] = string(text)

@@ -61,7 +61,7 @@ func (p *planner) putDatabase(name string, defaultCollation catalog.Collation) {
 // checkEncryption refuses to promise a client the encryption that storage does not provide.
 func (p *planner) checkEncryption(value string) {
 	if p.session.isClient() && strings.EqualFold(value, "y") {
-		p.refuse("ENCRYPTION='Y'")
+		p.reject("ENCRYPTION='Y'")
 	}
 }
 
@@ -82,7 +82,7 @@ func (p *planner) resolveCollation(clause syntax.CharsetClause, defaultCollation
 		case !slices.Contains(charsetsWithoutWeights, clause.Charset):
 			p.fail(sqlerror.UnknownCharacterSet, "Unknown character set: '%s'", clause.Charset)
 		case clause.Collation == "":
-			p.refuse("character set %s", clause.Charset)
+			p.reject("character set %s", clause.Charset)
 		default:
 			hasCharset = false
 		}
@@ -95,7 +95,7 @@ func (p *planner) resolveCollation(clause syntax.CharsetClause, defaultCollation
 	case !catalog.IsKnownCollation(clause.Collation):
 		p.fail(sqlerror.UnknownCollation, "Unknown collation: '%s'", clause.Collation)
 	case !isSupported:
-		p.refuse("collation %s", clause.Collation)
+		p.reject("collation %s", clause.Collation)
 	case hasCharset && named.CharsetName() != collation.CharsetName():
 		p.fail(sqlerror.CollationCharsetMismatch, "COLLATION '%s' is not valid for CHARACTER SET '%s'", named.Name(), collation.CharsetName())
 	default:

@@ -145,7 +145,7 @@ func getLiteralValue(target *catalog.Type, literal *syntax.Literal) (*catalog.Ty
 // in ALTER TABLE (unless it only renames the table), CREATE TABLE ... LIKE and OPTIMIZE TABLE.
 func RoundFloatDefaults(table *catalog.Table) *catalog.Table {
 	var rounded *catalog.Table
-	for position, column := range table.Columns {
+	for columnIndex, column := range table.Columns {
 		if column.Type.Kind != catalog.KindFloat || column.Default == nil || column.Default.Value == nil {
 			continue
 		}
@@ -158,7 +158,7 @@ func RoundFloatDefaults(table *catalog.Table) *catalog.Table {
 			rounded = copyTable(table)
 			rounded.Columns = slices.Clone(table.Columns)
 		}
-		rounded.Columns[position].Default = &catalog.Default{Value: value}
+		rounded.Columns[columnIndex].Default = &catalog.Default{Value: value}
 	}
 	return rounded
 }

@@ -56,7 +56,7 @@ func (b *tableBuilder) validateReferencedDefaults() {
 		case b.assignsDefault(name):
 			b.failForClient(sqlerror.NoDefaultForField, "Field '%s' doesn't have a default value", name)
 		case oldIndex < 0 || b.old.Columns[oldIndex].Default != nil || !containsName(listReferencedDefaults(b.old), name):
-			b.refuseIfReplayed("DEFAULT(%s) of a column without a default", name)
+			b.rejectIfReplayed("DEFAULT(%s) of a column without a default", name)
 		}
 	}
 }

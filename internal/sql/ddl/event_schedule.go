@@ -48,7 +48,7 @@ func (p *planner) evaluateOperand(expression string) sqlvalue.Value {
 		return sqlvalue.Value{Datum: text, Type: sqlvalue.NewString(catalog.CollationDefault, sqlvalue.CoercibilityLiteral, math.MaxUint8)}
 	}
 	if p.session.Evaluate == nil {
-		p.refuse("the expression %s in the schedule of an event", expression)
+		p.reject("the expression %s in the schedule of an event", expression)
 	} else if value, err := p.session.Evaluate(expression); err != nil {
 		p.failWith(err)
 	} else {

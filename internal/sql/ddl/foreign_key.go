@@ -81,12 +81,12 @@ func (b *tableBuilder) addForeignKeyValidation(foreignKey *catalog.ForeignKey) {
 func (b *tableBuilder) retainForeignKey(old *catalog.ForeignKey) *catalog.ForeignKey {
 	foreignKey := *old
 	foreignKey.Columns = nil
-	for _, oldPosition := range old.Columns {
-		position := b.findNewPosition(oldPosition)
-		if position < 0 {
-			b.fail(sqlerror.ForeignKeyColumnCannotDrop, "Cannot drop column '%s': needed in a foreign key constraint '%s'", b.old.Columns[oldPosition].Name, old.Name)
+	for _, oldIndex := range old.Columns {
+		index := b.findNewColumnIndex(oldIndex)
+		if index < 0 {
+			b.fail(sqlerror.ForeignKeyColumnCannotDrop, "Cannot drop column '%s': needed in a foreign key constraint '%s'", b.old.Columns[oldIndex].Name, old.Name)
 		}
-		foreignKey.Columns = append(foreignKey.Columns, position)
+		foreignKey.Columns = append(foreignKey.Columns, index)
 	}
 	if old.ReferencedDatabase == b.old.Database && old.ReferencedTable == b.old.Name {
 		foreignKey.ReferencedColumns = b.renameColumns(old.ReferencedColumns)
@@ -98,8 +98,8 @@ func (b *tableBuilder) retainForeignKey(old *catalog.ForeignKey) *catalog.Foreig
 func (b *tableBuilder) renameColumns(oldNames []string) []string {
 	names := slices.Clone(oldNames)
 	for i, name := range names {
-		if oldPosition := b.old.FindColumn(name); oldPosition >= 0 && b.findNewPosition(oldPosition) >= 0 {
-			names[i] = b.table.Columns[b.findNewPosition(oldPosition)].Name
+		if oldIndex := b.old.FindColumn(name); oldIndex >= 0 && b.findNewColumnIndex(oldIndex) >= 0 {
+			names[i] = b.table.Columns[b.findNewColumnIndex(oldIndex)].Name
 		}
 	}
 	return names
@@ -108,7 +108,7 @@ func (b *tableBuilder) renameColumns(oldNames []string) []string {
 // checkRetainedReference checks a foreign key whose parent is the altered table.
 func (b *tableBuilder) checkRetainedReference(reference catalog.Reference) {
 	for _, name := range reference.ForeignKey.ReferencedColumns {
-		if oldPosition := b.old.FindColumn(name); oldPosition >= 0 && b.findNewPosition(oldPosition) < 0 {
+		if oldIndex := b.old.FindColumn(name); oldIndex >= 0 && b.findNewColumnIndex(oldIndex) < 0 {
 			b.fail(sqlerror.ForeignKeyColumnCannotDropChild, "Cannot drop column '%s': needed in a foreign key constraint '%s' of table '%s'", name, reference.ForeignKey.Name, reference.Child.Name)
 		}
 	}
@@ -215,7 +215,7 @@ func (p *planner) checkReferences(old, table *catalog.Table) {
 		}
 		// MySQL 8.4 rejects this, and earlier versions accept it.
 		if names := reference.ForeignKey.ReferencedColumns; old != nil && hasUniqueKey(old, names) && !hasUniqueKey(table, names) {
-			p.refuseIfReplayed("dropping the unique key that the foreign key %s references", reference.ForeignKey.Name)
+			p.rejectIfReplayed("dropping the unique key that the foreign key %s references", reference.ForeignKey.Name)
 		}
 	}
 }
@@ -224,8 +224,8 @@ func (p *planner) checkChild(table *catalog.Table, foreignKey *catalog.ForeignKe
 	setsNull := foreignKey.OnDelete == catalog.ActionSetNull || foreignKey.OnUpdate == catalog.ActionSetNull
 	changesColumn := setsNull || foreignKey.OnUpdate == catalog.ActionCascade
 	setsDefault := foreignKey.OnDelete == catalog.ActionSetDefault || foreignKey.OnUpdate == catalog.ActionSetDefault
-	for _, position := range foreignKey.Columns {
-		column := &table.Columns[position]
+	for _, columnIndex := range foreignKey.Columns {
+		column := &table.Columns[columnIndex]
 		switch {
 		case setsNull && !column.Nullable:
 			p.fail(sqlerror.ForeignKeyColumnNotNull, "Column '%s' cannot be NOT NULL: needed in a foreign key constraint '%s' SET NULL", column.Name, foreignKey.Name)
@@ -277,43 +277,43 @@ func (p *planner) failIndexNeeded() {
 
 func (p *planner) checkParent(reference catalog.Reference, parent *catalog.Table, isNew bool) {
 	foreignKey := reference.ForeignKey
-	var positions []int
+	var columnIndexes []int
 	for i, name := range foreignKey.ReferencedColumns {
-		position := parent.FindColumn(name)
-		if position < 0 {
+		columnIndex := parent.FindColumn(name)
+		if columnIndex < 0 {
 			p.fail(sqlerror.ForeignKeyNoColumnParent, "Failed to add the foreign key constraint. Missing column '%s' for constraint '%s' in the referenced table '%s'",
 				name, foreignKey.Name, parent.Name)
 			return
 		}
-		if isNew && parent.Columns[position].IsVirtual() {
+		if isNew && parent.Columns[columnIndex].IsVirtual() {
 			p.failVirtualColumn(foreignKey, name)
 		}
 		child := &reference.Child.Columns[foreignKey.Columns[i]]
-		if !areCompatible(&child.Type, &parent.Columns[position].Type, p.session.DisableForeignKeyChecks && !isNew) {
-			if kind, other := child.Type.Kind, parent.Columns[position].Type.Kind; kind == other && kind == catalog.KindDecimal || kind.IsTemporal() && other.IsTemporal() {
-				p.refuse("a foreign key between columns of different precision or temporal types")
+		if !areCompatible(&child.Type, &parent.Columns[columnIndex].Type, p.session.DisableForeignKeyChecks && !isNew) {
+			if kind, other := child.Type.Kind, parent.Columns[columnIndex].Type.Kind; kind == other && kind == catalog.KindDecimal || kind.IsTemporal() && other.IsTemporal() {
+				p.reject("a foreign key between columns of different precision or temporal types")
 			}
 			p.fail(sqlerror.ForeignKeyIncompatibleColumns, "Referencing column '%s' and referenced column '%s' in foreign key constraint '%s' are incompatible.", child.Name, name, foreignKey.Name)
 		}
-		positions = append(positions, position)
+		columnIndexes = append(columnIndexes, columnIndex)
 	}
 	switch {
 	case parent.Engine != innoDB && isNew:
 		p.fail(sqlerror.CannotAddForeignKey, "Cannot add foreign key constraint")
 	case parent.Partitioning != nil:
 		p.fail(sqlerror.ForeignKeyOnPartitioned, "Foreign keys are not yet supported in conjunction with partitioning")
-	case isNew && (!hasUniqueKey(parent, foreignKey.ReferencedColumns) || reference.Child.ID == parent.ID && slices.Equal(positions, foreignKey.Columns)):
+	case isNew && (!hasUniqueKey(parent, foreignKey.ReferencedColumns) || reference.Child.ID == parent.ID && slices.Equal(columnIndexes, foreignKey.Columns)):
 		p.fail(sqlerror.ForeignKeyNoUniqueIndexParent, "Failed to add the foreign key constraint. Missing unique key for constraint '%s' in the referenced table '%s'",
 			foreignKey.Name, parent.Name)
-	case parent.FindIndexStartingWith(positions) == nil:
+	case parent.FindIndexStartingWith(columnIndexes) == nil:
 		p.failIndexNeeded()
 	}
 }
 
 func hasUniqueKey(table *catalog.Table, columnNames []string) bool {
-	positions, _ := table.FindColumns(columnNames)
+	indexes, _ := table.FindColumns(columnNames)
 	return slices.ContainsFunc(table.ListStoredIndexes(), func(index *catalog.Index) bool {
-		return index.Unique && len(index.Parts) == len(positions) && index.StartsWith(positions)
+		return index.Unique && len(index.Parts) == len(indexes) && index.StartsWith(indexes)
 	})
 }
 
@@ -335,15 +335,15 @@ func (b *tableBuilder) checkForeignKeyValues() {
 	if b.session.DisableForeignKeyChecks {
 		return
 	}
-	changes := func(position int) bool {
-		source := &b.work.Columns[position]
-		if source.Position == NewColumn {
+	changes := func(columnIndex int) bool {
+		source := &b.work.Columns[columnIndex]
+		if source.ColumnIndex == NewColumn {
 			return false
 		}
 		// In a copy, MySQL assumes that NOT NULL, or a definition that itself needs the copy, may change the values.
-		column, old := &b.table.Columns[position], &b.old.Columns[source.Position]
+		column, old := &b.table.Columns[columnIndex], &b.old.Columns[source.ColumnIndex]
 		return source.Converts || source.NullReplacement != nil || b.work.NumbersRows && column.AutoIncrement ||
-			b.isCopied && (b.requiresCopy(position) || old.Nullable && !column.Nullable)
+			b.isCopied && (b.requiresCopy(columnIndex) || old.Nullable && !column.Nullable)
 	}
 	for _, foreignKey := range b.table.ForeignKeys {
 		if i := slices.IndexFunc(foreignKey.Columns, changes); i >= 0 && !slices.Contains(b.work.ForeignKeys, foreignKey) {
@@ -351,11 +351,11 @@ func (b *tableBuilder) checkForeignKeyValues() {
 		}
 	}
 	for _, reference := range b.catalog.ReferencingForeignKeys(b.old) {
-		positions, _ := b.table.FindColumns(b.renameColumns(reference.ForeignKey.ReferencedColumns))
+		columnIndexes, _ := b.table.FindColumns(b.renameColumns(reference.ForeignKey.ReferencedColumns))
 		isRetained := reference.Child != b.old || findForeignKey(b.table.ForeignKeys, reference.ForeignKey.Name) >= 0
-		if i := slices.IndexFunc(positions, changes); i >= 0 && isRetained {
+		if i := slices.IndexFunc(columnIndexes, changes); i >= 0 && isRetained {
 			b.deferForClient(sqlerror.ForeignKeyColumnCannotChangeChild, "Cannot change column '%s': used in a foreign key constraint '%s' of table '%s.%s'",
-				b.table.Columns[positions[i]].Name, reference.ForeignKey.Name, reference.Child.Database, reference.Child.Name)
+				b.table.Columns[columnIndexes[i]].Name, reference.ForeignKey.Name, reference.Child.Database, reference.Child.Name)
 		}
 	}
 }

@@ -25,8 +25,8 @@ func FormatCreateTableIn(table *catalog.Table, nextAutoIncrement uint64, zone *t
 
 func formatDefinition(table *catalog.Table, nextAutoIncrement uint64, zone *time.Location) string {
 	var lines []string
-	for position := range table.Columns {
-		lines = append(lines, formatColumn(table, &table.Columns[position], zone))
+	for columnIndex := range table.Columns {
+		lines = append(lines, formatColumn(table, &table.Columns[columnIndex], zone))
 	}
 	for _, index := range table.ListUserIndexes() {
 		lines = append(lines, formatIndex(table, index))
@@ -137,8 +137,8 @@ func formatIndex(table *catalog.Table, index *catalog.Index) string {
 // FormatForeignKey returns the clause of SHOW CREATE TABLE, which errors 1451 and 1452 also quote.
 func FormatForeignKey(table *catalog.Table, foreignKey *catalog.ForeignKey) string {
 	names := make([]string, len(foreignKey.Columns))
-	for i, position := range foreignKey.Columns {
-		names[i] = table.Columns[position].Name
+	for i, columnIndex := range foreignKey.Columns {
+		names[i] = table.Columns[columnIndex].Name
 	}
 	return "CONSTRAINT " + catalog.QuoteIdentifier(foreignKey.Name) + " FOREIGN KEY (" + catalog.JoinIdentifiers(names, ", ") + ") REFERENCES " +
 		formatIf(foreignKey.ReferencedDatabase != table.Database, catalog.QuoteIdentifier(foreignKey.ReferencedDatabase)+".") +

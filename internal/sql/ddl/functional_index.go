@@ -12,11 +12,11 @@ import (
 )
 
 // matchKeyFunction returns the function and the position of the column if expression applies a KeyFunction to a column of table.
-func matchKeyFunction(table *catalog.Table, expression string) (_ catalog.KeyFunction, position int) {
+func matchKeyFunction(table *catalog.Table, expression string) (_ catalog.KeyFunction, columnIndex int) {
 	for _, function := range []catalog.KeyFunction{catalog.KeyLower, catalog.KeyUpper} {
-		for position := range table.Columns {
-			if strings.EqualFold(expression, string(function)+"("+catalog.QuoteIdentifier(table.Columns[position].Name)+")") {
-				return function, position
+		for columnIndex := range table.Columns {
+			if strings.EqualFold(expression, string(function)+"("+catalog.QuoteIdentifier(table.Columns[columnIndex].Name)+")") {
+				return function, columnIndex
 			}
 		}
 	}
@@ -44,7 +44,7 @@ func (b *tableBuilder) resolveFunctionalParts(index *catalog.Index) (hasEntries 
 		}
 	}
 	if index.Unique {
-		b.refuse("the unique functional index %s, whose keys cannot be stored; use a unique index on a generated column", index.Name)
+		b.reject("the unique functional index %s, whose keys cannot be stored; use a unique index on a generated column", index.Name)
 	}
 	return false
 }
@@ -84,8 +84,8 @@ func (b *tableBuilder) hasSameComputedKey(old, part *catalog.IndexPart) bool {
 	if old.Key == nil || part.Key == nil {
 		return old.Key == part.Key
 	}
-	return !b.session.RecomputesKeys && old.Expression == part.Expression && old.Key.Type.Equal(&part.Key.Type) && slices.EqualFunc(old.Key.Inputs, part.Key.Inputs, func(source, position int) bool {
-		return b.sources[position] == source && b.old.Columns[source].Type.Equal(&b.table.Columns[position].Type)
+	return !b.session.RecomputesKeys && old.Expression == part.Expression && old.Key.Type.Equal(&part.Key.Type) && slices.EqualFunc(old.Key.Inputs, part.Key.Inputs, func(source, columnIndex int) bool {
+		return b.sources[columnIndex] == source && b.old.Columns[source].Type.Equal(&b.table.Columns[columnIndex].Type)
 	})
 }
 

@@ -128,10 +128,10 @@ func (b *tableBuilder) findExistingIndex(indexes []*catalog.Index, name string) 
 
 // findIndexedColumn returns the column that takes over an index part, or -1. MySQL matches parts by
 // name, so a column that is dropped and added again stays indexed.
-func (b *tableBuilder) findIndexedColumn(oldPosition int) int {
-	for position, source := range b.sources {
-		if source == oldPosition || (source == NewColumn && catalog.EqualNames(b.table.Columns[position].Name, b.old.Columns[oldPosition].Name)) {
-			return position
+func (b *tableBuilder) findIndexedColumn(oldIndex int) int {
+	for columnIndex, source := range b.sources {
+		if source == oldIndex || (source == NewColumn && catalog.EqualNames(b.table.Columns[columnIndex].Name, b.old.Columns[oldIndex].Name)) {
+			return columnIndex
 		}
 	}
 	return -1
@@ -202,7 +202,7 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 		b.failForClient(sqlerror.SpatialMustHaveGeometryColumn, "A SPATIAL index may only contain a geometrical type column")
 	}
 	if index.Parser != "" && !catalog.EqualNames(index.Parser, "ngram") {
-		b.refuseIfReplayed("the full-text parser %s", index.Parser)
+		b.rejectIfReplayed("the full-text parser %s", index.Parser)
 	}
 	return &index
 }
@@ -247,11 +247,11 @@ func (b *tableBuilder) addIndex(indexes, oldIndexes []*catalog.Index, index *cat
 		// that is still here, and may now use its name again.
 		isStale := !b.session.isClient() && !other.Unique && slices.Contains(oldIndexes, other) && catalog.EqualNames(other.Name, index.Name)
 		if other.Implicit && index.Kind == catalog.IndexFullText && covers(&catalog.Index{Parts: index.Parts}, other) {
-			b.refuseIfReplayed("a FULLTEXT index on the columns of the foreign key's index %s", other.Name)
+			b.rejectIfReplayed("a FULLTEXT index on the columns of the foreign key's index %s", other.Name)
 		}
 		if slices.Contains(oldIndexes, other) && covers(index, other) && b.mayBeImplicitOnSource(other) {
 			if other.MayBeAbsentOnSource = true; index.Name == "" && !index.Implicit {
-				b.refuseIfReplayed("an unnamed index that covers the foreign key's index %s", other.Name)
+				b.rejectIfReplayed("an unnamed index that covers the foreign key's index %s", other.Name)
 			}
 		}
 		switch {

@@ -14,7 +14,7 @@ func (b *tableBuilder) checkIndex(index *catalog.Index, isOld bool) {
 		if part.Expression != "" {
 			b.checkExpression(indexContext, index.Name, b.parseStored(part.Expression), isOld)
 			if arrayCount += countArrayCasts(part.Expression); arrayCount > 1 {
-				b.refuse("more than one multi-valued key part per index")
+				b.reject("more than one multi-valued key part per index")
 			}
 			continue
 		}

@@ -44,7 +44,7 @@ func removeClausesIgnoredByMySQL57(statement *syntax.Statement) {
 func (p *planner) checkMySQL57RenameWithCopy(old *catalog.Table) {
 	foreignKeyCount := len(old.ForeignKeys) + len(p.statement.Table.ForeignKeys) + len(p.catalog.ReferencingForeignKeys(old))
 	if IsMySQL57(p.session.ServerVersion) && foreignKeyCount > 0 {
-		p.refuse("ALTER TABLE of MySQL 5.7 that renames and may copy a table with foreign keys")
+		p.reject("ALTER TABLE of MySQL 5.7 that renames and may copy a table with foreign keys")
 	}
 }
 
@@ -62,7 +62,7 @@ func (p *planner) rejectMySQL57CharUsing(sql string) {
 		case cursor.IsAt(")") && last > 0:
 			isInChar = isInChar[:last]
 		case cursor.IsAt("using") && isInChar[last]:
-			p.refuse("CHAR(... USING ...) in a view or table of MySQL 5.7")
+			p.reject("CHAR(... USING ...) in a view or table of MySQL 5.7")
 		}
 	}
 }

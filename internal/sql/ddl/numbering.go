@@ -54,7 +54,7 @@ func (b *tableBuilder) planNumbering() {
 	b.dependsOnAlgorithm = b.dependsOnAlgorithm || session.AutoIncrementIncrement > 1 || session.AutoIncrementOffset > 1
 	name := b.old.QualifiedName()
 	if countIndexes(b.table, catalog.IndexFullText) > 1 {
-		b.refuseIfReplayed("adding AUTO_INCREMENT to %s, which has several FULLTEXT indexes,", name)
+		b.rejectIfReplayed("adding AUTO_INCREMENT to %s, which has several FULLTEXT indexes,", name)
 	}
 	switch {
 	case b.isCopied && session.AutoIncrementIncrement > 1 && session.AutoIncrementOffset > session.AutoIncrementIncrement:
@@ -74,7 +74,7 @@ func (b *tableBuilder) planNumbering() {
 	case b.old.Engine != innoDB && !b.old.HasRowID() && session.isClient():
 		b.logKeyOrder()
 	}
-	if oldPosition := b.old.FindAutoIncrementColumn(); b.nextAutoIncrement == nil && oldPosition >= 0 && b.findNewPosition(oldPosition) >= 0 {
+	if oldIndex := b.old.FindAutoIncrementColumn(); b.nextAutoIncrement == nil && oldIndex >= 0 && b.findNewColumnIndex(oldIndex) >= 0 {
 		b.result.counterOffset = b.statement.ClausesStart
 	}
 }

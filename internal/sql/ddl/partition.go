@@ -117,7 +117,7 @@ func (b *tableBuilder) resolvePartitionValue(partitioning *catalog.Partitioning,
 	case literal.Kind == syntax.LiteralString, literal.Kind == syntax.LiteralBinary:
 		return expression.Text
 	}
-	b.refuse("the partition bound %s", expression.Text)
+	b.reject("the partition bound %s", expression.Text)
 	return ""
 }
 
@@ -258,7 +258,7 @@ func (b *tableBuilder) reorganizePartitions(isNamed func(catalog.Partition) bool
 		if slices.ContainsFunc(old.Partitions[last+1:], isNamed) {
 			b.fail(sqlerror.ConsecutiveReorganizePartitions, "When reorganizing a set of partitions they must be in consecutive order")
 		} else if !isKnown && b.session.isClient() {
-			b.refuse("REORGANIZE PARTITION to the bound %s, which cannot be compared with the earlier one", strings.Join(added[len(added)-1].Values[0], ","))
+			b.reject("REORGANIZE PARTITION to the bound %s, which cannot be compared with the earlier one", strings.Join(added[len(added)-1].Values[0], ","))
 		} else if order < 0 || order > 0 && last < len(old.Partitions)-1 {
 			b.failForClient(sqlerror.ReorganizeOutsideRange, "Reorganize of range partitions cannot change total ranges except for last partition where it can extend the range")
 		}
@@ -318,20 +318,20 @@ func (b *tableBuilder) checkPartitionColumns(method *catalog.Partitioning) {
 		}
 	}
 	isForbidden := func(function string) bool { return !slices.Contains(partitionFunctions, function) }
-	positions := b.checkExpression(partitionContext, b.old.Name, expression, b.change.Partitioning == nil)
+	columnIndexes := b.checkExpression(partitionContext, b.old.Name, expression, b.change.Partitioning == nil)
 	if b.change.Partitioning != nil && slices.ContainsFunc(expression.Functions, isForbidden) {
 		b.failForClient(sqlerror.PartitionFunctionIsNotAllowed, "This partition function is not allowed")
 	}
-	for _, position := range positions {
+	for _, columnIndex := range columnIndexes {
 		// The partition of a row must not depend on the session that computes it.
-		isTimestamp, convertsZone := b.table.Columns[position].Type.Kind == catalog.KindTimestamp, slices.Contains(expression.Functions, "unix_timestamp")
+		isTimestamp, convertsZone := b.table.Columns[columnIndex].Type.Kind == catalog.KindTimestamp, slices.Contains(expression.Functions, "unix_timestamp")
 		dependsOnZone := isTimestamp != convertsZone && (isTimestamp || len(expression.Columns) == 1)
 		if b.change.Partitioning != nil && method.Expression != "" && !expression.IsColumn && (dependsOnZone || expression.HasDateFunctionOfNonColumn) {
 			b.failForClient(sqlerror.WrongExpressionInPartitionFunction, "Constant, random or timezone-dependent expressions in (sub)partitioning function are not allowed")
 		}
 		for _, index := range b.indexes {
 			if !index.Unique || slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
-				return part.Expression == "" && part.Column == position && part.PrefixLength == 0
+				return part.Expression == "" && part.Column == columnIndex && part.PrefixLength == 0
 			}) {
 				continue
 			}

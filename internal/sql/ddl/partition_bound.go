@@ -33,11 +33,11 @@ func listComparedOperands(table *catalog.Table) []string {
 func convertBounds(table *catalog.Table, tuple []string) []string {
 	converted := slices.Clone(tuple)
 	for i, name := range table.Partitioning.Columns {
-		position := table.FindColumn(name)
-		if position < 0 || i >= len(tuple) || tuple[i] == maxValue { // A definition that is being validated may be inconsistent.
+		columnIndex := table.FindColumn(name)
+		if columnIndex < 0 || i >= len(tuple) || tuple[i] == maxValue { // A definition that is being validated may be inconsistent.
 			continue
 		}
-		switch t, bound := &table.Columns[position].Type, tuple[i]; {
+		switch t, bound := &table.Columns[columnIndex].Type, tuple[i]; {
 		case t.Kind == catalog.KindBinary:
 			converted[i] = fmt.Sprintf("cast(%s as binary(%d))", bound, t.Length)
 		case t.Kind == catalog.KindChar && strings.HasSuffix(bound, " '"):
@@ -51,11 +51,11 @@ func convertBounds(table *catalog.Table, tuple []string) []string {
 
 // checkColumnBound fails a client's statement unless the column with name can store bound, the value of literal.
 func (b *tableBuilder) checkColumnBound(name string, literal *syntax.Literal, bound string) {
-	position := b.table.FindColumn(name)
-	if position < 0 || literal.Kind == syntax.LiteralNull {
+	columnIndex := b.table.FindColumn(name)
+	if columnIndex < 0 || literal.Kind == syntax.LiteralNull {
 		return
 	}
-	t := &b.table.Columns[position].Type
+	t := &b.table.Columns[columnIndex].Type
 	isValid := (t.Kind.IsString() || t.Kind.IsTemporal()) != integerLiteral.MatchString(bound)
 	if t.Kind.IsString() && strings.HasPrefix(bound, "'") {
 		isValid = utf8.RuneCountInString(literal.Text) <= t.Length
@@ -69,9 +69,9 @@ func (b *tableBuilder) checkColumnBound(name string, literal *syntax.Literal, bo
 
 // changesPartitionColumnType reports whether a column of RANGE COLUMNS or LIST COLUMNS gets another type, and so its bounds another order.
 func (b *tableBuilder) changesPartitionColumnType() bool {
-	positions, _ := b.table.FindColumns(b.table.Partitioning.Columns)
-	return slices.ContainsFunc(positions, func(position int) bool {
-		return b.sources[position] == NewColumn || !b.table.Columns[position].Type.Equal(&b.old.Columns[b.sources[position]].Type)
+	columnIndexes, _ := b.table.FindColumns(b.table.Partitioning.Columns)
+	return slices.ContainsFunc(columnIndexes, func(columnIndex int) bool {
+		return b.sources[columnIndex] == NewColumn || !b.table.Columns[columnIndex].Type.Equal(&b.old.Columns[b.sources[columnIndex]].Type)
 	})
 }
 
@@ -119,12 +119,12 @@ func (b *tableBuilder) hasEqualListValues() bool {
 // encodeBound returns the sort key of the element of a bound at index, or nil if it is unknown.
 func (b *tableBuilder) encodeBound(index int, value string) []byte {
 	t, text := &catalog.Type{Kind: catalog.KindDecimal, Precision: 20}, []byte(value)
-	if positions, _ := b.table.FindColumns(b.table.Partitioning.Columns); index < len(positions) && !integerLiteral.MatchString(value) {
+	if indexes, _ := b.table.FindColumns(b.table.Partitioning.Columns); index < len(indexes) && !integerLiteral.MatchString(value) {
 		literal := b.parseStored(value).Literal
 		if literal == nil || literal.Kind == syntax.LiteralNull {
 			return nil
 		}
-		if t, text = &b.table.Columns[positions[index]].Type, []byte(literal.Text); t.Kind.IsText() && literal.Kind == syntax.LiteralString {
+		if t, text = &b.table.Columns[indexes[index]].Type, []byte(literal.Text); t.Kind.IsText() && literal.Kind == syntax.LiteralString {
 			text, _ = rowcodec.Transcode(nil, t.Collation, literal.Collation, text)
 		}
 	}

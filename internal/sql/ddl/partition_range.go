@@ -41,11 +41,11 @@ type rangeFinder struct {
 
 // listColumnRanges returns nil if the selected partitions may have any value of findPartitionColumn.
 func listColumnRanges(table *catalog.Table, isSelected func(catalog.Partition) bool, timestampMargin time.Duration) (ranges []columnRange) {
-	position, partitioning := findPartitionColumn(table), table.Partitioning
-	if position < 0 || isHashed(partitioning) {
+	columnIndex, partitioning := findPartitionColumn(table), table.Partitioning
+	if columnIndex < 0 || isHashed(partitioning) {
 		return nil
 	}
-	f := rangeFinder{partitioning: partitioning, column: &table.Columns[position], timestampMargin: timestampMargin}
+	f := rangeFinder{partitioning: partitioning, column: &table.Columns[columnIndex], timestampMargin: timestampMargin}
 	f.function = strings.ReplaceAll(strings.ToLower(listPartitionOperands(partitioning)[0]), strings.ToLower(catalog.QuoteIdentifier(f.column.Name)), "?")
 	for i, partition := range partitioning.Partitions {
 		if !isSelected(partition) {

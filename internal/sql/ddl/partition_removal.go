@@ -67,7 +67,7 @@ func (p *planner) planExchange(partitioned *catalog.Table) {
 	case !haveSameStructure(partitioned, other):
 		p.fail(sqlerror.TablesDifferentMetadata, "Tables have different definitions")
 	case work == nil || work.Removal == nil || !p.session.includes(GetTableName(other)):
-		p.refuse("EXCHANGE PARTITION of table %s", partitioned.QualifiedName())
+		p.reject("EXCHANGE PARTITION of table %s", partitioned.QualifiedName())
 	default:
 		work.Removal.Exchanged, work.Removal.MismatchError = other, sqlerror.New(sqlerror.RowDoesNotMatchPartition, "Found a row that does not match the partition")
 		if p.statement.Table.PartitionChange.SkipsValidation {

@@ -110,7 +110,7 @@ func PlanWithIDs(current *catalog.Catalog, session Session, sql string, reserved
 	p.rejectMySQL57CharUsing(text)
 	p.editBinlogSQL()
 	for _, option := range statement.ServerOptions {
-		p.refuseIfReplayed("the option %s", option)
+		p.rejectIfReplayed("the option %s", option)
 	}
 	if err := cmp.Or(p.err, p.deferredErr); err != nil {
 		return nil, err
@@ -124,14 +124,14 @@ func (p *planner) planStatement() {
 	s := p.statement
 	switch {
 	case s.Action == ActionNone:
-		p.refuse("the statement %.40q as DDL", p.result.BinlogSQL)
+		p.reject("the statement %.40q as DDL", p.result.BinlogSQL)
 	case !slices.ContainsFunc(s.Names, p.session.includes) && (s.Table.RenameTo == nil || !p.session.includes(*s.Table.RenameTo)):
 	case s.IsTemporary && !p.session.isClient():
 		// The rows of a temporary table are not in the binlog.
 	case s.IsTemporary && !p.session.IsTemporary:
-		p.refuse("a temporary table in the cluster's catalog")
+		p.reject("a temporary table in the cluster's catalog")
 	case s.Unsupported != "":
-		p.refuse("%s", s.Unsupported)
+		p.reject("%s", s.Unsupported)
 	case s.Object == ObjectDatabase:
 		p.planDatabase()
 	case s.Object == ObjectIndex, s.Object == ObjectTable && s.Action == ActionAlter:
@@ -197,7 +197,7 @@ func (p *planner) warn(number uint16, format string, arguments ...any) {
 	p.result.Warnings = append(p.result.Warnings, sqlerror.New(number, format, arguments...))
 }
 
-func (p *planner) refuse(format string, arguments ...any) {
+func (p *planner) reject(format string, arguments ...any) {
 	p.failWith(sqlerror.NewUnsupported(format, arguments...))
 }
 
@@ -248,7 +248,7 @@ func (p *planner) findTable(name Name) *catalog.Table {
 	switch {
 	case table != nil:
 	case !p.session.includes(name):
-		p.refuse("a statement that takes table %s.%s from a database that is not migrated", name.Database, name.Name)
+		p.reject("a statement that takes table %s.%s from a database that is not migrated", name.Database, name.Name)
 	case p.getView(name) != nil:
 		p.fail(sqlerror.WrongObject, "'%s.%s' is not BASE TABLE", name.Database, name.Name)
 	case p.findDatabase(name.Database) != nil:

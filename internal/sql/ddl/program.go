@@ -105,7 +105,7 @@ func formatDefiner(object *catalog.Object) string {
 func (p *planner) putObjects(objects ...*catalog.Object) {
 	for _, object := range objects {
 		if !utf8.ValidString(object.SQL) {
-			p.refuse("%s %s, whose text is not valid UTF-8", object.Kind, object.Name)
+			p.reject("%s %s, whose text is not valid UTF-8", object.Kind, object.Name)
 		}
 	}
 	p.apply(catalog.Change{PutObjects: objects})
@@ -283,7 +283,7 @@ func (p *planner) alterRoutine() {
 		routine.SecurityInvoker = change.Security == "INVOKER"
 	}
 	if kind == catalog.ObjectFunction && strings.Contains(strings.ToUpper(change.Characteristics), "SQL") && !change.IsSafeForBinlog && change.Security == "" {
-		p.refuseIfReplayed("changing the data access of a function")
+		p.rejectIfReplayed("changing the data access of a function")
 	}
 	// A later characteristic overrides an earlier one.
 	if kind == catalog.ObjectFunction && (hasTokens(change.Characteristics, "contains") || hasTokens(change.Characteristics, "modifies")) {

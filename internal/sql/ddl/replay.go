@@ -24,14 +24,14 @@ func NewReplayError(format string, arguments ...any) error {
 	return sqlerror.NewUnsupported("%s while the old source follows the cluster; run `transload migrate finish` first", fmt.Sprintf(format, arguments...))
 }
 
-func (p *planner) refuseIfReplayed(format string, arguments ...any) {
+func (p *planner) rejectIfReplayed(format string, arguments ...any) {
 	if p.session.IsReplayed && p.deferredErr == nil {
 		p.deferredErr = NewReplayError(format, arguments...)
 	}
 }
 
-// refuseRowsIfReplayed is refuseIfReplayed for a table that has a row.
-func (b *tableBuilder) refuseRowsIfReplayed(format string, arguments ...any) {
+// rejectRowsIfReplayed is rejectIfReplayed for a table that has a row.
+func (b *tableBuilder) rejectRowsIfReplayed(format string, arguments ...any) {
 	if b.session.IsReplayed && b.work.RowError == nil {
 		b.work.RowError = NewReplayError(format, arguments...)
 	}
@@ -51,15 +51,15 @@ func (b *tableBuilder) checkReplayable() {
 	for _, expression := range listExpressions(b.table) {
 		b.checkReplayableComparisons(expression)
 	}
-	for position, column := range b.table.Columns {
-		if b.definitions[position] != nil && column.SRID != nil && !slices.Contains(wellKnownSRIDs, *column.SRID) {
-			b.refuseIfReplayed("SRID %d", *column.SRID)
+	for columnIndex, column := range b.table.Columns {
+		if b.definitions[columnIndex] != nil && column.SRID != nil && !slices.Contains(wellKnownSRIDs, *column.SRID) {
+			b.rejectIfReplayed("SRID %d", *column.SRID)
 		}
 		if strings.EqualFold(column.Name, "FTS_DOC_ID") {
-			b.refuseIfReplayed("defining or changing a table with the column FTS_DOC_ID")
+			b.rejectIfReplayed("defining or changing a table with the column FTS_DOC_ID")
 		}
-		if source := b.sources[position]; source != NewColumn && b.old.Columns[source].Name != column.Name && b.isInForeignKey(source) && !b.onlyRenamesColumns() {
-			b.refuseIfReplayed("renaming the foreign key's column %s together with other changes", b.old.Columns[source].Name)
+		if source := b.sources[columnIndex]; source != NewColumn && b.old.Columns[source].Name != column.Name && b.isInForeignKey(source) && !b.onlyRenamesColumns() {
+			b.rejectIfReplayed("renaming the foreign key's column %s together with other changes", b.old.Columns[source].Name)
 		}
 	}
 }
@@ -70,16 +70,16 @@ func (b *tableBuilder) planReplayableRows() {
 		return
 	}
 	if b.work.NumbersRows && (b.old.HasRowID() || b.old.Partitioning != nil || b.old.Engine != innoDB || b.change.OrderColumns != nil) {
-		b.refuseRowsIfReplayed("numbering the rows of %s, whose physical order there is unknown,", b.old.QualifiedName())
+		b.rejectRowsIfReplayed("numbering the rows of %s, whose physical order there is unknown,", b.old.QualifiedName())
 	}
 	for _, index := range b.table.DeclaredIndexes {
-		position := findIndex(b.old.DeclaredIndexes, index.Name)
-		isOld := position >= 0 && !containsName(b.change.DropIndexes, index.Name)
+		ordinal := findIndex(b.old.DeclaredIndexes, index.Name)
+		isOld := ordinal >= 0 && !containsName(b.change.DropIndexes, index.Name)
 		for _, part := range index.Parts {
 			switch {
 			case part.Expression == "" || isOld && !b.hasChangedInput(part.Expression):
 			case countArrayCasts(part.Expression) > 0:
-				b.refuseRowsIfReplayed("building the multi-valued index %s", index.Name)
+				b.rejectRowsIfReplayed("building the multi-valued index %s", index.Name)
 			default:
 				// The condition is always true, but its evaluation fails for a value that the index cannot hold.
 				b.work.Conditions = append(b.work.Conditions, Condition{Expression: "((" + part.Expression + " is null) >= 0)"})
@@ -88,15 +88,15 @@ func (b *tableBuilder) planReplayableRows() {
 	}
 }
 
-func (b *tableBuilder) isInForeignKey(oldPosition int) bool {
-	return len(b.listForeignKeys(oldPosition)) > 0
+func (b *tableBuilder) isInForeignKey(oldIndex int) bool {
+	return len(b.listForeignKeys(oldIndex)) > 0
 }
 
 // listForeignKeys returns those that have a column of the old table on either side.
-func (b *tableBuilder) listForeignKeys(oldPosition int) []*catalog.ForeignKey {
-	keys := slices.DeleteFunc(slices.Clone(b.old.ForeignKeys), func(key *catalog.ForeignKey) bool { return !slices.Contains(key.Columns, oldPosition) })
+func (b *tableBuilder) listForeignKeys(oldIndex int) []*catalog.ForeignKey {
+	keys := slices.DeleteFunc(slices.Clone(b.old.ForeignKeys), func(key *catalog.ForeignKey) bool { return !slices.Contains(key.Columns, oldIndex) })
 	for _, reference := range b.catalog.ReferencingForeignKeys(b.old) {
-		if containsName(reference.ForeignKey.ReferencedColumns, b.old.Columns[oldPosition].Name) {
+		if containsName(reference.ForeignKey.ReferencedColumns, b.old.Columns[oldIndex].Name) {
 			keys = append(keys, reference.ForeignKey)
 		}
 	}
@@ -109,14 +109,14 @@ func (b *tableBuilder) onlyRenamesColumns() bool {
 	if !reflect.DeepEqual(c, &syntax.TableChange{Columns: c.Columns, ColumnEdits: c.ColumnEdits, IndexRenames: c.IndexRenames, Algorithm: c.Algorithm, ForbidsLock: c.ForbidsLock}) {
 		return false
 	}
-	for position, column := range b.table.Columns {
-		if b.sources[position] != position {
+	for columnIndex, column := range b.table.Columns {
+		if b.sources[columnIndex] != columnIndex {
 			return false
 		}
 		// MySQL takes a computed column as changed, and copies the table to evaluate its checks again.
-		old := &b.old.Columns[position]
+		old := &b.old.Columns[columnIndex]
 		if !column.Type.Equal(&old.Type) || column.Nullable != old.Nullable || column.AutoIncrement != old.AutoIncrement ||
-			(b.definitions[position] != nil || len(b.table.Checks) > 0) && getExpression(&column) != "" {
+			(b.definitions[columnIndex] != nil || len(b.table.Checks) > 0) && getExpression(&column) != "" {
 			return false
 		}
 	}
@@ -125,11 +125,11 @@ func (b *tableBuilder) onlyRenamesColumns() bool {
 
 func (b *tableBuilder) checkReplayableOptions() {
 	if engine := b.table.Engine; engine != innoDB && engine != "MyISAM" && engine != b.old.Engine {
-		b.refuseIfReplayed("ENGINE=%s", engine)
+		b.rejectIfReplayed("ENGINE=%s", engine)
 	}
 	for _, option := range b.change.Options {
 		if option.Name == "TABLESPACE" && option.Value != "innodb_file_per_table" || option.Name == "COMPRESSION" && !containsName([]string{"", "none"}, option.Value) {
-			b.refuseIfReplayed("%s=%s", option.Name, option.Value)
+			b.rejectIfReplayed("%s=%s", option.Name, option.Value)
 		}
 	}
 	if b.table.Engine != innoDB {
@@ -159,7 +159,7 @@ func (b *tableBuilder) checkReplayableOptions() {
 		return
 	}
 	if size >= limit && (len(b.change.Columns)+len(b.change.Indexes)+len(b.change.Options) > 0 || b.change.ConvertTo != nil) {
-		b.refuseIfReplayed("a row or key that may exceed the limit of the table's ROW_FORMAT")
+		b.rejectIfReplayed("a row or key that may exceed the limit of the table's ROW_FORMAT")
 	}
 }
 
@@ -176,15 +176,15 @@ func (b *tableBuilder) checkReplayableIndexes() {
 			!slices.ContainsFunc(b.indexes, func(other *catalog.Index) bool {
 				return !other.MayBeAbsentOnSource && covers(other, &catalog.Index{Parts: b.retainParts(index)})
 			}) {
-			b.refuseIfReplayed("dropping the index that MySQL may have put in the place of %s", index.Name)
+			b.rejectIfReplayed("dropping the index that MySQL may have put in the place of %s", index.Name)
 		}
 		if index.MayBeAbsentOnSource && containsName(names, index.Name) {
-			b.refuseIfReplayed("changing the index %s, which MySQL may have replaced by a later one,", index.Name)
+			b.rejectIfReplayed("changing the index %s, which MySQL may have replaced by a later one,", index.Name)
 		}
 	}
 	for _, index := range b.change.Indexes {
 		if index.KeyBlockSize != 0 {
-			b.refuseIfReplayed("KEY_BLOCK_SIZE of an index")
+			b.rejectIfReplayed("KEY_BLOCK_SIZE of an index")
 		}
 	}
 }
@@ -212,6 +212,6 @@ func (p *planner) checkReplayableFileName(name string, size int) {
 		}
 	}
 	if size > maxFileNameSize {
-		p.refuseIfReplayed("the name %s, whose file name would have %d bytes,", name, size)
+		p.rejectIfReplayed("the name %s, whose file name would have %d bytes,", name, size)
 	}
 }

@@ -29,8 +29,8 @@ func (b *tableBuilder) checkReplayableComparisons(expression string) {
 			if token.Kind != lexer.QuotedIdentifier || i+1 == len(tokens) || !slices.ContainsFunc(comparisonOperators, tokens[i+1].Is) {
 				continue
 			}
-			if position := b.table.FindColumn(token.Unquote(lexer.Mode{})); position >= 0 && !b.isUnchanged(expression, position) {
-				b.checkComparedLiterals(&b.table.Columns[position], tokens[i+1:])
+			if columnIndex := b.table.FindColumn(token.Unquote(lexer.Mode{})); columnIndex >= 0 && !b.isUnchanged(expression, columnIndex) {
+				b.checkComparedLiterals(&b.table.Columns[columnIndex], tokens[i+1:])
 			}
 		}
 		slices.Reverse(tokens)
@@ -38,9 +38,9 @@ func (b *tableBuilder) checkReplayableComparisons(expression string) {
 }
 
 // isUnchanged reports whether the old table had both expression and the column at position, so that MySQL has accepted them together.
-func (b *tableBuilder) isUnchanged(expression string, position int) bool {
-	source := b.sources[position]
-	return source != NewColumn && b.old.Columns[source].Type.Kind == b.table.Columns[position].Type.Kind && slices.Contains(listExpressions(b.old), expression)
+func (b *tableBuilder) isUnchanged(expression string, columnIndex int) bool {
+	source := b.sources[columnIndex]
+	return source != NewColumn && b.old.Columns[source].Type.Kind == b.table.Columns[columnIndex].Type.Kind && slices.Contains(listExpressions(b.old), expression)
 }
 
 func listExpressions(table *catalog.Table) (expressions []string) {
@@ -65,7 +65,7 @@ func (b *tableBuilder) checkComparedLiterals(column *catalog.Column, tokens []le
 		switch {
 		case token.Kind == lexer.String || token.Kind == lexer.Integer:
 			if !isLiteralOfKind(token.Unquote(lexer.Mode{}), column.Type.Kind) {
-				b.refuseIfReplayed("comparing the %s column %s with %s", column.Type.Kind, column.Name, token.Text)
+				b.rejectIfReplayed("comparing the %s column %s with %s", column.Type.Kind, column.Name, token.Text)
 			}
 		case isList && token.Is(","), token.Is("("), token.Is("and"), slices.ContainsFunc(comparisonOperators, token.Is):
 		default:

@@ -19,14 +19,14 @@ func (b *tableBuilder) checkReplayablePartitioning() {
 	}
 	if slices.ContainsFunc(b.table.Columns, func(column catalog.Column) bool { return column.Type.Kind == catalog.KindGeometry }) ||
 		slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return index.Kind == catalog.IndexFullText }) {
-		b.refuseIfReplayed("a partitioned table with a spatial column or a FULLTEXT index")
+		b.rejectIfReplayed("a partitioned table with a spatial column or a FULLTEXT index")
 	}
 	if change != nil && !slices.Contains([]string{"add", "drop", "truncate", "coalesce"}, change.Verb) && (change.Verb != "reorganize" || isHashed(partitioning)) {
-		b.refuseIfReplayed("%s PARTITION", strings.ToUpper(change.Verb))
+		b.rejectIfReplayed("%s PARTITION", strings.ToUpper(change.Verb))
 	}
 	for _, name := range b.change.DropColumns {
 		if b.change.Partitioning == nil && slices.ContainsFunc(listPartitionOperands(partitioning), (&catalog.Column{Name: name}).MayBeReadBy) {
-			b.refuseIfReplayed("replacing the partitioning column %s", name)
+			b.rejectIfReplayed("replacing the partitioning column %s", name)
 		}
 	}
 	if b.change.Partitioning == nil && (change == nil || change.Definitions == nil) && !b.changesPartitionColumn(partitioning) {
@@ -42,7 +42,7 @@ func (b *tableBuilder) checkReplayablePartitioning() {
 		}
 	}
 	if !isCommon || partitioning.Subpartitioning != nil {
-		b.refuseIfReplayed("this form of partitioning")
+		b.rejectIfReplayed("this form of partitioning")
 	}
 }
 
@@ -66,17 +66,17 @@ func (b *tableBuilder) listPartitionTypes(partitioning *catalog.Partitioning) (t
 			slices.Contains(dateFunctions, function) && (t.Kind == catalog.KindDate || t.Kind == catalog.KindDateTime)
 		return []*catalog.Type{{Kind: catalog.KindBigInt, Unsigned: t.Unsigned}}, isCommon
 	}
-	positions, _ := b.table.FindColumns(partitioning.Columns)
+	columnIndexes, _ := b.table.FindColumns(partitioning.Columns)
 	if partitioning.Columns == nil {
 		for _, part := range b.table.Primary.Parts {
-			if positions = append(positions, part.Column); part.PrefixLength > 0 {
+			if columnIndexes = append(columnIndexes, part.Column); part.PrefixLength > 0 {
 				return nil, false
 			}
 		}
 	}
 	size := 0
-	for _, position := range positions {
-		t := &b.table.Columns[position].Type
+	for _, columnIndex := range columnIndexes {
+		t := &b.table.Columns[columnIndex].Type
 		isString := t.Kind.IsString() && !t.Kind.IsLargeObject() && partitioning.Method != "RANGE"
 		if !t.Kind.IsInteger() && t.Kind != catalog.KindDate && t.Kind != catalog.KindDateTime && !isString {
 			return nil, false

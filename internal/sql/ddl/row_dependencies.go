@@ -42,16 +42,16 @@ func FindRowDependencies(table *catalog.Table) *RowDependencies {
 	d.MayExceedPage = d.MayExceedPage || d.undo != nil
 	expressions := listEnforcedExpressions(table)
 	d.HasExpressions, d.IsInsertOnly = len(expressions) > 0, table.Engine == "ARCHIVE"
-	for position, column := range table.Columns {
+	for columnIndex, column := range table.Columns {
 		d.HasExpressions = d.HasExpressions || column.Generated != nil
-		isInKey := table.HasRowID() || column.IsVirtual() || table.Primary.HasColumn(position)
-		d.EvaluatesBeforeImage = d.EvaluatesBeforeImage || column.Generated != nil && table.HasStoredValue(position) && isInKey
-		if column.Generated == nil || !table.HasStoredValue(position) {
+		isInKey := table.HasRowID() || column.IsVirtual() || table.Primary.HasColumn(columnIndex)
+		d.EvaluatesBeforeImage = d.EvaluatesBeforeImage || column.Generated != nil && table.HasStoredValue(columnIndex) && isInKey
+		if column.Generated == nil || !table.HasStoredValue(columnIndex) {
 			continue
 		}
-		d.FindsRowByGeneratedValue = d.FindsRowByGeneratedValue || table.HasRowID() || table.Primary.HasColumn(position)
-		if inputPosition := findCopiedDate(table, &column); inputPosition >= 0 && table.HasStoredValue(inputPosition) {
-			d.DateCopies[position] = inputPosition
+		d.FindsRowByGeneratedValue = d.FindsRowByGeneratedValue || table.HasRowID() || table.Primary.HasColumn(columnIndex)
+		if inputIndex := findCopiedDate(table, &column); inputIndex >= 0 && table.HasStoredValue(inputIndex) {
+			d.DateCopies[columnIndex] = inputIndex
 		}
 	}
 	d.addExpressions(expressions)
@@ -107,8 +107,8 @@ func listEnforcedExpressions(table *catalog.Table) (expressions []string) {
 			}
 		}
 	}
-	for position, column := range slices.Backward(table.Columns) {
-		if column.Generated != nil && (table.HasStoredValue(position) || slices.ContainsFunc(expressions, column.MayBeReadBy)) {
+	for columnIndex, column := range slices.Backward(table.Columns) {
+		if column.Generated != nil && (table.HasStoredValue(columnIndex) || slices.ContainsFunc(expressions, column.MayBeReadBy)) {
 			expressions = append(expressions, column.Generated.Expression)
 		}
 	}

@@ -25,15 +25,15 @@ func hasLocalTimeConstant(table *catalog.Table) bool {
 }
 
 func (w *Work) usesTimeZone() bool {
-	for position, source := range w.Columns {
-		if source.Expression != "" && w.New.Columns[position].Type.Kind == catalog.KindTimestamp && !isClockOnly(source.Expression) {
+	for columnIndex, source := range w.Columns {
+		if source.Expression != "" && w.New.Columns[columnIndex].Type.Kind == catalog.KindTimestamp && !isClockOnly(source.Expression) {
 			return true
 		}
 		if !source.Converts {
 			continue
 		}
 		// Text may have an offset.
-		to, from := w.New.Columns[position].Type.Kind, w.Old.Columns[source.Position].Type.Kind
+		to, from := w.New.Columns[columnIndex].Type.Kind, w.Old.Columns[source.ColumnIndex].Type.Kind
 		if to == catalog.KindTimestamp || from == catalog.KindTimestamp || to.IsTemporal() && from.IsString() {
 			return true
 		}
@@ -51,9 +51,9 @@ func (b *tableBuilder) planTimestampConversion() {
 	if !b.isCopied || !b.session.HasOffsetTransitions() || b.session.isClient() && !hasLocalTimeConstant(b.table) && !b.work.usesTimeZone() {
 		return
 	}
-	for position, column := range b.table.Columns {
-		switch source := &b.work.Columns[position]; {
-		case source.Position == NewColumn || !b.table.HasStoredValue(position):
+	for columnIndex, column := range b.table.Columns {
+		switch source := &b.work.Columns[columnIndex]; {
+		case source.ColumnIndex == NewColumn || !b.table.HasStoredValue(columnIndex):
 		case column.Generated != nil:
 			source.Expression = column.Generated.Expression
 			b.planNullHandling(&column, source)
@@ -65,11 +65,11 @@ func (b *tableBuilder) planTimestampConversion() {
 
 // checkExpressionSettings refuses to store values that depend on a setting that one of the two servers lacks.
 func (b *tableBuilder) checkExpressionSettings() {
-	for position, source := range b.work.Columns {
+	for columnIndex, source := range b.work.Columns {
 		if source.IsVirtual {
 			continue
 		}
-		name := b.table.Columns[position].Name
+		name := b.table.Columns[columnIndex].Name
 		for c := lexer.NewCursor(source.Expression, lexer.Mode{}); c.Token.Kind != lexer.End; c.Advance() {
 			switch {
 			case b.session.HasLocalizedTimeNames && slices.ContainsFunc([]string{"monthname", "dayname", "date_format", "from_unixtime"}, c.Token.Is):

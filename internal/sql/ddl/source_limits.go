@@ -67,19 +67,19 @@ func (l *SourceLimits) CheckExternalReferences(before *catalog.Catalog, change *
 }
 
 func keepsReferencedColumn(old, table *catalog.Table, name string) bool {
-	oldPosition, position := old.FindColumn(name), table.FindColumn(name)
-	if oldPosition < 0 {
+	oldOrdinal, columnIndex := old.FindColumn(name), table.FindColumn(name)
+	if oldOrdinal < 0 {
 		return true
 	}
 	isIndexLost := func(oldIndex *catalog.Index) bool {
-		var positions []int
+		var columnIndexes []int
 		for _, part := range oldIndex.Parts {
-			positions = append(positions, table.FindColumn(old.Columns[part.Column].Name))
+			columnIndexes = append(columnIndexes, table.FindColumn(old.Columns[part.Column].Name))
 		}
-		return oldIndex.HasColumn(oldPosition) && (oldIndex.Unique || oldIndex.Parts[0].Column == oldPosition) && table.FindIndexStartingWith(positions) == nil &&
+		return oldIndex.HasColumn(oldOrdinal) && (oldIndex.Unique || oldIndex.Parts[0].Column == oldOrdinal) && table.FindIndexStartingWith(columnIndexes) == nil &&
 			!slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool { return index.ID == oldIndex.ID })
 	}
-	return position >= 0 && table.Columns[position].Type.Equal(&old.Columns[oldPosition].Type) && GetTableName(old) == GetTableName(table) &&
+	return columnIndex >= 0 && table.Columns[columnIndex].Type.Equal(&old.Columns[oldOrdinal].Type) && GetTableName(old) == GetTableName(table) &&
 		old.Engine == table.Engine && table.Partitioning == nil && !slices.ContainsFunc(old.ListStoredIndexes(), isIndexLost)
 }
 
@@ -169,8 +169,8 @@ func measureRecord(table *catalog.Table, row rowcodec.Row) int {
 	if countIndexes(table, catalog.IndexFullText) > 0 {
 		size, fieldCount = size+documentIDSize, fieldCount+1
 	}
-	for position := range table.Columns {
-		column := &table.Columns[position]
+	for columnIndex := range table.Columns {
+		column := &table.Columns[columnIndex]
 		t := &column.Type
 		if column.IsVirtual() {
 			continue
@@ -178,7 +178,7 @@ func measureRecord(table *catalog.Table, row rowcodec.Row) int {
 		if fieldCount++; column.Nullable {
 			nullableCount++
 		}
-		length, isNull := t.MaxSize(), row != nil && row[position] == nil
+		length, isNull := t.MaxSize(), row != nil && row[columnIndex] == nil
 		if hasFixedRecordSize(t) || isRedundant && t.Kind == catalog.KindChar && length < localPrefixSize {
 			if !isNull || isRedundant {
 				size += length
@@ -190,12 +190,12 @@ func measureRecord(table *catalog.Table, row rowcodec.Row) int {
 		}
 		isLong := length > 255 || t.Kind.IsLargeObject()
 		if row != nil {
-			length = len(row[position])
+			length = len(row[columnIndex])
 		}
 		if t.Kind == catalog.KindChar {
 			length = max(length, t.Length)
 		}
-		isExternal := isLong && length > max(externalSize, maxLocalValueSize) && !table.Primary.HasColumn(position)
+		isExternal := isLong && length > max(externalSize, maxLocalValueSize) && !table.Primary.HasColumn(columnIndex)
 		if lengthsSize++; isExternal || isLong && length > 127 {
 			lengthsSize++
 		}
@@ -221,16 +221,16 @@ func (l *SourceLimits) GetMaxRowCount(table *catalog.Table) int64 {
 		return 0
 	}
 	alignSize := func(size int) int { return (size + pointerSize - 1) / pointerSize * pointerSize }
-	measureColumn := func(position int) int {
-		t := &table.Columns[position].Type
+	measureColumn := func(columnIndex int) int {
+		t := &table.Columns[columnIndex].Type
 		if t.Kind == catalog.KindVarChar || t.Kind == catalog.KindVarBinary {
 			return t.MaxSize() + 2
 		}
 		return t.MaxSize()
 	}
 	rowSize := 2 + len(table.Columns)/8
-	for position := range table.Columns {
-		rowSize += measureColumn(position)
+	for columnIndex := range table.Columns {
+		rowSize += measureColumn(columnIndex)
 	}
 	rowSize = alignSize(max(rowSize, pointerSize+1))
 	indexes := table.ListUserIndexes()

@@ -154,7 +154,7 @@ func (b *tableBuilder) normalizeStringType(name string, t *catalog.Type) {
 func (b *tableBuilder) resolveLabels(name string, t *catalog.Type, literals []syntax.Literal) {
 	if t.Kind == catalog.KindSet && len(literals) > 64 {
 		if !b.session.isStrict() { // MySQL does not count the duplicates that it then accepts.
-			b.refuse("a SET with more than 64 labels")
+			b.reject("a SET with more than 64 labels")
 		}
 		b.fail(sqlerror.TooBigSet, "Too many strings for column %s and SET", name)
 	} else if len(literals) > 65535 {
@@ -169,7 +169,7 @@ func (b *tableBuilder) resolveLabels(name string, t *catalog.Type, literals []sy
 		stored, _ := rowcodec.Transcode(nil, t.Collation, literal.Collation, []byte(literal.Text))
 		text, _ := rowcodec.Transcode(nil, catalog.CollationDefault, t.Collation, stored)
 		if encoded, _ := rowcodec.Transcode(nil, t.Collation, catalog.CollationDefault, text); isBinary && !bytes.Equal(encoded, stored) {
-			b.refuse("a label of column %s whose bytes change in a conversion to Unicode and back", name)
+			b.reject("a label of column %s whose bytes change in a conversion to Unicode and back", name)
 		}
 		label := string(text)
 		if t.Collation != catalog.CollationBinary {
@@ -177,7 +177,7 @@ func (b *tableBuilder) resolveLabels(name string, t *catalog.Type, literals []sy
 		}
 		switch {
 		case !utf8.ValidString(label):
-			b.refuse("a label of column %s that is not valid UTF-8", name)
+			b.reject("a label of column %s that is not valid UTF-8", name)
 		case utf8.RuneCountInString(label) > maxCharLength:
 			b.fail(sqlerror.TooLongSetEnumValue, "Too long enumeration/set value for column %s.", name)
 		case t.Kind == catalog.KindSet && strings.Contains(label, ","):

@@ -61,14 +61,14 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 	case e.HasRow && !isOld && (context == generatedContext || context == indexContext):
 		b.failForClient(sqlerror.GeneratedColumnRowValue, "Expression of %s '%s' cannot refer to a row value.", context.description, owner)
 	case e.HasRow && !isOld:
-		b.refuseIfReplayed("a row value in %s %s", context.description, owner)
+		b.rejectIfReplayed("a row value in %s %s", context.description, owner)
 	case context != indexContext && countArrayCasts(e.Text) > 0:
-		b.refuse("CAST( .. AS .. ARRAY) outside of a functional index")
+		b.reject("CAST( .. AS .. ARRAY) outside of a functional index")
 	case e.HasVariable:
 		b.fail(context.variable, "Expression of %s '%s' cannot refer to a user or system variable.", context.description, owner)
 	}
 	if e.HasInvalidCount && !isOld {
-		b.refuseIfReplayed("a string as a length or position in %s %s", context.description, owner)
+		b.rejectIfReplayed("a string as a length or position in %s %s", context.description, owner)
 	}
 	for _, name := range e.Functions {
 		isVolatile := slices.Contains(volatileFunctions, name) && (name != "unix_timestamp" || context != partitionContext)
@@ -79,27 +79,27 @@ func (b *tableBuilder) checkExpression(context expressionContext, owner string, 
 		}
 	}
 	isSetAgain := context == defaultContext && slices.ContainsFunc(b.change.ColumnEdits, func(edit syntax.ColumnEdit) bool { return catalog.EqualNames(edit.Name, owner) })
-	var positions []int
+	var columnIndexes []int
 	for _, name := range e.Columns {
-		position := b.table.FindColumn(name)
-		isReplaced := isOld && position >= 0 && b.sources[position] != b.old.FindColumn(name) &&
-			(b.sources[position] != NewColumn || context != partitionContext && !isSetAgain && b.session.isClient())
+		columnIndex := b.table.FindColumn(name)
+		isReplaced := isOld && columnIndex >= 0 && b.sources[columnIndex] != b.old.FindColumn(name) &&
+			(b.sources[columnIndex] != NewColumn || context != partitionContext && !isSetAgain && b.session.isClient())
 		// MySQL also rejects a RENAME COLUMN that keeps the name, except for a check.
 		isRenamed := isOld && context != checkContext && b.session.isClient() && slices.ContainsFunc(b.change.ColumnEdits, func(edit syntax.ColumnEdit) bool {
 			return edit.NewName != "" && catalog.EqualNames(edit.Name, name)
 		})
 		switch {
-		case (position < 0 && isOld) || isReplaced || isRenamed:
+		case (columnIndex < 0 && isOld) || isReplaced || isRenamed:
 			b.fail(context.oldReference, "Column '%s' is used by %s '%s' and cannot be dropped or renamed.", name, context.description, owner)
-		case position < 0:
+		case columnIndex < 0:
 			b.fail(sqlerror.UnknownColumn, "Unknown column '%s' in '%s %s'", name, context.description, owner)
-		case b.table.Columns[position].AutoIncrement && context.autoIncrement != 0:
+		case b.table.Columns[columnIndex].AutoIncrement && context.autoIncrement != 0:
 			b.fail(context.autoIncrement, "Expression of %s '%s' cannot refer to an auto-increment column.", context.description, owner)
 		default:
-			positions = append(positions, position)
+			columnIndexes = append(columnIndexes, columnIndex)
 		}
 	}
-	return positions
+	return columnIndexes
 }
 
 // countArrayCasts counts CAST(... AS type ARRAY) in the Text of an expression.
@@ -119,16 +119,16 @@ func (b *tableBuilder) checkColumns() {
 		b.fail(sqlerror.TableMustHaveAVisibleColumn, "A table must have at least one visible column.")
 	}
 	autoIncrementCount := 0
-	for position := range columns {
-		b.checkColumnExpression(position)
-		if source := b.sources[position]; source != NewColumn && columns[position].IsVirtual() != b.old.Columns[source].IsVirtual() {
+	for columnIndex := range columns {
+		b.checkColumnExpression(columnIndex)
+		if source := b.sources[columnIndex]; source != NewColumn && columns[columnIndex].IsVirtual() != b.old.Columns[source].IsVirtual() {
 			b.fail(sqlerror.UnsupportedActionOnGeneratedColumn, "'Changing the STORED status' is not supported for generated columns.")
 		}
-		if !columns[position].AutoIncrement {
+		if !columns[columnIndex].AutoIncrement {
 			continue
 		}
 		autoIncrementCount++
-		if autoIncrementCount > 1 || !slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return index.StartsWith([]int{position}) }) {
+		if autoIncrementCount > 1 || !slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return index.StartsWith([]int{columnIndex}) }) {
 			b.failForClient(sqlerror.WrongAutoKey, "Incorrect table definition; there can be only one auto column and it must be defined as a key")
 		}
 	}
@@ -153,8 +153,8 @@ func getExpression(column *catalog.Column) string {
 	}
 }
 
-func (b *tableBuilder) checkColumnExpression(position int) {
-	column, definition := &b.table.Columns[position], b.definitions[position]
+func (b *tableBuilder) checkColumnExpression(columnIndex int) {
+	column, definition := &b.table.Columns[columnIndex], b.definitions[columnIndex]
 	context, errorNumber := defaultContext, uint16(sqlerror.DefaultValueGeneratedNonPrior)
 	if column.Generated != nil {
 		context, errorNumber = generatedContext, sqlerror.GeneratedColumnNonPrior
@@ -170,9 +170,9 @@ func (b *tableBuilder) checkColumnExpression(position int) {
 	default:
 		return
 	}
-	isOld := definition == nil && b.sources[position] != NewColumn && getExpression(&b.old.Columns[b.sources[position]]) == getExpression(column)
+	isOld := definition == nil && b.sources[columnIndex] != NewColumn && getExpression(&b.old.Columns[b.sources[columnIndex]]) == getExpression(column)
 	for _, input := range b.checkExpression(context, column.Name, expression, isOld) {
-		if other := &b.table.Columns[input]; input >= position && getExpression(other) != "" {
+		if other := &b.table.Columns[input]; input >= columnIndex && getExpression(other) != "" {
 			b.fail(errorNumber, "Expression of %s '%s' can refer only to computed columns defined prior to it.", context.description, column.Name)
 		}
 	}

@@ -33,9 +33,9 @@ func (p *planner) checkView(view *catalog.Object, algorithm string) {
 		case c.IsAt("@", "?"):
 			p.fail(sqlerror.ViewSelectVariable, "View's SELECT contains a variable or parameter")
 		case c.IsAt("default") && c.Peek().Is("("):
-			p.refuseIfReplayed("DEFAULT(column) in a view")
+			p.rejectIfReplayed("DEFAULT(column) in a view")
 		case c.Token.Text == "``":
-			p.refuseIfReplayed("an empty name in a view")
+			p.rejectIfReplayed("an empty name in a view")
 		case c.IsAt("("):
 			depth++
 		case c.IsAt(")"):
@@ -54,7 +54,7 @@ func (p *planner) checkView(view *catalog.Object, algorithm string) {
 	case isMaterialized || algorithm == "TEMPTABLE" || !hasTable && !mayBeRejected:
 		p.fail(sqlerror.ViewNonUpdatableCheck, "CHECK OPTION on non-updatable view '%s.%s'", view.Database, view.Name)
 	case mayBeRejected:
-		p.refuseIfReplayed("CHECK OPTION on a view with a subquery, an outer join or another view")
+		p.rejectIfReplayed("CHECK OPTION on a view with a subquery, an outer join or another view")
 	}
 }
 

@@ -6,17 +6,17 @@ import "slices"
 // would copy the table for a client, it evaluates all of them, so that the statement fails on the same rows.
 func (b *tableBuilder) planVirtualColumns() {
 	expressions := b.work.ListExpressions()
-	var positions []int
-	for position := range b.table.Columns {
-		column := &b.table.Columns[position]
+	var columnIndexes []int
+	for columnIndex := range b.table.Columns {
+		column := &b.table.Columns[columnIndex]
 		if column.IsVirtual() && (b.isCopied && b.session.isClient() || slices.ContainsFunc(expressions, column.MayBeReadBy)) {
-			positions = append(positions, position)
+			columnIndexes = append(columnIndexes, columnIndex)
 		}
 	}
-	for _, position := range b.table.AddVirtualInputs(positions) {
-		column, source := &b.table.Columns[position], &b.work.Columns[position]
-		if source.Expression == "" && b.table.IsComputedOnRead(position) {
-			source.Expression, source.IsVirtual = column.Generated.Expression, !b.table.HasStoredValue(position)
+	for _, columnIndex := range b.table.AddVirtualInputs(columnIndexes) {
+		column, source := &b.table.Columns[columnIndex], &b.work.Columns[columnIndex]
+		if source.Expression == "" && b.table.IsComputedOnRead(columnIndex) {
+			source.Expression, source.IsVirtual = column.Generated.Expression, !b.table.HasStoredValue(columnIndex)
 			b.planNullHandling(column, source)
 		}
 	}

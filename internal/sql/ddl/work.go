@@ -69,9 +69,9 @@ func (w *Work) ListExpressions() []string {
 
 // ColumnSource derives the value of a column from an old row.
 type ColumnSource struct {
-	// Position is that of the value in the old row. For a NewColumn the value is Constant.
-	Position int
-	Constant rowcodec.Value
+	// ColumnIndex is that of the value in the old row. For a NewColumn the value is Constant.
+	ColumnIndex int
+	Constant    rowcodec.Value
 	// Converts tells that the old value changes its type.
 	Converts bool
 	// KeepsPadding tells that a CHAR becomes a BINARY with its trailing spaces, as it does without a table copy.
@@ -112,8 +112,8 @@ func (b *tableBuilder) planStorage() {
 	if b.isCopied {
 		b.result.CopiedTableID = b.table.ID
 	}
-	for position := range b.table.Columns {
-		work.Columns = append(work.Columns, b.planColumn(position))
+	for columnIndex := range b.table.Columns {
+		work.Columns = append(work.Columns, b.planColumn(columnIndex))
 	}
 	b.planConditions()
 	b.planReplayableRows()
@@ -155,9 +155,9 @@ func (b *tableBuilder) planStorage() {
 }
 
 func (b *tableBuilder) keepsColumnValues() bool {
-	for oldPosition, old := range b.old.Columns {
-		position := b.findNewPosition(oldPosition)
-		if position < 0 || b.table.Columns[position].Name != old.Name || b.work.Columns[position].changesValue() {
+	for oldIndex, old := range b.old.Columns {
+		columnIndex := b.findNewColumnIndex(oldIndex)
+		if columnIndex < 0 || b.table.Columns[columnIndex].Name != old.Name || b.work.Columns[columnIndex].changesValue() {
 			return false
 		}
 	}
@@ -191,8 +191,8 @@ func (b *tableBuilder) selectStoredIndexes() {
 // selectHashedParts keeps the old parts if it can, so that ADD COLUMN stays instant. It leaves out
 // JSON and virtual columns, whose bytes may differ between a snapshot and the stream.
 func (b *tableBuilder) selectHashedParts() []catalog.IndexPart {
-	isHashable := func(position int) bool {
-		column := &b.table.Columns[position]
+	isHashable := func(columnIndex int) bool {
+		column := &b.table.Columns[columnIndex]
 		return column.Type.Kind != catalog.KindJSON && !column.IsVirtual()
 	}
 	if old := b.old.RowHashIndex(); old != nil {
@@ -202,9 +202,9 @@ func (b *tableBuilder) selectHashedParts() []catalog.IndexPart {
 		}
 	}
 	var parts []catalog.IndexPart
-	for position := range b.table.Columns {
-		if isHashable(position) {
-			parts = append(parts, catalog.IndexPart{Column: position})
+	for columnIndex := range b.table.Columns {
+		if isHashable(columnIndex) {
+			parts = append(parts, catalog.IndexPart{Column: columnIndex})
 		}
 	}
 	return parts
@@ -224,24 +224,24 @@ func (b *tableBuilder) keepRows() {
 	table := b.table
 	table.Primary.ID, table.CellColumns = b.old.Primary.ID, nil
 	for cell := range max(len(b.old.CellColumns), len(b.old.Columns)) {
-		position := cell
+		columnIndex := cell
 		if b.old.CellColumns != nil {
-			position = b.old.CellColumns[cell]
+			columnIndex = b.old.CellColumns[cell]
 		}
-		if position != catalog.DroppedColumn {
-			position = b.findNewPosition(position)
+		if columnIndex != catalog.DroppedColumn {
+			columnIndex = b.findNewColumnIndex(columnIndex)
 		}
-		if position != catalog.DroppedColumn && b.work.Columns[position].Position == NewColumn {
-			position = catalog.DroppedColumn
+		if columnIndex != catalog.DroppedColumn && b.work.Columns[columnIndex].ColumnIndex == NewColumn {
+			columnIndex = catalog.DroppedColumn
 		}
-		table.CellColumns = append(table.CellColumns, position)
+		table.CellColumns = append(table.CellColumns, columnIndex)
 	}
-	for position, source := range b.work.Columns {
-		if source.Position == NewColumn {
-			table.CellColumns = append(table.CellColumns, position)
-			table.Columns[position].Backfill = source.Constant
+	for columnIndex, source := range b.work.Columns {
+		if source.ColumnIndex == NewColumn {
+			table.CellColumns = append(table.CellColumns, columnIndex)
+			table.Columns[columnIndex].Backfill = source.Constant
 		} else {
-			table.Columns[position].Backfill = b.old.Columns[source.Position].Backfill
+			table.Columns[columnIndex].Backfill = b.old.Columns[source.ColumnIndex].Backfill
 		}
 	}
 	if len(table.CellColumns) == len(table.Columns) && slices.IsSorted(table.CellColumns) {
@@ -260,12 +260,12 @@ func (b *tableBuilder) keepRows() {
 }
 
 func (b *tableBuilder) planCounter() {
-	position := b.table.FindAutoIncrementColumn()
-	if position < 0 {
+	columnIndex := b.table.FindAutoIncrementColumn()
+	if columnIndex < 0 {
 		return
 	}
-	oldPosition := b.old.FindAutoIncrementColumn()
-	if !b.isCreate() && (b.nextAutoIncrement != nil || b.removesAllRows || oldPosition < 0 || b.findNewPosition(oldPosition) < 0) {
+	oldIndex := b.old.FindAutoIncrementColumn()
+	if !b.isCreate() && (b.nextAutoIncrement != nil || b.removesAllRows || oldIndex < 0 || b.findNewColumnIndex(oldIndex) < 0) {
 		b.table.AutoIncrementCounterID, b.result.RecountTable = b.allocateID(), b.table
 	}
 	if b.work.NumbersRows {
@@ -277,23 +277,23 @@ func (b *tableBuilder) planCounter() {
 	}
 }
 
-func (b *tableBuilder) planColumn(position int) ColumnSource {
-	column, source := &b.table.Columns[position], ColumnSource{Position: b.sources[position]}
-	if !b.table.HasStoredValue(position) {
+func (b *tableBuilder) planColumn(columnIndex int) ColumnSource {
+	column, source := &b.table.Columns[columnIndex], ColumnSource{ColumnIndex: b.sources[columnIndex]}
+	if !b.table.HasStoredValue(columnIndex) {
 		// A new cell replaces one whose bytes would be invalid in the new definition.
-		if source.Position != NewColumn && !keepsCells(column, &b.old.Columns[source.Position]) {
-			source.Position = NewColumn
+		if source.ColumnIndex != NewColumn && !keepsCells(column, &b.old.Columns[source.ColumnIndex]) {
+			source.ColumnIndex = NewColumn
 		}
-		if source.Position == NewColumn || *column.Generated != *b.old.Columns[source.Position].Generated || b.hasChangedInput(column.Generated.Expression) {
-			b.changedVirtualColumns = append(b.changedVirtualColumns, position)
+		if source.ColumnIndex == NewColumn || *column.Generated != *b.old.Columns[source.ColumnIndex].Generated || b.hasChangedInput(column.Generated.Expression) {
+			b.changedVirtualColumns = append(b.changedVirtualColumns, columnIndex)
 		}
 		source.Constant = rowcodec.GetImplicitDefault(column)
 		return source
 	}
-	if source.Position == NewColumn {
+	if source.ColumnIndex == NewColumn {
 		return b.planNewColumn(column)
 	}
-	old := &b.old.Columns[source.Position]
+	old := &b.old.Columns[source.ColumnIndex]
 	source.Converts = !convert.KeepsBytes(&column.Type, &old.Type) && !slices.Contains(b.relabeledColumns, column.Name)
 	if column.Type.Kind == catalog.KindBinary && isBinaryCounterpart(&column.Type, &old.Type) {
 		source.KeepsPadding, b.dependsOnAlgorithm = !b.isCopied && !b.old.IsTemporary() && column.Type.Length > 0, true
@@ -305,7 +305,7 @@ func (b *tableBuilder) planColumn(position int) ColumnSource {
 	case source.KeepsPadding && !column.IsVirtual():
 	case column.Generated != nil:
 		if source.Converts || old.Generated == nil || old.Generated.Expression != column.Generated.Expression ||
-			!b.old.HasStoredValue(source.Position) || b.recomputesColumn(position) {
+			!b.old.HasStoredValue(source.ColumnIndex) || b.recomputesColumn(columnIndex) {
 			source.Converts, source.Expression = false, column.Generated.Expression
 		}
 	case column.AutoIncrement && (!old.AutoIncrement || source.Converts):
@@ -322,12 +322,12 @@ func (b *tableBuilder) planColumn(position int) ColumnSource {
 
 // recomputesColumn reports whether the unchanged generated column at position may get other values. MySQL evaluates a STORED one
 // again exactly if it copies the table, in the session's time zone.
-func (b *tableBuilder) recomputesColumn(position int) bool {
-	generated := b.table.Columns[position].Generated
-	mayChange := b.hasChangedInput(generated.Expression) || b.isCopied && b.table.DependsOnTimeZone(position)
+func (b *tableBuilder) recomputesColumn(columnIndex int) bool {
+	generated := b.table.Columns[columnIndex].Generated
+	mayChange := b.hasChangedInput(generated.Expression) || b.isCopied && b.table.DependsOnTimeZone(columnIndex)
 	b.dependsOnAlgorithm = b.dependsOnAlgorithm || mayChange
-	isRequested := b.session.RecomputesKeys && (b.session.ChangedColumns == nil || b.session.ChangedColumns[b.table.Columns[position].Name])
-	return mayChange && (b.isCopied || !generated.Stored) || isRequested && !generated.Stored && !b.table.IsComputedOnRead(position)
+	isRequested := b.session.RecomputesKeys && (b.session.ChangedColumns == nil || b.session.ChangedColumns[b.table.Columns[columnIndex].Name])
+	return mayChange && (b.isCopied || !generated.Stored) || isRequested && !generated.Stored && !b.table.IsComputedOnRead(columnIndex)
 }
 
 func keepsCells(column, old *catalog.Column) bool {
@@ -365,18 +365,18 @@ func (b *tableBuilder) hasChangedInput(expression string) bool {
 		return true
 	}
 	return slices.ContainsFunc(b.parseStored(expression).Columns, func(name string) bool {
-		position := b.table.FindColumn(name)
-		if b.sources[position] == NewColumn {
+		columnIndex := b.table.FindColumn(name)
+		if b.sources[columnIndex] == NewColumn {
 			return true
 		}
-		column, old := &b.table.Columns[position], &b.old.Columns[b.sources[position]]
+		column, old := &b.table.Columns[columnIndex], &b.old.Columns[b.sources[columnIndex]]
 		return !convert.KeepsResults(&column.Type, &old.Type) || (old.Nullable && !column.Nullable) ||
-			(position < len(b.work.Columns) && b.work.Columns[position].Expression != "") || slices.Contains(b.changedVirtualColumns, position)
+			(columnIndex < len(b.work.Columns) && b.work.Columns[columnIndex].Expression != "") || slices.Contains(b.changedVirtualColumns, columnIndex)
 	})
 }
 
 func (b *tableBuilder) planNewColumn(column *catalog.Column) ColumnSource {
-	source, t := ColumnSource{Position: NewColumn, Expression: getExpression(column)}, &column.Type
+	source, t := ColumnSource{ColumnIndex: NewColumn, Expression: getExpression(column)}, &column.Type
 	b.result.UsesTime = b.result.UsesTime || (column.Default != nil && (column.Default.CurrentTimestamp || source.Expression != ""))
 	switch {
 	case column.AutoIncrement:

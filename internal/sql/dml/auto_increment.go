@@ -19,8 +19,8 @@ var errSequenceExhausted = sqlerror.New(sqlerror.AutoIncrementReadFailed, "Faile
 // sequence hands out the AUTO_INCREMENT values of one statement. As InnoDB does, it reserves consecutive values for all rows of
 // a VALUES list, and 1, 2, 4... values at a time when the number of rows is unknown.
 type sequence struct {
-	table    *catalog.Table
-	position int
+	table       *catalog.Table
+	columnIndex int
 	// last is the largest value that the statement has used, and limit the largest that it has reserved.
 	last, limit uint64
 	// first begins the latest reservation.
@@ -45,35 +45,35 @@ func addSaturated(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
 // prepareRow reports whether row asks for a value. It replaces NULL in the column with zero.
 func (s *sequence) prepareRow(ctx *expression.Context, row rowcodec.Row) (needsValue bool) {
 	switch {
-	case s.position < 0:
+	case s.columnIndex < 0:
 		return false
-	case row[s.position] == nil:
-		row[s.position] = rowcodec.AppendZero(nil, &s.table.Columns[s.position].Type)
+	case row[s.columnIndex] == nil:
+		row[s.columnIndex] = rowcodec.AppendZero(nil, &s.table.Columns[s.columnIndex].Type)
 		return true
 	}
-	return isZero(row[s.position]) && !ctx.Mode.NoAutoValueOnZero
+	return isZero(row[s.columnIndex]) && !ctx.Mode.NoAutoValueOnZero
 }
 
 // recordExplicitValue makes later values follow that of a stored row.
 func (s *sequence) recordExplicitValue(row rowcodec.Row) {
-	if s.position >= 0 {
-		s.last = max(s.last, commit.GetAutoIncrementValue(&s.table.Columns[s.position].Type, row[s.position]))
+	if s.columnIndex >= 0 {
+		s.last = max(s.last, commit.GetAutoIncrementValue(&s.table.Columns[s.columnIndex].Type, row[s.columnIndex]))
 	}
 }
 
 // advanceCounter makes the table's later values follow that of row. InnoDB does so for a duplicate of INSERT ... SELECT.
 func (s *sequence) advanceCounter(ctx *expression.Context, w *Writer, row rowcodec.Row) error {
-	if s.position < 0 {
+	if s.columnIndex < 0 {
 		return nil
 	}
-	value := commit.GetAutoIncrementValue(&s.table.Columns[s.position].Type, row[s.position])
+	value := commit.GetAutoIncrementValue(&s.table.Columns[s.columnIndex].Type, row[s.columnIndex])
 	_, err := w.Transaction.UpdateAutoIncrement(ctx, s.table, func(last uint64) (uint64, error) { return max(last, value), nil })
 	return err
 }
 
 // generateValue gives row the next value, and returns it.
 func (s *sequence) generateValue(ctx *expression.Context, w *Writer, row rowcodec.Row) (generated uint64, err error) {
-	columnType := &s.table.Columns[s.position].Type
+	columnType := &s.table.Columns[s.columnIndex].Type
 	if generated = w.getNextValue(s.last); generated > s.limit {
 		count := min(uint64(1)<<min(s.reservationCount, 16), maxReservedValues)
 		if s.reservationCount == 0 {
@@ -103,21 +103,21 @@ func (s *sequence) generateValue(ctx *expression.Context, w *Writer, row rowcode
 			return 0, errSequenceExhausted
 		}
 		if generated > maximum && w.IsStrict && w.getNextValue(maximum-1) != maximum {
-			return 0, sqlerror.New(sqlerror.OutOfRange, "Out of range value for column '%s' at row %d", s.table.Columns[s.position].Name, w.rowNumber)
+			return 0, sqlerror.New(sqlerror.OutOfRange, "Out of range value for column '%s' at row %d", s.table.Columns[s.columnIndex].Name, w.rowNumber)
 		}
 		generated = min(generated, maximum)
 	}
 	s.pending = s.last
-	row[s.position], err = w.store(ctx, s.table, s.position, generated, sqlvalue.TypeUnsigned)
+	row[s.columnIndex], err = w.store(ctx, s.table, s.columnIndex, generated, sqlvalue.TypeUnsigned)
 	return generated, err
 }
 
 // recordUpdatedValue notes the row that ON DUPLICATE KEY UPDATE stores instead of the current one. No later row may get its value.
 func (s *sequence) recordUpdatedValue(updated rowcodec.Row, assigned []int) error {
-	if s.pending == 0 || !slices.Contains(assigned, s.position) {
+	if s.pending == 0 || !slices.Contains(assigned, s.columnIndex) {
 		return nil
 	}
-	switch value := commit.GetAutoIncrementValue(&s.table.Columns[s.position].Type, updated[s.position]); {
+	switch value := commit.GetAutoIncrementValue(&s.table.Columns[s.columnIndex].Type, updated[s.columnIndex]); {
 	case value == s.pending:
 		s.pending = 0
 	case value >= s.first && value <= s.limit:

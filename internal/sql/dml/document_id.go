@@ -13,15 +13,15 @@ func checkDocumentID(table *catalog.Table, before, after rowcodec.Row) error {
 		if index.Kind != catalog.IndexFullText || !table.HasTransactionalEngine() {
 			continue
 		}
-		position := table.FindColumn("FTS_DOC_ID")
-		if position < 0 || table.Columns[position].Type.Kind != catalog.KindBigInt || table.Columns[position].Nullable {
+		columnIndex := table.FindColumn("FTS_DOC_ID")
+		if columnIndex < 0 || table.Columns[columnIndex].Type.Kind != catalog.KindBigInt || table.Columns[columnIndex].Nullable {
 			return nil
 		}
-		column := &table.Columns[position]
-		id := rowcodec.DecodeUint(&column.Type, after[position])
+		column := &table.Columns[columnIndex]
+		id := rowcodec.DecodeUint(&column.Type, after[columnIndex])
 		isValid := id != 0 || column.AutoIncrement
 		if before != nil {
-			previousID := rowcodec.DecodeUint(&column.Type, before[position])
+			previousID := rowcodec.DecodeUint(&column.Type, before[columnIndex])
 			isValid = id > previousID || id == previousID && rowcodec.EqualParts(index, before, after)
 		}
 		if !isValid {

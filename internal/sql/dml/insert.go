@@ -89,7 +89,7 @@ func (i *Insert) IgnoresErrors() bool { return i.Ignores }
 func (i *Insert) Execute(ctx *expression.Context, writer *Writer) (_ Outcome, err error) {
 	writer.ignoresErrors, writer.defaultsAssignedNull = i.Ignores, i.Ignores && i.Source.GetRowCount() == 0
 	run := insertion{Insert: i, writer: writer, isAssigned: make([]bool, len(i.Table.Columns))}
-	run.sequence = sequence{table: i.Table, position: i.Table.FindAutoIncrementColumn(), rowCount: i.Source.GetRowCount()}
+	run.sequence = sequence{table: i.Table, columnIndex: i.Table.FindAutoIncrementColumn(), rowCount: i.Source.GetRowCount()}
 	run.isLenient = !writer.RejectsNull && (i.Ignores || i.Source.GetRowCount() != 1)
 	run.hasBeforeTrigger = writer.hasTrigger(i.Table, "BEFORE", "INSERT")
 	if run.rules, err = writer.Host.GetRules(ctx, i.Table); err != nil {
@@ -188,7 +188,7 @@ func (r *insertion) storeRow(ctx *expression.Context, row rowcodec.Row, hasGener
 			return false, r.updateDuplicate(ctx, duplicate.PrimaryKey, existing, row)
 		}
 		// An exhausted AUTO_INCREMENT column repeats its largest value, which must not replace the row that has it.
-		if position := r.sequence.position; hasGeneratedValue && slices.Equal(existing[position], row[position]) {
+		if columnIndex := r.sequence.columnIndex; hasGeneratedValue && slices.Equal(existing[columnIndex], row[columnIndex]) {
 			return false, w.undoOnError(mark, duplicate)
 		}
 		if isStored, err = r.replaceDuplicate(ctx, duplicate, existing, row); isStored && err == nil {
@@ -208,8 +208,8 @@ func (r *insertion) setLastID() {
 	if _, isQuery := r.Source.(querySource); isQuery && (r.upsert != nil || len(r.writer.Catalog.Triggers(r.Table)) > 0) {
 		return
 	}
-	if row := r.lastRow; r.hasStoredRow && r.sequence.position >= 0 && row[r.sequence.position] != nil {
-		valueType, value := &r.Table.Columns[r.sequence.position].Type, row[r.sequence.position]
+	if row := r.lastRow; r.hasStoredRow && r.sequence.columnIndex >= 0 && row[r.sequence.columnIndex] != nil {
+		valueType, value := &r.Table.Columns[r.sequence.columnIndex].Type, row[r.sequence.columnIndex]
 		if r.outcome.LastID = commit.GetAutoIncrementValue(valueType, value); valueType.Kind.IsInteger() && !valueType.Unsigned {
 			r.outcome.LastID = uint64(rowcodec.DecodeInt(valueType, value)) // A negative value is sent in two's complement.
 		}
@@ -230,16 +230,16 @@ func (r *insertion) replaceDuplicate(ctx *expression.Context, duplicate *txn.Dup
 	return false, r.writer.deleteRowWithTriggers(ctx, r.Table, duplicate.PrimaryKey, existing)
 }
 
-func (r *insertion) updateDuplicate(ctx *expression.Context, primaryKey []byte, existing, refused rowcodec.Row) (err error) {
-	if err := cmp.Or(r.upsert.existing.load(ctx, existing), r.upsert.rejected.load(ctx, refused)); err != nil {
+func (r *insertion) updateDuplicate(ctx *expression.Context, primaryKey []byte, existing, rejected rowcodec.Row) (err error) {
+	if err := cmp.Or(r.upsert.existing.load(ctx, existing), r.upsert.rejected.load(ctx, rejected)); err != nil {
 		return err
 	}
 	updated, assigned, err := r.writer.applyAssignments(ctx, r.rules, r.upsert.assignments, existing)
 	if err != nil {
 		return err
 	}
-	if position := r.sequence.position; position >= 0 && updated[position] == nil {
-		updated[position] = rowcodec.AppendZero(nil, &r.Table.Columns[position].Type)
+	if columnIndex := r.sequence.columnIndex; columnIndex >= 0 && updated[columnIndex] == nil {
+		updated[columnIndex] = rowcodec.AppendZero(nil, &r.Table.Columns[columnIndex].Type)
 	}
 	if err := r.sequence.recordUpdatedValue(updated, assigned); err != nil {
 		return err

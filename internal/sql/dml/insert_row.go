@@ -21,18 +21,18 @@ func (r *insertion) buildRow(ctx *expression.Context) (row rowcodec.Row, err err
 	}
 	// A default expression may refer to any column with a constant default, so those come first.
 	for _, isExpression := range []bool{false, true} {
-		for position := 0; position < len(row) && err == nil; position++ {
-			if !r.isAssigned[position] && isExpression == (r.rules.columns[position] != nil) {
-				row[position], err = r.getOmittedValue(ctx, row, position)
+		for columnIndex := 0; columnIndex < len(row) && err == nil; columnIndex++ {
+			if !r.isAssigned[columnIndex] && isExpression == (r.rules.columns[columnIndex] != nil) {
+				row[columnIndex], err = r.getOmittedValue(ctx, row, columnIndex)
 			}
 		}
 	}
 	if err == nil {
 		err = r.fireBeforeTriggers(ctx, row)
 	}
-	for position := 0; position < len(row) && err == nil; position++ {
-		if !r.isAssigned[position] {
-			err = r.replaceMissingValue(ctx, row, position)
+	for columnIndex := 0; columnIndex < len(row) && err == nil; columnIndex++ {
+		if !r.isAssigned[columnIndex] {
+			err = r.replaceMissingValue(ctx, row, columnIndex)
 		}
 	}
 	return row, err
@@ -75,12 +75,12 @@ func (r *insertion) getOmittedValue(ctx *expression.Context, row rowcodec.Row, c
 
 // fireBeforeTriggers shows the triggers zero for a missing AUTO_INCREMENT value, which stays missing unless they assign it.
 func (r *insertion) fireBeforeTriggers(ctx *expression.Context, row rowcodec.Row) error {
-	if position := r.sequence.position; position >= 0 && row[position] == nil && r.hasBeforeTrigger {
-		zero := rowcodec.AppendZero(nil, &r.Table.Columns[position].Type)
-		row[position] = zero
+	if columnIndex := r.sequence.columnIndex; columnIndex >= 0 && row[columnIndex] == nil && r.hasBeforeTrigger {
+		zero := rowcodec.AppendZero(nil, &r.Table.Columns[columnIndex].Type)
+		row[columnIndex] = zero
 		defer func() {
-			if row[position] != nil && &row[position][0] == &zero[0] {
-				row[position] = nil
+			if row[columnIndex] != nil && &row[columnIndex][0] == &zero[0] {
+				row[columnIndex] = nil
 			}
 		}()
 	}
@@ -89,19 +89,19 @@ func (r *insertion) fireBeforeTriggers(ctx *expression.Context, row rowcodec.Row
 
 // assignInput stores the input with the given index in row. It leaves a DEFAULT that is not an expression unassigned.
 func (r *insertion) assignInput(ctx *expression.Context, row rowcodec.Row, index int) (err error) {
-	input, position := r.inputs[index], r.Columns[index]
-	column := &r.Table.Columns[position]
+	input, columnIndex := r.inputs[index], r.Columns[index]
+	column := &r.Table.Columns[columnIndex]
 	if input.Type == nil && input.computed == nil {
-		r.isAssigned[position] = false // LOAD DATA can assign a column twice.
+		r.isAssigned[columnIndex] = false // LOAD DATA can assign a column twice.
 		if _, isList := r.Source.(*valuesSource); isList && column.AutoIncrement {
-			row[position], r.isAssigned[position] = rowcodec.AppendZero(nil, &column.Type), true
+			row[columnIndex], r.isAssigned[columnIndex] = rowcodec.AppendZero(nil, &column.Type), true
 		}
-		if input.computed = r.rules.columns[position]; input.computed == nil || column.Generated != nil {
+		if input.computed = r.rules.columns[columnIndex]; input.computed == nil || column.Generated != nil {
 			return nil
 		}
 	}
 	if column.Generated != nil {
-		return newGeneratedColumnError(r.Table, position)
+		return newGeneratedColumnError(r.Table, columnIndex)
 	}
 	if input.computed != nil {
 		input.Value, input.Type, err = r.evaluateOnPartialRow(ctx, input.computed, row, index)
@@ -112,11 +112,11 @@ func (r *insertion) assignInput(ctx *expression.Context, row rowcodec.Row, index
 	if err != nil {
 		return err
 	}
-	r.isAssigned[position] = true
-	if row[position], err = r.writer.store(ctx, r.Table, position, input.Value, input.Type); err != nil {
+	r.isAssigned[columnIndex] = true
+	if row[columnIndex], err = r.writer.store(ctx, r.Table, columnIndex, input.Value, input.Type); err != nil {
 		return err
 	}
-	if row[position] == nil && !column.Nullable && !column.AutoIncrement && !r.isLenient && !r.hasBeforeTrigger {
+	if row[columnIndex] == nil && !column.Nullable && !column.AutoIncrement && !r.isLenient && !r.hasBeforeTrigger {
 		return newNullError(column)
 	}
 	return nil
@@ -126,14 +126,14 @@ func (r *insertion) assignInput(ctx *expression.Context, row rowcodec.Row, index
 func (r *insertion) evaluateOnPartialRow(ctx *expression.Context, e *RowExpression, row rowcodec.Row, index int) (_ sqlvalue.Datum, _ *sqlvalue.Type, err error) {
 	values, _ := r.Source.(*valuesSource)
 	partial := slices.Clone(row)
-	for _, position := range e.inputs {
-		column := &r.Table.Columns[position]
-		if !r.isAssigned[position] {
-			isStale := values != nil && values.keepsPreviousRow && r.writer.rowNumber > 1 && slices.Contains(r.Columns[index:], position)
-			if isStale || r.rules.columns[position] != nil || column.Default != nil && column.Default.CurrentTimestamp {
+	for _, columnIndex := range e.inputs {
+		column := &r.Table.Columns[columnIndex]
+		if !r.isAssigned[columnIndex] {
+			isStale := values != nil && values.keepsPreviousRow && r.writer.rowNumber > 1 && slices.Contains(r.Columns[index:], columnIndex)
+			if isStale || r.rules.columns[columnIndex] != nil || column.Default != nil && column.Default.CurrentTimestamp {
 				return nil, nil, sqlerror.NewUnsupported("a value or DEFAULT in INSERT that reads the column %s before it has a value", column.Name)
 			}
-			if partial[position], err = r.writer.getDefault(ctx, r.rules, position, partial); err != nil {
+			if partial[columnIndex], err = r.writer.getDefault(ctx, r.rules, columnIndex, partial); err != nil {
 				return nil, nil, err
 			}
 		}

@@ -90,8 +90,8 @@ func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) deletionOr
 func readsTargetsInOrder(join executor.Operator) bool {
 	scans := executor.ListScans(join)
 	for i, scan := range scans {
-		if position := scan.Source.Options.ReadOrder; position > 0 && scan.Source.StoredRow != nil && slices.ContainsFunc(scans[:i], func(outer *executor.Scan) bool {
-			return outer.Source.Options.ReadOrder == 0 || outer.Source.Options.ReadOrder > position
+		if index := scan.Source.Options.ReadOrder; index > 0 && scan.Source.StoredRow != nil && slices.ContainsFunc(scans[:i], func(outer *executor.Scan) bool {
+			return outer.Source.Options.ReadOrder == 0 || outer.Source.Options.ReadOrder > index
 		}) {
 			return false
 		}
@@ -235,10 +235,10 @@ func (j *joinedTables) isJoinedByKey(child, parent *plan.Scan, key *catalog.Fore
 	if parent.Table != j.schema.Table(key.ReferencedDatabase, key.ReferencedTable) {
 		return false
 	}
-	for i, position := range key.Columns {
+	for i, columnIndex := range key.Columns {
 		if !slices.ContainsFunc(j.expressions, func(condition plan.Expression) bool {
 			comparison, left, right, _ := expression.MatchComparison(condition)
-			childName, parentName := child.Table.Columns[position].Name, key.ReferencedColumns[i]
+			childName, parentName := child.Table.Columns[columnIndex].Name, key.ReferencedColumns[i]
 			return comparison == expression.Equal && (isColumnOf(left, child, childName) && isColumnOf(right, parent, parentName) ||
 				isColumnOf(right, child, childName) && isColumnOf(left, parent, parentName))
 		}) {
@@ -250,7 +250,7 @@ func (j *joinedTables) isJoinedByKey(child, parent *plan.Scan, key *catalog.Fore
 
 func isColumnOf(e plan.Expression, scan *plan.Scan, name string) bool {
 	column, isColumn := e.(*plan.Column)
-	return isColumn && scan.FindPosition(column.ID) >= 0 && strings.EqualFold(scan.Table.Columns[scan.FindPosition(column.ID)].Name, name)
+	return isColumn && scan.FindColumnIndex(column.ID) >= 0 && strings.EqualFold(scan.Table.Columns[scan.FindColumnIndex(column.ID)].Name, name)
 }
 
 // isReadTwice reports whether input has several scans of table outside its materialized tables.

@@ -31,7 +31,7 @@ func (p *writePlanner) orderJoinedValues(change *rowChange, bound *plan.Change, 
 	if i := findTarget(bound, first); i >= 0 && !isDelayed(bound.Targets[i]) && len(bound.Targets) > 1 && !hasEarlyValues && joined.materialized == nil {
 		var assigned expression.ColumnSet
 		for _, a := range bound.Targets[i].Assignments {
-			assigned = assigned.Union(expression.NewColumnSet(first.Output[a.Position]))
+			assigned = assigned.Union(expression.NewColumnSet(first.Output[a.ColumnIndex]))
 		}
 		reread := assigned.Intersection(expression.ListColumns(listAssignedValues(slices.Delete(slices.Clone(bound.Targets), i, i+1))...))
 		isSelected := maySelectByColumns(first, assigned, joined.expressions)
@@ -106,7 +106,7 @@ func listAssignedValues(targets []plan.Target) (values []plan.Expression) {
 
 func assignsPrimaryKey(table plan.Target) bool {
 	return slices.ContainsFunc(table.Scan.Table.Primary.Parts, func(part catalog.IndexPart) bool {
-		return slices.ContainsFunc(table.Assignments, func(a plan.Assignment) bool { return a.Position == part.Column })
+		return slices.ContainsFunc(table.Assignments, func(a plan.Assignment) bool { return a.ColumnIndex == part.Column })
 	})
 }
 

@@ -83,9 +83,9 @@ func (p *writePlanner) buildRows(root plan.Node, required expression.ColumnSet) 
 func (p *writePlanner) buildAssignments(bound []plan.Assignment, table *catalog.Table, columns []*plan.Column) (assignments []assignment, _ expression.ColumnSet) {
 	var values []plan.Expression
 	for _, a := range bound {
-		if assignments = append(assignments, assignment{a.Position, columns[a.Position].ID, p.buildExpression(a.Value), a.IsBuffered}); a.Value != nil {
+		if assignments = append(assignments, assignment{a.ColumnIndex, columns[a.ColumnIndex].ID, p.buildExpression(a.Value), a.IsBuffered}); a.Value != nil {
 			values = append(values, a.Value)
-			p.builder.Facts.RecordAssignment(a.Value, &table.Columns[a.Position].Type)
+			p.builder.Properties.RecordAssignment(a.Value, &table.Columns[a.ColumnIndex].Type)
 		}
 	}
 	return assignments, expression.ListColumns(values...)

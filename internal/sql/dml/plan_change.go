@@ -78,7 +78,7 @@ func readsInIndexOrder(input plan.Node, scan *plan.Scan) bool {
 	})
 	_, hasLimit := input.(*plan.Limit)
 	return (hasLimit || tested.Intersects(firstKey)) && !slices.ContainsFunc(tested.Difference(firstKey), func(id expression.ColumnID) bool {
-		return scan.Table.FindIndexStartingWith([]int{scan.FindPosition(id)}) != nil
+		return scan.Table.FindIndexStartingWith([]int{scan.FindColumnIndex(id)}) != nil
 	})
 }
 
@@ -87,7 +87,7 @@ func (c *rowChange) assignsSearchedKey() bool {
 		return index.HasComputedKey() || slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
 			column := &c.feedback.target.Columns[part.Column]
 			return column.Generated != nil || column.OnUpdateCurrentTimestamp ||
-				slices.ContainsFunc(c.targets[0].assignments, func(a assignment) bool { return a.position == part.Column })
+				slices.ContainsFunc(c.targets[0].assignments, func(a assignment) bool { return a.columnIndex == part.Column })
 		})
 	})
 }
@@ -105,7 +105,7 @@ func (p *writePlanner) extractEarlyValues(bound *plan.Change) (definitions []pla
 				column := p.builder.NewColumn(a.Value.Type())
 				definitions, table.Assignments[i].Value = append(definitions, plan.Definition{Column: column, Value: a.Value}), column
 			}
-			assigned = append(assigned, table.Scan.Output[a.Position])
+			assigned = append(assigned, table.Scan.Output[a.ColumnIndex])
 		}
 	}
 	return definitions

@@ -10,7 +10,7 @@ import (
 
 func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 	bound = inlineUpsertCalls(bound)
-	insert := &Insert{Table: bound.Table, Columns: bound.Positions, Replaces: bound.Replaces, Ignores: bound.Ignores, hidesGeneratedID: bound.HidesGeneratedID}
+	insert := &Insert{Table: bound.Table, Columns: bound.ColumnIndexes, Replaces: bound.Replaces, Ignores: bound.Ignores, hidesGeneratedID: bound.HidesGeneratedID}
 	values := slices.Concat(bound.Rows...)
 	if bound.Upsert != nil {
 		for _, a := range bound.Upsert.Assignments {
@@ -42,12 +42,12 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 
 // recordSelectedTexts calls Facts.RecordStoredText for the select list of INSERT ... SELECT.
 func (p *writePlanner) recordSelectedTexts(bound *plan.Insert) {
-	columns := bound.Query.Columns()[:len(bound.Positions)]
+	columns := bound.Query.Columns()[:len(bound.ColumnIndexes)]
 	plan.VisitNodes(bound.Query, func(node plan.Node) {
 		if project, isProject := node.(*plan.Project); isProject {
 			for _, item := range project.Items {
 				if index := slices.Index(columns, item.Column); index >= 0 {
-					p.builder.Facts.RecordStoredText(item.Value, &bound.Table.Columns[bound.Positions[index]].Type)
+					p.builder.Properties.RecordStoredText(item.Value, &bound.Table.Columns[bound.ColumnIndexes[index]].Type)
 				}
 			}
 		}
@@ -75,7 +75,7 @@ func (p *writePlanner) planValues(bound *plan.Insert) Source {
 	source := &valuesSource{tuples: bound.Rows, keepsPreviousRow: !bound.HasColumnList && bound.NewRow == nil}
 	for _, tuple := range bound.Rows {
 		for i := range tuple {
-			p.builder.Facts.RecordAssignment(tuple[i], &bound.Table.Columns[bound.Positions[i]].Type)
+			p.builder.Properties.RecordAssignment(tuple[i], &bound.Table.Columns[bound.ColumnIndexes[i]].Type)
 			if tuple[i] = p.buildExpression(tuple[i]); bound.NewRow != nil {
 				source.computed = append(source.computed, newStatementExpression(bound.Table, bound.NewRow, cmp.Or[plan.Expression](tuple[i], expression.Null)))
 			}

@@ -26,17 +26,17 @@ type rowBinding struct {
 
 func newRowBinding(table *catalog.Table, columns []*plan.Column, read expression.ColumnSet) rowBinding {
 	binding := rowBinding{table: table, columns: columns}
-	for position, column := range columns {
+	for columnIndex, column := range columns {
 		if read.Contains(column.ID) {
-			binding.inputs = append(binding.inputs, position)
+			binding.inputs = append(binding.inputs, columnIndex)
 		}
 	}
 	return binding
 }
 
 func (b *rowBinding) load(ctx *expression.Context, row rowcodec.Row) error {
-	for _, position := range b.inputs {
-		ctx.Registers[b.columns[position].ID] = ctx.Load(&b.table.Columns[position].Type, row[position])
+	for _, columnIndex := range b.inputs {
+		ctx.Registers[b.columns[columnIndex].ID] = ctx.Load(&b.table.Columns[columnIndex].Type, row[columnIndex])
 	}
 	return ctx.TakeError()
 }

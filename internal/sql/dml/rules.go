@@ -94,12 +94,12 @@ func (r *Rules) checkConstraints(ctx *expression.Context, before, row rowcodec.R
 	return nil
 }
 
-func (w *Writer) evaluateColumn(ctx *expression.Context, rules *Rules, position int, row rowcodec.Row) (rowcodec.Value, error) {
-	value, t, err := rules.columns[position].Evaluate(ctx, row)
+func (w *Writer) evaluateColumn(ctx *expression.Context, rules *Rules, columnIndex int, row rowcodec.Row) (rowcodec.Value, error) {
+	value, t, err := rules.columns[columnIndex].Evaluate(ctx, row)
 	if err != nil {
 		return nil, err
 	}
-	return w.store(ctx, rules.table, position, value, t)
+	return w.store(ctx, rules.table, columnIndex, value, t)
 }
 
 func (w *Writer) computeGeneratedColumns(ctx *expression.Context, rules *Rules, row rowcodec.Row) (err error) {
@@ -112,8 +112,8 @@ func (w *Writer) computeGeneratedColumns(ctx *expression.Context, rules *Rules, 
 }
 
 // getDefault returns NULL for a column that has no default.
-func (w *Writer) getDefault(ctx *expression.Context, rules *Rules, position int, row rowcodec.Row) (rowcodec.Value, error) {
-	switch column := &rules.table.Columns[position]; {
+func (w *Writer) getDefault(ctx *expression.Context, rules *Rules, columnIndex int, row rowcodec.Row) (rowcodec.Value, error) {
+	switch column := &rules.table.Columns[columnIndex]; {
 	case column.Default == nil && column.Type.Kind == catalog.KindEnum && !column.Nullable:
 		return rowcodec.AppendZero(nil, &column.Type), nil
 	case column.Default == nil || column.Generated != nil:
@@ -121,7 +121,7 @@ func (w *Writer) getDefault(ctx *expression.Context, rules *Rules, position int,
 	case column.Default.CurrentTimestamp:
 		return expression.GetCurrentTimestamp(ctx, &column.Type), nil
 	case column.Default.Expression != "":
-		return w.evaluateColumn(ctx, rules, position, row)
+		return w.evaluateColumn(ctx, rules, columnIndex, row)
 	default:
 		return column.Default.Value, nil
 	}
@@ -157,6 +157,6 @@ func (w *Writer) replaceMissingDefault(ctx *expression.Context, column *catalog.
 	return nil
 }
 
-func newGeneratedColumnError(table *catalog.Table, position int) error {
-	return sqlerror.New(sqlerror.NonDefaultValueForGeneratedColumn, "The value specified for generated column '%s' in table '%s' is not allowed.", table.Columns[position].Name, table.Name)
+func newGeneratedColumnError(table *catalog.Table, columnIndex int) error {
+	return sqlerror.New(sqlerror.NonDefaultValueForGeneratedColumn, "The value specified for generated column '%s' in table '%s' is not allowed.", table.Columns[columnIndex].Name, table.Name)
 }

@@ -172,7 +172,7 @@ func inlineUpsertCalls(bound *plan.Insert) *plan.Insert {
 		source = filter.Input
 	}
 	addMergedStatefulColumns(calls, source)
-	insertedColumns := expression.ListColumns(plan.ListExpressions(selectList)[:len(bound.Positions)]...)
+	insertedColumns := expression.ListColumns(plan.ListExpressions(selectList)[:len(bound.ColumnIndexes)]...)
 	maps.DeleteFunc(calls, func(id expression.ColumnID, call plan.Expression) bool {
 		// The derived table evaluates RAND even if its column is not read.
 		return len(expression.ListColumns(call)) > 0 || expression.HasSubquery(call) || expression.PreventsCaching(call) && !insertedColumns.Contains(id)
@@ -189,7 +189,7 @@ func inlineUpsertCalls(bound *plan.Insert) *plan.Insert {
 	inlined, query, clause := *bound, *selectList, *bound.Upsert
 	query.Items, clause.Assignments = slices.Clone(query.Items), slices.Clone(clause.Assignments)
 	// The items after the inserted ones are the inputs of the assignments.
-	for i := len(query.Items) - 1; i >= len(bound.Positions); i-- {
+	for i := len(query.Items) - 1; i >= len(bound.ColumnIndexes); i-- {
 		if call := findCall(query.Items[i].Value); call != nil {
 			calls[query.Items[i].Column.ID] = call
 			query.Items = slices.Delete(query.Items, i, i+1)
@@ -286,6 +286,6 @@ func selectsUnindexedColumn(query plan.Node, scan *plan.Scan) bool {
 		selected = expression.ListColumns(plan.ListExpressions(query)...)
 	}
 	return len(selected) > 0 && !slices.ContainsFunc(selected, func(id expression.ColumnID) bool {
-		return scan.Table.FindIndexStartingWith([]int{scan.FindPosition(id)}) != nil
+		return scan.Table.FindIndexStartingWith([]int{scan.FindColumnIndex(id)}) != nil
 	})
 }

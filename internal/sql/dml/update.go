@@ -13,9 +13,9 @@ import (
 
 // assignment is column = value.
 type assignment struct {
-	// position is the column's index in its table, and register is where later assignments read it.
-	position int
-	register expression.ColumnID
+	// columnIndex is the column's index in its table, and register is where later assignments read it.
+	columnIndex int
+	register    expression.ColumnID
 	// value is nil for DEFAULT.
 	value expression.Expression
 	// isBuffered is plan.Assignment.IsBuffered.
@@ -35,26 +35,26 @@ func (w *Writer) applyAssignments(ctx *expression.Context, rules *Rules, assignm
 	after, assigned = slices.Clone(before), make([]int, len(assignments))
 	keepsNull := func(int) bool { return w.hasTrigger(table, "BEFORE", "UPDATE") }
 	for i, a := range assignments {
-		column := &table.Columns[a.position]
-		switch assigned[i] = a.position; {
+		column := &table.Columns[a.columnIndex]
+		switch assigned[i] = a.columnIndex; {
 		case column.Generated != nil && a.value != nil:
-			err = newGeneratedColumnError(table, a.position)
+			err = newGeneratedColumnError(table, a.columnIndex)
 		case column.Generated != nil, a.isIdentity(column):
 		case a.value == nil && column.AutoIncrement:
-			after[a.position] = rowcodec.AppendZero(nil, &column.Type)
+			after[a.columnIndex] = rowcodec.AppendZero(nil, &column.Type)
 		case a.value == nil:
-			if after[a.position], err = w.getDefault(ctx, rules, a.position, rules.columns[a.position].replaceNullInputs(after, keepsNull)); err == nil {
-				err = w.replaceMissingDefault(ctx, column, &after[a.position])
+			if after[a.columnIndex], err = w.getDefault(ctx, rules, a.columnIndex, rules.columns[a.columnIndex].replaceNullInputs(after, keepsNull)); err == nil {
+				err = w.replaceMissingDefault(ctx, column, &after[a.columnIndex])
 			}
 		default:
 			var value sqlvalue.Datum
 			if value, err = a.value.Eval(ctx); err == nil {
-				after[a.position], err = w.store(ctx, table, a.position, value, a.value.Type())
+				after[a.columnIndex], err = w.store(ctx, table, a.columnIndex, value, a.value.Type())
 			}
 		}
 		if err == nil && i < len(assignments)-1 && !a.isBuffered {
-			cell := after[a.position]
-			if cell == nil && !column.Nullable && !keepsNull(a.position) {
+			cell := after[a.columnIndex]
+			if cell == nil && !column.Nullable && !keepsNull(a.columnIndex) {
 				cell = newNullReplacement(column)
 			}
 			ctx.Registers[a.register], err = ctx.Decode(&column.Type, cell)

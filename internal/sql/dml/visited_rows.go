@@ -46,7 +46,7 @@ func (c *rowChange) checkOverwrite(table *catalog.Table, earlier targetSet, befo
 			continue
 		}
 		for _, a := range other.assignments {
-			if !rowcodec.Equal(&table.Columns[a.position].Type, before[a.position], after[a.position]) {
+			if !rowcodec.Equal(&table.Columns[a.columnIndex].Type, before[a.columnIndex], after[a.columnIndex]) {
 				return sqlerror.NewUnsupported("an UPDATE that assigns different values to one column of a row through two aliases of its table")
 			}
 		}

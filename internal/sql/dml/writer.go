@@ -84,8 +84,8 @@ type Statement interface {
 	IgnoresErrors() bool
 }
 
-func (w *Writer) store(ctx *expression.Context, table *catalog.Table, position int, value sqlvalue.Datum, t *sqlvalue.Type) (rowcodec.Value, error) {
-	destination := expression.Destination{Column: &table.Columns[position], RowNumber: w.rowNumber, Strict: w.IsStrict}
+func (w *Writer) store(ctx *expression.Context, table *catalog.Table, columnIndex int, value sqlvalue.Datum, t *sqlvalue.Type) (rowcodec.Value, error) {
+	destination := expression.Destination{Column: &table.Columns[columnIndex], RowNumber: w.rowNumber, Strict: w.IsStrict}
 	cell, err := expression.Store(ctx, destination, value, t)
 	return ReplaceNullTimestamp(ctx, destination.Column, cell), err
 }
@@ -254,18 +254,18 @@ func (w *Writer) hasAssignedChange(ctx *expression.Context, table *catalog.Table
 
 // hasChangedValue reports whether MySQL writes after over before. It keeps a row whose JSON values compare equal, such as 1 and 1.0.
 func hasChangedValue(ctx *expression.Context, table *catalog.Table, before, after rowcodec.Row) bool {
-	var documentPositions []int
+	var documentIndexes []int
 	for i := range table.Columns {
 		if t := &table.Columns[i].Type; t.Kind == catalog.KindJSON && before[i] != nil && after[i] != nil && !slices.Equal(before[i], after[i]) {
-			documentPositions = append(documentPositions, i)
+			documentIndexes = append(documentIndexes, i)
 		} else if !rowcodec.Equal(t, before[i], after[i]) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(documentPositions, func(i int) bool {
+	return slices.ContainsFunc(documentIndexes, func(i int) bool {
 		t, order := &table.Columns[i].Type, 0
-		isValid := ctx.Try(func(trial *sqlvalue.Context) {
-			order = trial.Compare(sqlvalue.TypeJSON, trial.Load(t, before[i]), trial.Load(t, after[i]))
+		isValid := ctx.Try(func(dryRun *sqlvalue.Context) {
+			order = dryRun.Compare(sqlvalue.TypeJSON, dryRun.Load(t, before[i]), dryRun.Load(t, after[i]))
 		})
 		return (!isValid || order != 0) && !rowcodec.Equal(t, before[i], after[i])
 	})

@@ -45,8 +45,8 @@ func (g conditionGenerator) generate(depth int) string {
 	if depth > 0 && g.IntN(3) > 0 {
 		return "(" + g.generate(depth-1) + pick(g.Rand, " AND ", " AND ", " OR ") + g.generate(depth-1) + ")"
 	}
-	position := g.IntN(2)
-	column, getLiteral := "ab"[position:position+1], func() string { return pick(g.Rand, g.literals[position]...) }
+	index := g.IntN(2)
+	column, getLiteral := "ab"[index:index+1], func() string { return pick(g.Rand, g.literals[index]...) }
 	operator := pick(g.Rand, "=", "=", "<", "<=", ">", ">=", "<=>", "<>")
 	switch g.IntN(9) {
 	case 0:

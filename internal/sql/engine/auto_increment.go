@@ -18,8 +18,8 @@ func (s *Session) getNextAutoIncrement(table *catalog.Table) (last uint64, err e
 		last, err = view.Counter(table.AutoIncrementCounterID)
 	}
 	next := max(last+1, last)
-	if position := table.FindAutoIncrementColumn(); position >= 0 && table.Columns[position].Type.Kind.IsInteger() {
-		if _, maximum := rowcodec.GetIntegerRange(&table.Columns[position].Type); last == maximum {
+	if columnIndex := table.FindAutoIncrementColumn(); columnIndex >= 0 && table.Columns[columnIndex].Type.Kind.IsInteger() {
+		if _, maximum := rowcodec.GetIntegerRange(&table.Columns[columnIndex].Type); last == maximum {
 			next = maximum
 		}
 	}

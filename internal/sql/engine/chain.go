@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/txn"
 )
@@ -49,7 +50,7 @@ func (s *Session) SplitChain(statement *Statement) (endText string, prepareBegin
 		return "", nil
 	}
 	isolation := s.chain.isolation
-	return choose(isEnd && !end.Commit, "ROLLBACK", "COMMIT"), func() {
+	return generic.IfElse(isEnd && !end.Commit, "ROLLBACK", "COMMIT"), func() {
 		if isolation != s.settings.isolation {
 			s.next.Isolation = &isolation
 			s.stateVersion++

@@ -71,9 +71,9 @@ func (s *Session) getCompiledTable(table *catalog.Table) *compiledTable {
 
 func newCompiledTable(table *catalog.Table) *compiledTable {
 	compiled := &compiledTable{virtualColumns: make([]*dml.RowExpression, len(table.Columns))}
-	for position := range table.Columns {
-		if table.IsComputedOnRead(position) {
-			compiled.computedOnRead = append(compiled.computedOnRead, position)
+	for columnIndex := range table.Columns {
+		if table.IsComputedOnRead(columnIndex) {
+			compiled.computedOnRead = append(compiled.computedOnRead, columnIndex)
 		}
 	}
 	return compiled

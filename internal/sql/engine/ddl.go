@@ -156,7 +156,7 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 				return err
 			}
 			if classification.Object == catalog.ObjectView && classification.Select != "" {
-				return cmp.Or(s.validateViews(ctx, result.Change), s.engine.refuseRecursiveViews(ctx, epoch.State().Catalog, result.Change))
+				return cmp.Or(s.validateViews(ctx, result.Change), s.engine.rejectRecursiveViews(ctx, epoch.State().Catalog, result.Change))
 			}
 			return cmp.Or(s.checkPrimaryKeys(classification, epoch.State().Catalog, result), s.engine.validateTables(ctx, epoch.State().Catalog, ctx.Mode, result))
 		},
@@ -187,21 +187,21 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 
 func (s *Session) waitUntilWritable(ctx context.Context, epoch *commit.Epoch, targets []ddl.Name) error {
 	for _, target := range targets {
-		if err := s.refuseSystemDatabase(target.Database); err != nil {
+		if err := s.rejectSystemDatabase(target.Database); err != nil {
 			return err
 		}
 		mode, err := txn.WaitWhileFrozen(ctx, epoch, target.Database, s.settings.rowLockTimeout)
 		if err != nil {
 			return err
 		}
-		if mode != logentry.GateOpen {
-			return txn.ConvertError(statemachine.GateError{Mode: logentry.GateReadOnly})
+		if mode != logentry.AccessOpen {
+			return txn.ConvertError(statemachine.AccessPolicyError{Mode: logentry.AccessReadOnly})
 		}
 	}
 	return nil
 }
 
-func (s *Session) refuseSystemDatabase(name string) error {
+func (s *Session) rejectSystemDatabase(name string) error {
 	if systemtable.IsSystemDatabase(strings.ToLower(name)) {
 		return sqlerror.New(sqlerror.DatabaseAccessDenied, "Access denied for user '%s'@'%s' to database '%s'", s.account.User, s.account.Host, name)
 	}

@@ -108,8 +108,8 @@ func (s *Session) newSourceSyntaxCheck(ctx context.Context, epoch *commit.Epoch,
 	}
 }
 
-// refuseRecursiveViews binds each view of change in the catalog that has it.
-func (e *Engine) refuseRecursiveViews(ctx context.Context, current *catalog.Catalog, change *catalog.Change) error {
+// rejectRecursiveViews binds each view of change in the catalog that has it.
+func (e *Engine) rejectRecursiveViews(ctx context.Context, current *catalog.Catalog, change *catalog.Change) error {
 	next, err := current.Apply(change)
 	if err != nil {
 		// The catalog has changed, so the statement is planned and validated again.

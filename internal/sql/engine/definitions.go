@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
@@ -96,7 +97,7 @@ func (e evaluator) ExpandWildcards(ctx context.Context, schema *catalog.Catalog,
 // formatPortableBody returns the query of view in a form that, as MySQL's, needs neither the sql_mode nor the default database of
 // its creation. A dump records neither.
 func formatPortableBody(schema *catalog.Catalog, view *catalog.Object) string {
-	database := choose(view.DefaultDatabase == view.Database, "", view.DefaultDatabase)
+	database := generic.IfElse(view.DefaultDatabase == view.Database, "", view.DefaultDatabase)
 	return parser.FormatPortableQuery(view.Body, parser.ParseMode(view.SQLMode, schema.NameCase), database, func(name string) bool {
 		name = strings.ToLower(name)
 		return !builtin.IsFunction(name) && sessionFunctions[name] == nil && schema.Object(catalog.ObjectFunction, database, name) != nil
@@ -167,7 +168,7 @@ func (s *Session) defineColumns(schema []binder.Column) (columns []catalog.Colum
 	for _, result := range schema {
 		column := catalog.Column{Name: result.Name, Nullable: true, Default: &catalog.Default{}}
 		if result.Origin.Table != nil {
-			source := &result.Origin.Table.Columns[result.Origin.Position]
+			source := &result.Origin.Table.Columns[result.Origin.Index]
 			if column.Type, column.Comment, column.HasExplicitCollation = source.Type, source.Comment, source.HasExplicitCollation; source.Nullable == result.IsNullable && source.Generated == nil {
 				column.Nullable, column.Default, column.OnUpdateCurrentTimestamp = source.Nullable, source.Default, source.OnUpdateCurrentTimestamp
 			}

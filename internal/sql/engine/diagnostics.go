@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
@@ -17,7 +18,7 @@ import (
 const maxWarnings = 1024
 
 func (s *Session) reportWarning(warning sqlvalue.Warning) {
-	s.addCondition(program.Condition{Level: choose(warning.IsNote, "Note", "Warning"), Code: warning.Number, Message: warning.Message})
+	s.addCondition(program.Condition{Level: generic.IfElse(warning.IsNote, "Note", "Warning"), Code: warning.Number, Message: warning.Message})
 }
 
 func (s *Session) addCondition(added program.Condition) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
@@ -84,13 +85,13 @@ func (e *Engine) CompleteEvent(ctx context.Context, event *catalog.Object) error
 	defer s.Close()
 	name := catalog.QuoteQualifiedName(event.Database, event.Name)
 	_, err = schemachange.Execute(ctx, epoch, schemachange.Request{
-		Session: s.newDDLSession(s.NewContext(ctx)), SQL: choose(event.Schedule.IsPreserved, "ALTER EVENT "+name+" DISABLE", "DROP EVENT IF EXISTS "+name),
+		Session: s.newDDLSession(s.NewContext(ctx)), SQL: generic.IfElse(event.Schedule.IsPreserved, "ALTER EVENT "+name+" DISABLE", "DROP EVENT IF EXISTS "+name),
 		Locks: schemaLocks{s}, Base: logentry.Transaction{Origin: logentry.OriginClient},
 		Validate: func(*ddl.Result) error {
-			return choose(epoch.State().Catalog.Object(event.Kind, event.Database, event.Name) == event, nil, errEventChanged)
+			return generic.IfElse(epoch.State().Catalog.Object(event.Kind, event.Database, event.Name) == event, nil, errEventChanged)
 		},
 	})
-	return choose(errors.Is(err, errEventChanged), nil, err)
+	return generic.IfElse(errors.Is(err, errEventChanged), nil, err)
 }
 
 // newScheduleEvaluator returns ddl.Session.Evaluate. It evaluates an expression once, however often the statement is planned.

@@ -29,8 +29,8 @@ func TestExplainShowsEstimatedAndActualRows(t *testing.T) {
 	client.MustExecute("CREATE FUNCTION delete_orders() RETURNS INT DETERMINISTIC BEGIN DELETE FROM o; RETURN 1; END")
 	client.MustExecute("BEGIN; DELETE FROM o WHERE id = 1")
 	client.RequireError("EXPLAIN ANALYZE SELECT delete_orders()", readOnlyTransaction)
-	for _, refused := range []string{"DELETE FROM o", "SELECT * FROM o FOR UPDATE", "SELECT 1 INTO @a"} {
-		client.RequireError("EXPLAIN ANALYZE "+refused, sqlerror.NotSupportedYet)
+	for _, rejected := range []string{"DELETE FROM o", "SELECT * FROM o FOR UPDATE", "SELECT 1 INTO @a"} {
+		client.RequireError("EXPLAIN ANALYZE "+rejected, sqlerror.NotSupportedYet)
 	}
 	client.MustExecute("COMMIT")
 	client.RequireRows("SELECT COUNT(*) FROM o", "199")

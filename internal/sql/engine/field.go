@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/binder"
@@ -32,33 +33,33 @@ var wireTypes = map[catalog.Kind][2]wire.Type{
 func newField(column *binder.Column, resultCollation catalog.Collation) *wire.Field {
 	t := cmp.Or(column.SentType, column.Type)
 	field := &wire.Field{
-		Name: column.Name, OrgName: column.SourceName, Table: cmp.Or(column.TableLabel, column.Table), Type: wireTypes[t.Kind][choose(t.Unsigned && t.Kind.IsInteger(), 1, 0)],
+		Name: column.Name, OrgName: column.SourceName, Table: cmp.Or(column.TableLabel, column.Table), Type: wireTypes[t.Kind][generic.IfElse(t.Unsigned && t.Kind.IsInteger(), 1, 0)],
 		Charset: uint32(catalog.CollationBinary), ColumnLength: uint32(t.Length), Decimals: uint32(t.Scale),
 	}
 	if t.Class() == sqlvalue.ClassString && !t.IsBinaryString() {
-		collation := choose(resultCollation == catalog.CollationBinary, t.Collation, resultCollation)
+		collation := generic.IfElse(resultCollation == catalog.CollationBinary, t.Collation, resultCollation)
 		field.Charset, field.ColumnLength = uint32(collation), uint32(min(t.Length*collation.MaxBytesPerCharacter(), math.MaxUint32))
 	}
 	if t.Kind == catalog.KindJSON && !column.IsReadFromTable { // MySQL reports only a stored document as binary.
-		field.Charset = uint32(choose(resultCollation == catalog.CollationBinary, catalog.CollationUTF8MB4Binary, resultCollation))
+		field.Charset = uint32(generic.IfElse(resultCollation == catalog.CollationBinary, catalog.CollationUTF8MB4Binary, resultCollation))
 	}
 	if t.IsColumn && t.Class() >= sqlvalue.ClassString && !t.Kind.IsTemporal() {
 		field.Decimals = 0
 	}
-	setFlag := func(flag uint32, isSet bool) { field.Flags |= choose(isSet, flag, 0) }
+	setFlag := func(flag uint32, isSet bool) { field.Flags |= generic.IfElse(isSet, flag, 0) }
 	setFlag(mysql.NOT_NULL_FLAG, !column.IsNullable && column.Table != "")
 	setFlag(mysql.UNSIGNED_FLAG, t.Unsigned)
 	setFlag(mysql.ZEROFILL_FLAG, t.ZeroFill)
 	setFlag(mysql.BLOB_FLAG, t.Kind == catalog.KindText || t.Kind == catalog.KindBlob || t.Kind == catalog.KindJSON)
-	if table, position := column.Origin.Table, column.Origin.Position; table != nil {
+	if table, columnIndex := column.Origin.Table, column.Origin.Index; table != nil {
 		field.Database, field.OrgTable = table.Database, table.Name
-		if table.Columns[position].HasHiddenWidth {
+		if table.Columns[columnIndex].HasHiddenWidth {
 			field.ColumnLength = 1
 		}
-		setFlag(mysql.AUTO_INCREMENT_FLAG, table.Columns[position].AutoIncrement)
-		setFlag(mysql.PRI_KEY_FLAG, slices.ContainsFunc(table.Primary.Parts, func(part catalog.IndexPart) bool { return part.Column == position }))
+		setFlag(mysql.AUTO_INCREMENT_FLAG, table.Columns[columnIndex].AutoIncrement)
+		setFlag(mysql.PRI_KEY_FLAG, slices.ContainsFunc(table.Primary.Parts, func(part catalog.IndexPart) bool { return part.Column == columnIndex }))
 	} else if t.Kind == catalog.KindTinyInt && column.Table == "" && !t.ZeroFill { // Drivers take a width of 1 for a Boolean.
-		field.ColumnLength = choose[uint32](t.Unsigned, 3, 4)
+		field.ColumnLength = generic.IfElse[uint32](t.Unsigned, 3, 4)
 	}
 	if view := column.SourceView; view != nil {
 		field.Database, field.OrgTable = view.Database, view.Name

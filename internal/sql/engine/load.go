@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -20,7 +21,7 @@ func (s *Session) planLoad(ctx *expression.Context, built *queryPlan, tree *ast.
 	if s.options.OpenLocalFile == nil || s.engine.GetGlobalNumber("local_infile") == 0 {
 		return sqlerror.New(sqlerror.ClientLocalFilesDisabled, "Loading local data is disabled; this must be enabled on both the client and server sides")
 	}
-	names, err := s.findTables(ctx, choose(tree.Replaces, accounts.Insert|accounts.Delete, accounts.Insert), tree.Table.Name)
+	names, err := s.findTables(ctx, generic.IfElse(tree.Replaces, accounts.Insert|accounts.Delete, accounts.Insert), tree.Table.Name)
 	if err != nil {
 		return err
 	}
@@ -32,12 +33,12 @@ func (s *Session) planLoad(ctx *expression.Context, built *queryPlan, tree *ast.
 	if err != nil {
 		return err
 	}
-	positions, err := source.bindColumns(tree)
+	indexes, err := source.bindColumns(tree)
 	if err != nil {
 		return err
 	}
 	// The server cannot stop the client's transfer, so LOCAL implies IGNORE.
-	built.write = &dml.Insert{Table: table, Columns: positions, Source: source, Replaces: tree.Replaces, Ignores: !tree.Replaces}
+	built.write = &dml.Insert{Table: table, Columns: indexes, Source: source, Replaces: tree.Replaces, Ignores: !tree.Replaces}
 	built.targets, built.tables = []*catalog.Table{table}, []*catalog.Table{table}
 	return nil
 }
@@ -60,24 +61,24 @@ func (s *Session) newFileSource(tree *ast.Load, table *catalog.Table) (*fileSour
 }
 
 // bindColumns sets the fields and assignments, and returns the position of each value of a row.
-func (f *fileSource) bindColumns(tree *ast.Load) (positions []int, err error) {
+func (f *fileSource) bindColumns(tree *ast.Load) (columnIndexes []int, err error) {
 	findColumn := func(name string) int {
-		position := f.table.FindColumn(name)
-		if position < 0 {
+		columnIndex := f.table.FindColumn(name)
+		if columnIndex < 0 {
 			err = cmp.Or[error](err, sqlerror.New(sqlerror.UnknownColumn, "Unknown column '%s' in 'field list'", name))
 		}
-		return max(position, 0)
+		return max(columnIndex, 0)
 	}
-	addColumn := func(position int) {
-		if column := &f.table.Columns[position]; column.Generated != nil {
+	addColumn := func(columnIndex int) {
+		if column := &f.table.Columns[columnIndex]; column.Generated != nil {
 			f.fields = append(f.fields, fileField{})
 		} else {
-			f.fields, positions = append(f.fields, fileField{column: column}), append(positions, position)
+			f.fields, columnIndexes = append(f.fields, fileField{column: column}), append(columnIndexes, columnIndex)
 		}
 	}
-	for position := 0; position < len(f.table.Columns) && len(tree.Fields) == 0; position++ {
-		if !f.table.Columns[position].Invisible {
-			addColumn(position)
+	for columnIndex := 0; columnIndex < len(f.table.Columns) && len(tree.Fields) == 0; columnIndex++ {
+		if !f.table.Columns[columnIndex].Invisible {
+			addColumn(columnIndex)
 		}
 	}
 	for _, field := range tree.Fields {
@@ -91,7 +92,7 @@ func (f *fileSource) bindColumns(tree *ast.Load) (positions []int, err error) {
 		if hasRandomSequence(assignment.Value) {
 			return nil, sqlerror.NewUnsupported("RAND with a constant seed in LOAD DATA")
 		}
-		positions, f.assignments = append(positions, findColumn(assignment.Column.Name)), append(f.assignments, newFileAssignment(assignment.Value))
+		columnIndexes, f.assignments = append(columnIndexes, findColumn(assignment.Column.Name)), append(f.assignments, newFileAssignment(assignment.Value))
 	}
-	return positions, err
+	return columnIndexes, err
 }

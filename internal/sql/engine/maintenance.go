@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -23,7 +24,7 @@ func (s *Session) executeMaintenance(ctx *expression.Context, f *frame, command 
 	for _, name := range command.Tables {
 		name, err := s.qualify(name)
 		if err == nil {
-			_, err = s.findTables(ctx, choose(command.Operation == "check", accounts.Select, accounts.Select|accounts.Insert), name)
+			_, err = s.findTables(ctx, generic.IfElse(command.Operation == "check", accounts.Select, accounts.Select|accounts.Insert), name)
 		}
 		add := func(kind, text string) {
 			rows = append(rows, expression.Row{name.Database + "." + name.Name, command.Operation, kind, text})

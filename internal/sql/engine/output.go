@@ -68,7 +68,7 @@ func (s *Session) checkRowMemory(columns *resultColumns, row expression.Row) err
 	size := expression.EstimateRowSize(row)
 	for _, origin := range columns.direct {
 		if origin.Table != nil {
-			size += len(s.scans.DirectRow[origin.Position])
+			size += len(s.scans.DirectRow[origin.Index])
 		}
 	}
 	return s.values.Memory.Check(2 * size)
@@ -88,7 +88,7 @@ func (s *Session) writeRow(writer ResultWriter, columns *resultColumns, row expr
 		var stored *catalog.Type
 		// A stored cell is formatted directly, without becoming a Go value.
 		if columns.direct != nil && columns.direct[i].Table != nil {
-			value, cell, stored = nil, s.scans.DirectRow[columns.direct[i].Position], columns.direct[i].Type()
+			value, cell, stored = nil, s.scans.DirectRow[columns.direct[i].Index], columns.direct[i].Type()
 			if cell != nil && field.Type.IsFloat() && writer.IsBinary() {
 				value, cell = rowcodec.DecodeFloat(cell), nil
 			}

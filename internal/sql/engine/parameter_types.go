@@ -27,33 +27,33 @@ func (s *Session) deriveParameterTypes(ctx *expression.Context, query *ast.Query
 
 // deriveParameterContexts modifies the expressions of bound, which must not be planned afterward.
 func deriveParameterContexts(bound *binder.Statement) expression.ParameterContexts {
-	var facts expression.Facts
+	var properties expression.Properties
 	var recordExpression func(plan.Expression)
 	recordTree := func(root plan.Node) {
 		if root != nil {
 			for _, e := range plan.ListTreeExpressions(root) {
 				recordExpression(e)
 			}
-			plan.VisitNodes(root, func(node plan.Node) { plan.RecordWindowFunctions(&facts, node) })
+			plan.VisitNodes(root, func(node plan.Node) { plan.RecordWindowFunctions(&properties, node) })
 		}
 	}
 	recordExpression = func(e plan.Expression) {
 		if e != nil {
-			facts.RecordPlaceholders(e)
+			properties.RecordPlaceholders(e)
 			plan.VisitSubqueries(e, recordTree)
 		}
 	}
 	recordAssignments := func(table *catalog.Table, assignments ...plan.Assignment) {
 		for _, assignment := range assignments {
 			recordExpression(assignment.Value)
-			facts.RecordAssignment(assignment.Value, &table.Columns[assignment.Position].Type)
+			properties.RecordAssignment(assignment.Value, &table.Columns[assignment.ColumnIndex].Type)
 		}
 	}
 	switch write := bound.Write.(type) {
 	case *plan.Insert:
 		for _, row := range write.Rows {
 			for i, value := range row {
-				recordAssignments(write.Table, plan.Assignment{Position: write.Positions[i], Value: value})
+				recordAssignments(write.Table, plan.Assignment{ColumnIndex: write.ColumnIndexes[i], Value: value})
 			}
 		}
 		if recordTree(write.Query); write.Upsert != nil {
@@ -67,5 +67,5 @@ func deriveParameterContexts(bound *binder.Statement) expression.ParameterContex
 	default:
 		recordTree(bound.Query)
 	}
-	return facts.Contexts
+	return properties.Contexts
 }

@@ -38,7 +38,7 @@ type queryPlan struct {
 	variables      []ast.Variable
 	// hasPlaceholders is false if the parameters stand for literals or for the operand of a CASE statement.
 	hasPlaceholders bool
-	facts           expression.Facts
+	properties      expression.Properties
 	assumptions     planner.Assumptions
 	// expiresAt is zero for a plan that does not depend on statistics.
 	expiresAt time.Time
@@ -170,7 +170,7 @@ func (s *Session) optimizePlan(ctx *expression.Context, built *queryPlan, bound 
 		}
 		built.write, built.targets = write, write.ListTargets()
 	}
-	if built.facts, built.assumptions, built.trees = builder.Facts, builder.Assumptions, builder.Roots; builder.UsedStatistics {
+	if built.properties, built.assumptions, built.trees = builder.Properties, builder.Assumptions, builder.Roots; builder.UsedStatistics {
 		built.expiresAt = time.Now().Add(statisticsPlanLifetime)
 	}
 	if built.isExplained {

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -108,7 +109,7 @@ func (s *Session) runProgram(ctx *expression.Context, call *program.Invocation, 
 	}
 	var depth uint64
 	for _, other := range s.running {
-		depth += choose[uint64](other.Key() == object.Key(), 1, 0)
+		depth += generic.IfElse[uint64](other.Key() == object.Key(), 1, 0)
 	}
 	switch {
 	case depth > 0 && object.Kind == catalog.ObjectProcedure && depth > s.getNumber("max_sp_recursion_depth"):

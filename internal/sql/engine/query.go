@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
@@ -58,9 +59,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 			expression.WarnDeprecatedOperators(ctx, query.DeprecatedOperators)
 		}
 		s.strict = strict.enterStatement(getRequiredStrictScope(f, query))
-		s.widenStrictScope(choose(f.isStrict, strictInQueries, strictNowhere))
+		s.widenStrictScope(generic.IfElse(f.isStrict, strictInQueries, strictNowhere))
 		if err == nil && !query.Writes { // A write checks them once it is known to be strict.
-			err = planned.facts.CheckConstants(ctx)
+			err = planned.properties.CheckConstants(ctx)
 		}
 		if err != nil {
 			return err
@@ -131,7 +132,7 @@ func (s *Session) runAssignment(ctx *expression.Context, values []*ast.Query, bo
 		return body()
 	}
 	defer func(lock txn.LockMode) { s.scans.DefaultLock = lock }(s.scans.DefaultLock)
-	s.scans.DefaultLock = choose(s.locksSubqueries(values[index]), txn.LockShared, txn.LockNone)
+	s.scans.DefaultLock = generic.IfElse(s.locksSubqueries(values[index]), txn.LockShared, txn.LockNone)
 	hasLockingRead := slices.ContainsFunc(values, func(value *ast.Query) bool { return value != nil && value.Locks })
 	return s.runAtomically(ctx, hasLockingRead || s.scans.DefaultLock == txn.LockShared && !s.isReadOnlyOnFollower(), body)
 }
@@ -183,7 +184,7 @@ func (s *Session) runWrite(ctx *expression.Context, planned *queryPlan) (Result,
 	}
 	s.widenStrictScope(strictInConditions)
 	writer.IsStrict, writer.RejectsNull = s.values.IsStrict, s.values.IsStrict && (!s.strict.ignoresErrors || !s.strict.outermostIgnoresErrors)
-	if err := planned.facts.CheckConstants(ctx); err != nil {
+	if err := planned.properties.CheckConstants(ctx); err != nil {
 		return Result{}, err
 	}
 	s.undo.hasWrites = true

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/executor"
@@ -47,7 +48,7 @@ func (s *Session) selectInto(ctx *expression.Context, f *frame, query *ast.Query
 		result.AffectedRows = 0
 		foundRowCount, err := planned.root.Run(ctx, query.CountsAllRows, func(row expression.Row) error {
 			if result.AffectedRows == s.getSelectLimit(planned) {
-				return choose(query.CountsAllRows, nil, errStopVisiting)
+				return generic.IfElse(query.CountsAllRows, nil, errStopVisiting)
 			}
 			if result.AffectedRows++; result.AffectedRows > 1 {
 				return sqlerror.New(sqlerror.TooManyRows, "Result consisted of more than one row")
@@ -79,7 +80,7 @@ func (s *Session) assignSelectedRow(ctx *expression.Context, f *frame, planned *
 		var err error
 		isLocal, value := target.Scope != ast.ScopeUser && f.program.FindVariable(target) != nil, row[i]
 		if index := slices.IndexFunc(planned.detachedItems, func(d plan.Definition) bool { return d.Column.ID == planned.root.Columns[i] }); index >= 0 {
-			previous := s.widenStrictScope(choose(isLocal, strictInQueries, strictNowhere))
+			previous := s.widenStrictScope(generic.IfElse(isLocal, strictInQueries, strictNowhere))
 			value.Datum, err = planned.detachedItems[index].Value.Eval(ctx)
 			s.setStrictState(previous)
 		}
@@ -106,7 +107,7 @@ func (s *Session) assignSelectedRow(ctx *expression.Context, f *frame, planned *
 // to a user variable, and stops only at a variable of the program, which becomes NULL.
 func (s *Session) resetTargets(ctx *expression.Context, f *frame, targets []ast.Variable, isOverflow bool) {
 	if targets[0].Scope == ast.ScopeUser {
-		_ = s.assign(ctx, f, targets[0], choose(isOverflow, sqlvalue.Value{Datum: int64(0), Type: sqlvalue.TypeSigned}, nullValue))
+		_ = s.assign(ctx, f, targets[0], generic.IfElse(isOverflow, sqlvalue.Value{Datum: int64(0), Type: sqlvalue.TypeSigned}, nullValue))
 	}
 	for _, target := range targets {
 		if found := f.program.FindVariable(target); found != nil && target.Scope != ast.ScopeUser {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/store/commit"
@@ -36,7 +37,7 @@ func (s *Session) saveSystemVariable(name string) {
 	if s.undo.systemVariables == nil {
 		s.undo.systemVariables = map[string]*any{}
 	}
-	s.undo.systemVariables[name] = choose(wasSet, &previous, nil)
+	s.undo.systemVariables[name] = generic.IfElse(wasSet, &previous, nil)
 }
 
 func (u *sessionUndo) saveUserVariable(name string, previous sqlvalue.Value) {

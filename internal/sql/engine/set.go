@@ -63,7 +63,7 @@ func (s *Session) prepareAssignment(ctx *expression.Context, f *frame, assignmen
 	switch {
 	case definition == nil || target.Qualifier != "":
 		return nil, sqlerror.New(sqlerror.UnknownVariable, "Unknown system variable '%s'", target.Name)
-	case definition.IsRefused:
+	case definition.IsRejected:
 		return nil, sqlerror.NewUnsupported("the variable %s", target.Name)
 	case definition.IsReadOnly:
 		return nil, sqlerror.New(sqlerror.IncorrectGlobalLocalVariable, "Variable '%s' is a read only variable", target.Name)
@@ -224,14 +224,14 @@ func (s *Session) setReadOnly(ctx *expression.Context, name string, isOn bool) e
 		return err
 	}
 	state := epoch.State()
-	if mode := state.Gate.Mode; mode != logentry.GateOpen && mode != logentry.GateReadOnly {
+	if mode := state.AccessPolicy.Mode; mode != logentry.AccessOpen && mode != logentry.AccessReadOnly {
 		return sqlerror.New(sqlerror.OptionPrevents, "A migration is in progress, so %s cannot be changed", name)
 	}
-	gate := logentry.Gate{Mode: logentry.GateOpen}
+	accessPolicy := logentry.AccessPolicy{Mode: logentry.AccessOpen}
 	if isOn {
-		gate.Mode = logentry.GateReadOnly
+		accessPolicy.Mode = logentry.AccessReadOnly
 	}
-	transaction := logentry.Transaction{Gate: &gate}
+	transaction := logentry.Transaction{AccessPolicy: &accessPolicy}
 	if check := s.engine.config.CheckReadOnlyChange; check != nil {
 		if transaction.Conditions, err = check(state); err != nil {
 			return err

@@ -62,7 +62,7 @@ func (s *Session) getPlan(ctx *expression.Context, f *frame, query *ast.Query) (
 	if err != nil || f.history.IsUnchanged(parameters) {
 		return planned, err
 	}
-	if parameters, err = f.history.Convert(&s.values, &planned.facts, parameters); err != nil {
+	if parameters, err = f.history.Convert(&s.values, &planned.properties, parameters); err != nil {
 		return nil, err
 	}
 	return s.getPlanForParameters(ctx, f, query, parameters)
@@ -86,9 +86,9 @@ func (s *Session) getPlanForParameters(ctx *expression.Context, f *frame, query 
 	// Only binding shows which parameters stand for numbers, dates and times. One conversion can change the context of another, as in id + ? = ?.
 	const maxConversionCount = 4
 	for current, count := parameters, 0; err == nil && count < maxConversionCount; count++ {
-		converted, _ := built.facts.Contexts.Convert(&s.values, parameters)
+		converted, _ := built.properties.Contexts.Convert(&s.values, parameters)
 		if slices.EqualFunc(converted, current, func(a, b sqlvalue.Value) bool { return a.Type == b.Type }) {
-			if len(built.facts.Contexts) > 0 {
+			if len(built.properties.Contexts) > 0 {
 				err = s.setParameters(f, built, converted)
 			}
 			break
@@ -119,10 +119,10 @@ func (s *Session) getLiteralPlan(ctx *expression.Context, f *frame) (*queryPlan,
 
 // tryPlan reports whether cached suits the session and parameters, and if so sets the parameters.
 func (s *Session) tryPlan(ctx *expression.Context, f *frame, cached *queryPlan, parameters []sqlvalue.Value) (bool, error) {
-	if cached.settings != s.getPlanSettings() || cached.isExpired() || !cached.facts.HasSameVariableTypes(ctx) {
+	if cached.settings != s.getPlanSettings() || cached.isExpired() || !cached.properties.HasSameVariableTypes(ctx) {
 		return false, nil
 	}
-	parameters, _ = cached.facts.Contexts.Convert(&s.values, parameters)
+	parameters, _ = cached.properties.Contexts.Convert(&s.values, parameters)
 	for i, parameter := range parameters {
 		// Any type suits a NULL that is only stored, so a wide INSERT needs no plan for each combination of NULLs.
 		if parameter.Type != cached.parameterTypes[i] && (!parameter.IsNull() || !cached.isStored[i]) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
@@ -67,7 +68,7 @@ func (s *Session) MayReleaseReadLocks(statement *Statement) bool {
 
 // GetReadOnlyTransaction returns the open transaction if it is READ ONLY, or else nil.
 func (s *Session) GetReadOnlyTransaction() *txn.Transaction {
-	return choose(s.InTransaction() && s.current.ReadOnly, s.transaction, nil)
+	return generic.IfElse(s.InTransaction() && s.current.ReadOnly, s.transaction, nil)
 }
 
 // isReadOnlyHere is false for a plain read of a transaction that is open on the leader, whose access mode only the leader knows.
@@ -125,7 +126,7 @@ func findFirstCommand(command ast.Command) ast.Command {
 // BeginRemoteTransaction calls forwardBegin to start a transaction on the leader that takes the locks of the open READ ONLY one.
 // That one stays open only if it is bound to this node.
 func (s *Session) BeginRemoteTransaction(forwardBegin func() error) error {
-	s.next = characteristics{Isolation: new(s.current.Isolation), ReadOnly: new(true), RefusesSnapshotReads: s.transaction.IsBoundToNode()}
+	s.next = characteristics{Isolation: new(s.current.Isolation), ReadOnly: new(true), RejectsSnapshotReads: s.transaction.IsBoundToNode()}
 	s.stateVersion++
 	err := forwardBegin()
 	s.next = characteristics{}

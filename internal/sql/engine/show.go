@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -157,7 +158,7 @@ func (s *Session) describeDefinition(ctx *expression.Context, show *ast.ShowCrea
 		next, err := s.getNextAutoIncrement(table)
 		return "Table,Create Table", expression.Row{table.Name, s.adaptDefinition(ddl.FormatCreateTableIn(table, next, s.values.TimeZone))}, err
 	}
-	object := schema.Object(choose(isRelation, catalog.ObjectView, kind), name.Database, show.Object.Name)
+	object := schema.Object(generic.IfElse(isRelation, catalog.ObjectView, kind), name.Database, show.Object.Name)
 	isRoutine := accounts.GetRoutineLevel(kind) != ""
 	switch {
 	case object == nil && isRelation:
@@ -172,7 +173,7 @@ func (s *Session) describeDefinition(ctx *expression.Context, show *ast.ShowCrea
 		return "View,Create View,character_set_client,collation_connection", expression.Row{object.Name, formatPortableView(schema, object), "utf8mb4", object.Collation.Name()}, nil
 	}
 	const commonNames = ",character_set_client,collation_connection,Database Collation"
-	row = expression.Row{object.Name, object.SQLMode, choose[any](systemtable.CanReadDefinition(access, object), object.SQL, nil), "utf8mb4", object.Collation.Name(), schema.GetProgramCollation(object).Name()}
+	row = expression.Row{object.Name, object.SQLMode, generic.IfElse[any](systemtable.CanReadDefinition(access, object), object.SQL, nil), "utf8mb4", object.Collation.Name(), schema.GetProgramCollation(object).Name()}
 	if kind == catalog.ObjectTrigger {
 		return "Trigger,sql_mode,SQL Original Statement" + commonNames + ",Created@", append(slices.Clip(row), systemtable.ConvertCreateTime(object.CreateTime, s.values.TimeZone)), nil
 	}

@@ -86,11 +86,11 @@ func (c *commandChecker) checkQueries(queries ...*ast.Query) {
 				if err != nil {
 					return cmp.Or(findUnsupportedExpression(query), err)
 				}
-				if err := planned.facts.CheckConstants(c.ctx); sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
+				if err := planned.properties.CheckConstants(c.ctx); sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
 					return err
 				}
 				if c.ctx.DerivesParameterTypes() {
-					err = planned.facts.Contexts.ValidateQuotients()
+					err = planned.properties.Contexts.ValidateQuotients()
 				}
 				for index, target := range query.Into {
 					if target.Scope != ast.ScopeUser && c.frame.program.FindVariable(target) != nil {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/expression"
@@ -84,7 +85,7 @@ func (h systemTableHost) ListUserVariables(ctx *expression.Context) (rows []expr
 		if err != nil {
 			return nil, err
 		}
-		rows = append(rows, expression.Row{uint64(h.options.ConnectionID), cmp.Or(h.originalVariableNames[name], name), choose[any](variable.IsNull(), nil, string(value.Text))})
+		rows = append(rows, expression.Row{uint64(h.options.ConnectionID), cmp.Or(h.originalVariableNames[name], name), generic.IfElse[any](variable.IsNull(), nil, string(value.Text))})
 	}
 	return rows, nil
 }

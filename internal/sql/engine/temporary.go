@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -100,11 +101,11 @@ func (s *Session) dropTemporaryTables(ctx *expression.Context, f *frame, session
 	if !statement.IsTemporary {
 		var temporaryNames, otherNames []string
 		for _, target := range statement.Targets {
-			names := choose(s.isTemporaryTable(target), &temporaryNames, &otherNames)
+			names := generic.IfElse(s.isTemporaryTable(target), &temporaryNames, &otherNames)
 			*names = append(*names, catalog.QuoteQualifiedName(target.Database, target.Name))
 		}
 		if text = "DROP TABLE " + strings.Join(temporaryNames, ", "); otherNames != nil {
-			if _, err := s.executeText(ctx, f, "DROP TABLE "+choose(statement.IsConditional, "IF EXISTS ", "")+strings.Join(otherNames, ", ")); err != nil {
+			if _, err := s.executeText(ctx, f, "DROP TABLE "+generic.IfElse(statement.IsConditional, "IF EXISTS ", "")+strings.Join(otherNames, ", ")); err != nil {
 				return err
 			}
 		}
@@ -126,7 +127,7 @@ func (s *Session) getTemporaryCatalog(ctx *expression.Context, statement *ddl.Cl
 		}); err != nil {
 			return nil, err
 		}
-		if err := s.refuseSystemDatabase(target.Database); err != nil {
+		if err := s.rejectSystemDatabase(target.Database); err != nil {
 			return nil, err
 		}
 		if err := s.runWithoutTransaction(ctx, func() error {

@@ -20,8 +20,8 @@ const maxPlanAttempts = 10
 type characteristics struct {
 	Isolation *txn.Isolation `json:",omitempty"`
 	ReadOnly  *bool          `json:",omitempty"`
-	// RefusesSnapshotReads is the field of txn.Options.
-	RefusesSnapshotReads bool `json:",omitempty"`
+	// RejectsSnapshotReads is the field of txn.Options.
+	RejectsSnapshotReads bool `json:",omitempty"`
 }
 
 type transactionState struct {
@@ -77,7 +77,7 @@ func (s *Session) isNextTransactionReadOnly() bool {
 func (s *Session) begin(isAutocommit bool) {
 	s.current = txn.Options{
 		Session: s.locks, Autocommit: isAutocommit, Isolation: s.settings.isolation, ReadOnly: s.isNextTransactionReadOnly(),
-		LocalReads: s.settings.readsLocally || s.isReadConfirmed, RefusesSnapshotReads: s.next.RefusesSnapshotReads,
+		LocalReads: s.settings.readsLocally || s.isReadConfirmed, RejectsSnapshotReads: s.next.RejectsSnapshotReads,
 	}
 	s.isReadConfirmed = false
 	if s.next.Isolation != nil {
@@ -194,7 +194,7 @@ func (s *Session) runAtomically(ctx *expression.Context, needsLocks bool, body f
 
 // leaveFormerLeader ends a transaction that needs the leader on a node that does not lead, so that the session can move.
 func (s *Session) leaveFormerLeader(err error, wasInTransaction bool) error {
-	if wasInTransaction && s.current.ReadOnly && !s.current.RefusesSnapshotReads {
+	if wasInTransaction && s.current.ReadOnly && !s.current.RejectsSnapshotReads {
 		return err // The transaction keeps its snapshot here, and takes its locks on the leader.
 	}
 	if s.rollback(); wasInTransaction {

@@ -46,8 +46,8 @@ func describeMySQLResult(result *mysql.Result) string {
 // executeOnMySQL describes the error, else the last result set, else the OK packet.
 func executeOnMySQL(t *testing.T, connection *client.Conn, statement string) (outcome string) {
 	_, err := connection.ExecuteMultiple(statement, func(result *mysql.Result, err error) {
-		if refusal, ok := errors.AsType[*mysql.MyError](err); ok {
-			outcome = describeError(refusal.Code, refusal.State)
+		if rejection, ok := errors.AsType[*mysql.MyError](err); ok {
+			outcome = describeError(rejection.Code, rejection.State)
 		} else if assert.NoError(t, err) && outcome == "" {
 			outcome = describeMySQLResult(result)
 		}

@@ -55,8 +55,8 @@ func describeError(number uint16, state string) string {
 
 func executeOnEngine(t *testing.T, client *enginetest.Client, statement string) (outcome string, _ error) {
 	result, err := client.Run(t.Context(), statement)
-	if refusal, ok := sqlerror.As(err); ok {
-		return describeError(refusal.Number, refusal.SQLState), err
+	if rejection, ok := sqlerror.As(err); ok {
+		return describeError(rejection.Number, rejection.SQLState), err
 	} else if result.Fields == nil {
 		return describeWrite(result.AffectedRows, result.LastInsertID), err
 	}

@@ -156,7 +156,7 @@ func TestIndexStaysUnusedIfItsRebuildFindsADuplicate(t *testing.T) {
 func TestStaleKeysAreNotUsedWhileFollowingASource(t *testing.T) {
 	u := startUpgrade(t, 1, "CREATE TABLE t (id INT PRIMARY KEY, j JSON, v INT AS (IF(j, 7001, 0)), KEY (v)); INSERT INTO t (id, j) VALUES (1, '1')")
 	u.replaceInExpressions("7001", "7002")
-	u.commit(&logentry.Transaction{Gate: &logentry.Gate{Mode: logentry.GateFollowing}})
+	u.commit(&logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing}})
 	u.Log.HasOldMember.Store(false)
 	u.updateKeysFor(time.Second)
 	u.client.RequireRows("SELECT id FROM t WHERE v = 7002", "1")

@@ -66,7 +66,7 @@ var singleValuedVariables = map[string]struct {
 	"windowing_use_high_precision":       {"ON", "window functions use full precision"},
 }
 
-// serverSpecificVariables, with refusedVariables and the names that begin with one of serverSpecificPrefixes, describe one MySQL server:
+// serverSpecificVariables, with rejectedVariables and the names that begin with one of serverSpecificPrefixes, describe one MySQL server:
 // its build, files, listeners, logs, replication, caches, resource caps and optimizer. They do not change the result of a statement that
 // succeeds on both sides. The preflight checks the few that the stream depends on.
 var serverSpecificVariables = strings.Fields(`auto_generate_certs avoid_temporal_upgrade back_log basedir big_tables
@@ -103,6 +103,6 @@ var serverSpecificPrefixes = strings.Fields(`admin_ caching_sha2_password_ clone
 // isServerSpecific is valid for a name that is in neither of the other classes.
 func isServerSpecific(name string) bool {
 	definition := sysvar.Lookup(name)
-	return definition != nil && definition.IsRefused || slices.Contains(serverSpecificVariables, name) ||
+	return definition != nil && definition.IsRejected || slices.Contains(serverSpecificVariables, name) ||
 		slices.ContainsFunc(serverSpecificPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/program"
@@ -61,7 +62,7 @@ func (s *Session) GetUserVariableType(name string) *sqlvalue.Type {
 	v, currentType := &s.variableTypes, s.GetUserVariable(name).Type
 	read, firstType := variableRead{v.plannedQuery, name}, currentType
 	if v.program != nil {
-		types := choose(v.program.Table != nil, &v.triggerTypes, &v.routineTypes)
+		types := generic.IfElse(v.program.Table != nil, &v.triggerTypes, &v.routineTypes)
 		if *types == nil {
 			*types = map[variableRead]*sqlvalue.Type{}
 		}
@@ -70,7 +71,7 @@ func (s *Session) GetUserVariableType(name string) *sqlvalue.Type {
 	} else if v.prepared != nil && v.prepared.schemaVersion == s.getSchemaVersion() {
 		firstType = cmp.Or(v.prepared.types[read], currentType)
 	}
-	return choose(keepsFirstType(firstType, currentType), firstType, currentType)
+	return generic.IfElse(keepsFirstType(firstType, currentType), firstType, currentType)
 }
 
 // keepsFirstType reports whether a value of type current is converted to first. In the other cases MySQL keeps the value's own sign,

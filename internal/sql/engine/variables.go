@@ -178,7 +178,7 @@ func (s *Session) getCurrentState(ctx *expression.Context) (*statemachine.State,
 // ReadVariable implements expression.Session.
 func (s *Session) ReadVariable(ctx *expression.Context, name string, isGlobal bool) (any, error) {
 	config, definition := &s.engine.config, sysvar.Lookup(name)
-	if definition.IsRefused {
+	if definition.IsRejected {
 		return nil, sqlerror.NewUnsupported("the variable %s", name)
 	}
 	switch name {
@@ -198,7 +198,7 @@ func (s *Session) ReadVariable(ctx *expression.Context, name string, isGlobal bo
 		case name == "gtid_executed":
 			return state.ExecutedGTIDSet().String(), nil
 		}
-		return sqlvalue.NewBoolean(state.Gate.Mode != logentry.GateOpen), nil
+		return sqlvalue.NewBoolean(state.AccessPolicy.Mode != logentry.AccessOpen), nil
 	case "gtid_purged":
 		if config.PurgedGTIDSet != nil {
 			return config.PurgedGTIDSet().String(), nil

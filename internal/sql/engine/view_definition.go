@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/parser"
@@ -62,7 +63,9 @@ func formatList[T any](elements []T, format func(T) string) string {
 	return strings.Join(texts, ",")
 }
 
-func formatClause(keyword, text string) string { return choose(text == "", "", " "+keyword+" "+text) }
+func formatClause(keyword, text string) string {
+	return generic.IfElse(text == "", "", " "+keyword+" "+text)
+}
 
 func (p *definitionPrinter) formatSelect(block *ast.Select) string {
 	if block.With != nil || block.Limit != nil || block.Having != nil || len(block.From) > 1 || len(block.Windows)+len(block.Locks) > 0 ||
@@ -82,7 +85,7 @@ func (p *definitionPrinter) formatSelect(block *ast.Select) string {
 		})
 		return p.formatExpression(key)
 	}
-	return choose(block.Distinct, "select distinct ", "select ") + formatList(block.Items, func(item ast.SelectItem) string {
+	return generic.IfElse(block.Distinct, "select distinct ", "select ") + formatList(block.Items, func(item ast.SelectItem) string {
 		// A view replaces an invalid or repeated name.
 		first := slices.IndexFunc(block.Items, func(other ast.SelectItem) bool { return strings.EqualFold(other.Name, item.Name) })
 		if item.Name == "" || len(item.Name) > 64 || strings.HasSuffix(item.Name, " ") || block.Items[first].Start != item.Start {
@@ -90,7 +93,9 @@ func (p *definitionPrinter) formatSelect(block *ast.Select) string {
 		}
 		return p.formatExpression(item.Value) + " AS " + catalog.QuoteIdentifier(item.Name)
 	}) + formatClause("from", from) + formatClause("where", p.formatCondition(block.Where)) + formatClause("group by", formatList(block.GroupBy, formatKey)) +
-		formatClause("order by", formatList(block.OrderBy, func(order ast.Order) string { return formatKey(order.Key) + choose(order.Descending, " desc", "") }))
+		formatClause("order by", formatList(block.OrderBy, func(order ast.Order) string {
+			return formatKey(order.Key) + generic.IfElse(order.Descending, " desc", "")
+		}))
 }
 
 func (p *definitionPrinter) formatTable(source ast.TableExpression) string {
@@ -98,11 +103,11 @@ func (p *definitionPrinter) formatTable(source ast.TableExpression) string {
 	case *ast.Table:
 		if table := p.schema.Table(cmp.Or(source.Name.Database, p.database), source.Name.Name); table != nil && len(source.Partitions)+len(source.IndexHints) == 0 {
 			p.tables = append(p.tables, aliasedTable{table, source.Alias})
-			return table.QualifiedName() + choose(source.Alias == "", "", " "+catalog.QuoteIdentifier(source.Alias))
+			return table.QualifiedName() + generic.IfElse(source.Alias == "", "", " "+catalog.QuoteIdentifier(source.Alias))
 		}
 	case *ast.Join:
 		if _, isFlat := source.Right.(*ast.Table); isFlat && source.Kind != ast.RightJoin && !source.Straight && source.On != nil {
-			return "(" + p.formatTable(source.Left) + choose(source.Kind == ast.LeftJoin, " left join ", " join ") + p.formatTable(source.Right) +
+			return "(" + p.formatTable(source.Left) + generic.IfElse(source.Kind == ast.LeftJoin, " left join ", " join ") + p.formatTable(source.Right) +
 				" on(" + p.formatCondition(source.On) + "))"
 		}
 	}
@@ -113,8 +118,8 @@ func (p *definitionPrinter) formatColumn(name *ast.ColumnName) string {
 	var matches []string
 	for _, table := range p.tables {
 		label := cmp.Or(table.alias, table.Name)
-		if position := table.FindColumn(name.Name); position >= 0 && cmp.Or(name.Table.Name, label) == label && cmp.Or(name.Table.Database, table.Database) == table.Database {
-			matches = append(matches, choose(table.alias == "", table.QualifiedName(), catalog.QuoteIdentifier(label))+"."+catalog.QuoteIdentifier(table.Columns[position].Name))
+		if columnIndex := table.FindColumn(name.Name); columnIndex >= 0 && cmp.Or(name.Table.Name, label) == label && cmp.Or(name.Table.Database, table.Database) == table.Database {
+			matches = append(matches, generic.IfElse(table.alias == "", table.QualifiedName(), catalog.QuoteIdentifier(label))+"."+catalog.QuoteIdentifier(table.Columns[columnIndex].Name))
 		}
 	}
 	if len(matches) != 1 {
@@ -150,7 +155,7 @@ func (p *definitionPrinter) formatExpression(value ast.Expression) string {
 		}
 	case *ast.Call:
 		if value.Database == "" && value.Over == nil && slices.Contains(plainFunctions, value.Name) {
-			return value.Name + choose(value.Distinct, "(distinct ", "(") + cmp.Or(formatList(value.Arguments, p.formatExpression), "0") + ")"
+			return value.Name + generic.IfElse(value.Distinct, "(distinct ", "(") + cmp.Or(formatList(value.Arguments, p.formatExpression), "0") + ")"
 		}
 	}
 	return p.markUnsupported()

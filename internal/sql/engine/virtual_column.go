@@ -8,14 +8,14 @@ import (
 
 // ComputeVirtualColumn implements executor.Session. As in MySQL, the expression may warn or fail, whereas the conversion of its
 // result to the type of the column is silent.
-func (s *Session) ComputeVirtualColumn(ctx *expression.Context, table *catalog.Table, position int, row rowcodec.Row) (_ rowcodec.Value, err error) {
-	column, compiled := &table.Columns[position], s.getCompiledTable(table)
-	if compiled.virtualColumns[position] == nil {
-		if compiled.virtualColumns[position], err = s.compileRowExpression(ctx, table, column.Generated.Expression); err != nil {
+func (s *Session) ComputeVirtualColumn(ctx *expression.Context, table *catalog.Table, columnIndex int, row rowcodec.Row) (_ rowcodec.Value, err error) {
+	column, compiled := &table.Columns[columnIndex], s.getCompiledTable(table)
+	if compiled.virtualColumns[columnIndex] == nil {
+		if compiled.virtualColumns[columnIndex], err = s.compileRowExpression(ctx, table, column.Generated.Expression); err != nil {
 			return nil, err
 		}
 	}
-	value, t, err := compiled.virtualColumns[position].Evaluate(ctx, row)
+	value, t, err := compiled.virtualColumns[columnIndex].Evaluate(ctx, row)
 	if value == nil || err != nil {
 		return rowcodec.GetImplicitDefault(column), err
 	}
@@ -26,8 +26,8 @@ func (s *Session) ComputeVirtualColumn(ctx *expression.Context, table *catalog.T
 }
 
 func (h writeHost) ComputeVirtualColumns(ctx *expression.Context, table *catalog.Table, row rowcodec.Row) (err error) {
-	for _, position := range h.session.getCompiledTable(table).computedOnRead {
-		if row[position], err = h.session.ComputeVirtualColumn(ctx, table, position, row); err != nil {
+	for _, columnIndex := range h.session.getCompiledTable(table).computedOnRead {
+		if row[columnIndex], err = h.session.ComputeVirtualColumn(ctx, table, columnIndex, row); err != nil {
 			return err
 		}
 	}

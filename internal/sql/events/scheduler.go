@@ -99,7 +99,7 @@ func (s *scheduler) runTick(ctx context.Context, now int64) error {
 }
 
 func isWritable(state *statemachine.State, database string) bool {
-	return state.Gate.GetMode(database) == logentry.GateOpen
+	return state.AccessPolicy.GetMode(database) == logentry.AccessOpen
 }
 
 // dispatchRuns returns the state with the runs that are due at now.

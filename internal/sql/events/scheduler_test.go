@@ -41,7 +41,7 @@ func TestDispatch(t *testing.T) {
 	}{
 		{name: "a failover", expectedRuns: []int64{start, start + 1, start + 2}, expectedCursor: start + 2},
 		{name: "a restored backup", change: logentry.Transaction{Identity: &logentry.Identity{ClusterID: "restored"}}, expectedCursor: start + 2},
-		{name: "a migration", change: logentry.Transaction{Gate: &logentry.Gate{Mode: logentry.GateFollowing}}, expectedRuns: []int64{start}, expectedCursor: start},
+		{name: "a migration", change: logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing}}, expectedRuns: []int64{start}, expectedCursor: start},
 		{name: "a dropped event", change: logentry.Transaction{Catalog: &catalog.Change{BaseVersion: 1, DropObjects: []catalog.ObjectKey{event.Key()}}}},
 		{name: "a disabled event", expectedCursor: start, change: logentry.Transaction{
 			Catalog: &catalog.Change{BaseVersion: 1, PutObjects: []*catalog.Object{ddl.ChangeEventStatus(event, catalog.EventDisabled)}},

@@ -47,7 +47,7 @@ func (c *Conversion) convert(state *expression.State, v sqlvalue.Value) sqlvalue
 	if number, isDecimal := v.GetExactDatum().(sqlvalue.Decimal); isDecimal && target.Class() == sqlvalue.ClassString && !v.Type.IsColumn {
 		switch scale := int(-number.Exponent()); {
 		case c.MayBeStored && scale > v.Type.Scale:
-			state.Refuse("a set operation on a string and this DECIMAL quotient or average without CAST")
+			state.Reject("a set operation on a string and this DECIMAL quotient or average without CAST")
 		case !c.MayBeStored && scale != v.Type.Scale:
 			text := number.StringFixed(int32(max(scale, 0)))
 			v = sqlvalue.Value{Type: expression.GetTextType(catalog.CollationDefault, sqlvalue.CoercibilityLiteral), Datum: text[:min(len(text), target.Length)]}
@@ -59,7 +59,7 @@ func (c *Conversion) convert(state *expression.State, v sqlvalue.Value) sqlvalue
 	}
 	if number, isDecimal := converted.(sqlvalue.Decimal); isDecimal {
 		if target.LacksOneDigit && !number.FitsDigits(target.GetIntegerDigits()-1) { // MySQL clamps the number.
-			state.Refuse("a set operation on a DECIMAL and %s, which is computed from signed and unsigned integers, without CAST", number)
+			state.Reject("a set operation on a DECIMAL and %s, which is computed from signed and unsigned integers, without CAST", number)
 		}
 		return number.Round(int32(target.Scale))
 	}
@@ -85,7 +85,7 @@ func checkRecursiveValue(state *expression.State, name string, v sqlvalue.Value,
 		fits = v.Type.IsNumber()
 	}
 	if !fits {
-		state.Refuse("a value in the recursive part of a common table expression that does not fit the type of its column '%s'", name)
+		state.Reject("a value in the recursive part of a common table expression that does not fit the type of its column '%s'", name)
 	}
 }
 

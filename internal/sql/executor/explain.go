@@ -132,7 +132,7 @@ func ScansWholeTarget(ctx *expression.Context, operator Operator) bool {
 func (s *Scan) hasKeyRange() bool {
 	pass := s.Passes[0]
 	pass.Condition.Terms = slices.DeleteFunc(slices.Clone(pass.Condition.Terms), func(term keyrange.Term) bool {
-		return term.Comparison == keyrange.IsNotNull && !cmp.Or(pass.SearchedTable, s.Source.Table).Columns[term.Position].Nullable
+		return term.Comparison == keyrange.IsNotNull && !cmp.Or(pass.SearchedTable, s.Source.Table).Columns[term.ColumnIndex].Nullable
 	})
 	if len(pass.Condition.Terms) == len(s.Passes[0].Condition.Terms) {
 		return !pass.Condition.IsEmpty()

@@ -81,9 +81,9 @@ func (s *Scan) describeAccess() (accessType string, key, keyLength sqlvalue.Datu
 	return accessType, strings.Join(names, ","), strings.Join(lengths, ",")
 }
 
-func readsPosition(condition *keyrange.Conjunction, position int) bool {
-	return slices.ContainsFunc(condition.Terms, func(term keyrange.Term) bool { return term.Position == position }) ||
-		slices.ContainsFunc(slices.Concat(condition.Disjunctions...), func(branch keyrange.Conjunction) bool { return readsPosition(&branch, position) })
+func readsPosition(condition *keyrange.Conjunction, index int) bool {
+	return slices.ContainsFunc(condition.Terms, func(term keyrange.Term) bool { return term.ColumnIndex == index }) ||
+		slices.ContainsFunc(slices.Concat(condition.Disjunctions...), func(branch keyrange.Conjunction) bool { return readsPosition(&branch, index) })
 }
 
 // getKeyPartLength returns the size of part in a search key of MySQL, which includes a length and a NULL flag.

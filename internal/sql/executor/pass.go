@@ -69,8 +69,8 @@ type Coverage struct {
 type Sample struct {
 	// Leading has the parts in which the rows of a group agree.
 	Leading catalog.Index
-	// The column at ExtremePosition, unless that is -1, must not be NULL in that row.
-	ExtremePosition int
+	// The column at ExtremeIndex, unless that is -1, must not be NULL in that row.
+	ExtremeIndex int
 }
 
 // skipGroup removes the keys up to the end of the group whose keys begin with start from spans, which are in the order of the scan.

@@ -50,8 +50,8 @@ func (s *SystemScan) Run(ctx *expression.Context, emit func() error) (err error)
 	}
 	rows, err := s.Source.List(ctx, request)
 	for i := 0; i < len(rows) && err == nil; i++ {
-		for position, column := range s.Source.Output {
-			ctx.Registers[column.ID] = expression.NewValue(rows[i][position], column.ValueType).Datum
+		for columnIndex, column := range s.Source.Output {
+			ctx.Registers[column.ID] = expression.NewValue(rows[i][columnIndex], column.ValueType).Datum
 		}
 		err = cmp.Or(emit(), ctx.CheckProgress())
 	}

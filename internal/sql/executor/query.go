@@ -8,8 +8,8 @@ import (
 // Origin is the table column that a result column shows unchanged.
 type Origin struct {
 	// Table is nil for a computed column.
-	Table    *catalog.Table
-	Position int
+	Table *catalog.Table
+	Index int
 }
 
 // Type returns the column's type, or nil for a computed column.
@@ -17,7 +17,7 @@ func (o Origin) Type() *catalog.Type {
 	if o.Table == nil {
 		return nil
 	}
-	return &o.Table.Columns[o.Position].Type
+	return &o.Table.Columns[o.Index].Type
 }
 
 // Query is a planned statement that returns rows.

@@ -69,8 +69,8 @@ func (r *rowReader) decompressIfNeeded(stored []byte) (_ []byte, err error) {
 
 // mayBeOmitted reports whether the outline in r.cells may lack the value of a column.
 func (r *rowReader) mayBeOmitted(id expression.ColumnID) bool {
-	position := id - r.Source.Output[0].ID
-	return r.cells[position] == nil && r.Source.Table.Columns[position].Type.MaxSize() >= rowcodec.MinLargeCellSize
+	columnIndex := id - r.Source.Output[0].ID
+	return r.cells[columnIndex] == nil && r.Source.Table.Columns[columnIndex].Type.MaxSize() >= rowcodec.MinLargeCellSize
 }
 
 func (r *rowReader) fetchRow(rows storage.Reader) (_ []byte, err error) {
@@ -90,7 +90,7 @@ func (r *rowReader) decodeKeys(indexKey, primaryKey []byte) (err error) {
 	table, coverage := r.Source.Table, r.pass.Coverage
 	r.cells = slices.Grow(r.cells[:0], len(table.Columns))[:len(table.Columns)]
 	for i, value := range r.assumed.Values {
-		r.cells[coverage.Assumed.Terms[i].Position] = value
+		r.cells[coverage.Assumed.Terms[i].ColumnIndex] = value
 	}
 	// DecodeKeyParts skips an index prefix, for which the end of the assumed parts stands.
 	key := indexKey[max(len(r.assumed.Lower)-rowcodec.IndexPrefixSize, 0):]

@@ -243,7 +243,7 @@ func (s *scanRun) readEntries(ctx *expression.Context, cursor *txn.Cursor) (hasS
 		switch isMatch, err = s.visitEntry(ctx, cursor); {
 		case err != nil:
 			return false, err
-		case isMatch && sample != nil && (sample.ExtremePosition < 0 || s.cells[sample.ExtremePosition] != nil):
+		case isMatch && sample != nil && (sample.ExtremeIndex < 0 || s.cells[sample.ExtremeIndex] != nil):
 			s.groupPrefix = rowcodec.AppendRowPrefix(s.groupPrefix[:0], table, &sample.Leading, s.cells)
 			return true, nil
 		case s.pass.Repeated != nil:

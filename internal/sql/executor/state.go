@@ -35,7 +35,7 @@ type State struct {
 type Session interface {
 	AccessState() *State
 	// ComputeVirtualColumn evaluates the column at position on row, in which its inputs are valid.
-	ComputeVirtualColumn(ctx *expression.Context, table *catalog.Table, position int, row rowcodec.Row) (rowcodec.Value, error)
+	ComputeVirtualColumn(ctx *expression.Context, table *catalog.Table, columnIndex int, row rowcodec.Row) (rowcodec.Value, error)
 }
 
 func getState(ctx *expression.Context) *State { return ctx.Session.(Session).AccessState() }

@@ -36,9 +36,9 @@ func decodeStoredRow(table *catalog.Table, encoded []byte) (*StoredRow, error) {
 	return &StoredRow{Table: table, PrimaryKey: encoded[size:][:keyLength:keyLength], Cells: cells}, err
 }
 
-func computeColumns(ctx *expression.Context, table *catalog.Table, row rowcodec.Row, positions ...int) (err error) {
-	for _, position := range positions {
-		if row[position], err = ctx.Session.(Session).ComputeVirtualColumn(ctx, table, position, row); err != nil {
+func computeColumns(ctx *expression.Context, table *catalog.Table, row rowcodec.Row, columnIndexes ...int) (err error) {
+	for _, columnIndex := range columnIndexes {
+		if row[columnIndex], err = ctx.Session.(Session).ComputeVirtualColumn(ctx, table, columnIndex, row); err != nil {
 			return err
 		}
 	}

@@ -29,8 +29,8 @@ type windowRow struct {
 	// key is the partition's key, whose length is partitionSize, and then the key of the window's order.
 	key           []byte
 	partitionSize int
-	// position is the index of the row before the sort, which decides between equal keys.
-	position int
+	// index is the index of the row before the sort, which decides between equal keys.
+	index int
 	// orderValue is set for a RANGE frame with an offset.
 	orderValue sqlvalue.Datum
 	arguments  []sqlvalue.Value
@@ -129,8 +129,8 @@ func (r *windowRun) computeCall(ctx *expression.Context, call *plan.WindowCall) 
 	}
 	var inputMemory expression.Reservation
 	defer inputMemory.Release(ctx)
-	for position, row := range r.rows {
-		row.position = position
+	for index, row := range r.rows {
+		row.index = index
 		ctx.RestoreRegisters(r.Saved, row.values)
 		if err := row.encodeKey(ctx, partitionKeys, call.OrderBy, true); err != nil {
 			return err
@@ -140,7 +140,7 @@ func (r *windowRun) computeCall(ctx *expression.Context, call *plan.WindowCall) 
 			return err
 		}
 	}
-	slices.SortFunc(r.rows, func(a, b *windowRow) int { return cmp.Or(bytes.Compare(a.key, b.key), a.position-b.position) })
+	slices.SortFunc(r.rows, func(a, b *windowRow) int { return cmp.Or(bytes.Compare(a.key, b.key), a.index-b.index) })
 	if partitionKeys.dependOnInstants(ctx) || Keys(call.OrderBy).dependOnInstants(ctx) { // Adjacent rows with one local time are peers.
 		for _, row := range r.rows {
 			ctx.RestoreRegisters(r.Saved, row.values)

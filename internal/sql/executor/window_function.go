@@ -154,7 +154,7 @@ func (p *partition) findBoundary(index int, offset *expression.FrameBound, isEnd
 	}
 	limit, err := offset.ComputeLimit(p.ctx, current)
 	if p.FailWith(err); limit == nil {
-		p.Refuse("a RANGE frame whose boundary is not a valid date")
+		p.Reject("a RANGE frame whose boundary is not a valid date")
 		return index
 	}
 	direction := 1

@@ -123,7 +123,9 @@ func (c *Comparator) FindBound(ctx *Context, dst []byte, column *catalog.Type, d
 	}
 	var operand builtin.Operand
 	value, hasFailed := sqlvalue.Value{Type: c.right, Datum: datum}, false
-	isUsable := ctx.Try(func(trial *sqlvalue.Context) { operand, hasFailed = c.exact.Prepare(trial, value), trial.HasFailed() })
+	isUsable := ctx.Try(func(dryRun *sqlvalue.Context) {
+		operand, hasFailed = c.exact.Prepare(dryRun, value), dryRun.HasFailed()
+	})
 	// Text that is no number selects the key of its numeric prefix. It warns here, because the filter may get no row.
 	if !isUsable && !hasFailed && !ctx.IsStrict && column.Kind.IsInteger() && c.right.Class() == sqlvalue.ClassString {
 		operand, isUsable = c.exact.Prepare(&ctx.Environment.Context, value), true
@@ -136,32 +138,32 @@ func (c *Comparator) FindBound(ctx *Context, dst []byte, column *catalog.Type, d
 		isMalformed := column.Kind.IsText() && sqlvalue.GetValidLength(text, column.Collation) < len(text)
 		return Bound{Cell: sqlvalue.ViewBytes(text), isMalformed: isMalformed}, !ctx.Mode.PadCharToFullLength
 	}
-	ctx.Try(func(trial *sqlvalue.Context) {
-		trial.TimeZone = trial.GetZone(value)
-		bound, ok = findNearestCell(trial, dst, column, operand)
+	ctx.Try(func(dryRun *sqlvalue.Context) {
+		dryRun.TimeZone = dryRun.GetZone(value)
+		bound, ok = findNearestCell(dryRun, dst, column, operand)
 	})
 	return bound, ok
 }
 
-func findNearestCell(trial *sqlvalue.Context, dst []byte, column *catalog.Type, operand builtin.Operand) (bound Bound, ok bool) {
+func findNearestCell(dryRun *sqlvalue.Context, dst []byte, column *catalog.Type, operand builtin.Operand) (bound Bound, ok bool) {
 	const maxExactDouble = 1 << 53
 	v := sqlvalue.Value{Type: operand.Comparison.Type, Datum: operand.Datum}
 	target := &catalog.Column{Type: *column}
 	switch kind := column.Kind; {
 	case kind == catalog.KindFloat || kind == catalog.KindDouble:
 		target.Type.Precision = 0
-	case kind.IsInteger() && v.Type.Class() == sqlvalue.ClassDouble && math.Abs(trial.ToDouble(v)) >= maxExactDouble,
-		kind == catalog.KindBit && trial.ToInteger(v).IsNegative(),
-		kind == catalog.KindYear && (trial.ToInteger(v).Saturate() <= 1900 || trial.ToInteger(v).Saturate() > 2155),
+	case kind.IsInteger() && v.Type.Class() == sqlvalue.ClassDouble && math.Abs(dryRun.ToDouble(v)) >= maxExactDouble,
+		kind == catalog.KindBit && dryRun.ToInteger(v).IsNegative(),
+		kind == catalog.KindYear && (dryRun.ToInteger(v).Saturate() <= 1900 || dryRun.ToInteger(v).Saturate() > 2155),
 		kind == catalog.KindEnum && sqlvalue.CompareStrings(v.Datum.(string), "", column.Collation) == 0: // the text of the error value
 		return bound, false
 	}
 	// A number is clamped to the column's range, but an invalid date or TIMESTAMP would become the zero date.
-	trial.Mode, trial.IsStrict = sqlvalue.Mode{AllowInvalidDates: true, TimeTruncateFractional: true}, column.Kind.IsTemporal()
-	if bound.Cell = trial.Store(dst, target, v); trial.Err() != nil {
+	dryRun.Mode, dryRun.IsStrict = sqlvalue.Mode{AllowInvalidDates: true, TimeTruncateFractional: true}, column.Kind.IsTemporal()
+	if bound.Cell = dryRun.Store(dst, target, v); dryRun.Err() != nil {
 		return bound, false
 	}
-	bound.Order, _ = operand.Compare(trial, sqlvalue.Value{Type: sqlvalue.NewColumnType(column), Datum: trial.Load(column, bound.Cell)})
+	bound.Order, _ = operand.Compare(dryRun, sqlvalue.Value{Type: sqlvalue.NewColumnType(column), Datum: dryRun.Load(column, bound.Cell)})
 	return bound, true
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 // RecordPlaceholders is Record for an expression that was bound for a description. It marks each Parameter as a placeholder.
-func (f *Facts) RecordPlaceholders(root Expression) {
+func (f *Properties) RecordPlaceholders(root Expression) {
 	Visit(root, func(e Expression) {
 		if parameter, isParameter := e.(*Parameter); isParameter {
 			parameter.IsPlaceholder = true

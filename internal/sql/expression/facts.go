@@ -8,8 +8,8 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// Facts is what each execution of a plan needs to know about its expressions.
-type Facts struct {
+// Properties is what each execution of a plan needs to know about its expressions.
+type Properties struct {
 	// RegisterCount is the number of column ids of the plan.
 	RegisterCount int
 	Contexts      ParameterContexts
@@ -36,7 +36,7 @@ func WarnDeprecatedOperators(ctx *Context, operators []string) {
 }
 
 // Record notes the facts of an expression as it was bound. isCondition is true in WHERE, ON and HAVING.
-func (f *Facts) Record(root Expression, isCondition bool) {
+func (f *Properties) Record(root Expression, isCondition bool) {
 	Visit(root, func(e Expression) {
 		switch e := e.(type) {
 		case *Call:
@@ -66,7 +66,7 @@ func (f *Facts) Record(root Expression, isCondition bool) {
 }
 
 // RecordPlanned adds the checks that Record omitted because they need the operator of a subquery.
-func (f *Facts) RecordPlanned(root Expression) {
+func (f *Properties) RecordPlanned(root Expression) {
 	Visit(root, func(e Expression) {
 		if call, isCall := e.(*Call); isCall && call.Function.HasConstantChecks() && HasSubquery(call) &&
 			!slices.ContainsFunc(f.checkedCalls, func(other *Call) bool { return other.Function == call.Function }) {
@@ -76,18 +76,18 @@ func (f *Facts) RecordPlanned(root Expression) {
 }
 
 // RecordSelectList notes the placeholders that are result columns of a statement that stores nothing.
-func (f *Facts) RecordSelectList(items []Expression) { f.recordUse(items, useAnyType) }
+func (f *Properties) RecordSelectList(items []Expression) { f.recordUse(items, useAnyType) }
 
 // HasSameVariableTypes reports whether each user variable that the plan reads has the type that it was bound with.
-func (f *Facts) HasSameVariableTypes(ctx *Context) bool {
+func (f *Properties) HasSameVariableTypes(ctx *Context) bool {
 	return !slices.ContainsFunc(f.variableReads, func(read *UserVariable) bool { return ctx.Session.GetUserVariableType(read.Name) != read.initialType })
 }
 
 // CheckDefinition returns the error that a constant in e, an expression of a new table, causes in MySQL. ctx.IsStrict applies.
 func CheckDefinition(ctx *Context, e Expression) error {
-	var facts Facts
-	facts.Record(e, false)
-	err := facts.CheckConstants(ctx)
+	var properties Properties
+	properties.Record(e, false)
+	err := properties.CheckConstants(ctx)
 	Visit(e, func(e Expression) {
 		if comparison, left, right, isComparison := MatchComparison(e); isComparison && err == nil && IsConstant(left) != IsConstant(right) {
 			if IsConstant(left) {
@@ -108,7 +108,7 @@ func CheckDefinition(ctx *Context, e Expression) error {
 
 // CheckConstants returns the error of a constant that fails the statement in MySQL even if no row needs it, such as the
 // invalid date in created_at > 'abc'. It also repeats the warnings of parsing. The parameters must be set.
-func (f *Facts) CheckConstants(ctx *Context) error {
+func (f *Properties) CheckConstants(ctx *Context) error {
 	for range f.assignmentCount {
 		Warn(ctx, warningAssignment)
 	}

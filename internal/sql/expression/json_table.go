@@ -74,9 +74,9 @@ func (t *JSONTable) VisitRows(ctx *Context, document Expression, output []*Colum
 // row in which their columns are NULL.
 func (t *JSONTable) visitLevel(ctx *Context, level *JSONTableLevel, parent *binaryjson.Node, output []*Column, visit func() error) (hasRows bool, err error) {
 	matches := level.Path.Find(parent)
-	for position, match := range matches {
+	for ordinal, match := range matches {
 		for _, index := range level.ColumnIndexes {
-			if ctx.Registers[output[index].ID], err = t.Columns[index].evaluate(ctx.State, match, position); err != nil {
+			if ctx.Registers[output[index].ID], err = t.Columns[index].evaluate(ctx.State, match, ordinal); err != nil {
 				return false, err
 			}
 		}
@@ -98,9 +98,9 @@ func (t *JSONTable) visitLevel(ctx *Context, level *JSONTableLevel, parent *bina
 	return len(matches) > 0, nil
 }
 
-func (c *JSONTableColumn) evaluate(state *State, element *binaryjson.Node, position int) (sqlvalue.Datum, error) {
+func (c *JSONTableColumn) evaluate(state *State, element *binaryjson.Node, index int) (sqlvalue.Datum, error) {
 	if c.IsOrdinal {
-		return int64(position + 1), nil
+		return int64(index + 1), nil
 	}
 	var value *binaryjson.Node
 	switch matches := c.Path.Find(element); {
@@ -129,7 +129,7 @@ func (c *JSONTableColumn) evaluate(state *State, element *binaryjson.Node, posit
 func (c *JSONTableColumn) Convert(state *State, node *binaryjson.Node) (sqlvalue.Datum, error) {
 	detached := *node
 	detached.Key = nil
-	trial := sqlvalue.Context{Settings: state.Settings, Now: state.Now, IsStrict: true, RowNumber: 1, CheckMemory: state.CheckMemory}
+	dryRun := sqlvalue.Context{Settings: state.Settings, Now: state.Now, IsStrict: true, RowNumber: 1, CheckMemory: state.CheckMemory}
 	value := sqlvalue.Value{Type: sqlvalue.TypeJSON, Datum: sqlvalue.NewJSON(detached)}
 	switch kind := c.Type.Kind; {
 	case node.Kind == binaryjson.KindNull:
@@ -141,11 +141,11 @@ func (c *JSONTableColumn) Convert(state *State, node *binaryjson.Node) (sqlvalue
 	case (kind == catalog.KindDouble || kind == catalog.KindFloat) && node.Kind == binaryjson.KindString && len(node.Bytes) == 0:
 		return float64(0), nil
 	case kind.IsNumeric():
-	case node.Kind == binaryjson.KindString, node.Kind == binaryjson.KindOpaque && kind.IsTemporal() && trial.GetJSONScalar(node).Type.Kind.IsTemporal():
-		value = trial.GetJSONScalar(node)
-	case kind.IsTemporal() && trial.GetJSONScalar(node).Type.IsNumber(): // MySQL parses the text of the number.
-		text := trial.ToUTF8(value)
-		if kind == catalog.KindTime && strings.Contains(text, "e") || kind != catalog.KindTime && text == "0" && !trial.Mode.NoZeroDate {
+	case node.Kind == binaryjson.KindString, node.Kind == binaryjson.KindOpaque && kind.IsTemporal() && dryRun.GetJSONScalar(node).Type.Kind.IsTemporal():
+		value = dryRun.GetJSONScalar(node)
+	case kind.IsTemporal() && dryRun.GetJSONScalar(node).Type.IsNumber(): // MySQL parses the text of the number.
+		text := dryRun.ToUTF8(value)
+		if kind == catalog.KindTime && strings.Contains(text, "e") || kind != catalog.KindTime && text == "0" && !dryRun.Mode.NoZeroDate {
 			return nil, sqlerror.NewUnsupported("the number %s in the %s column '%s' of JSON_TABLE", text, kind, c.Name)
 		}
 		value = sqlvalue.Value{Type: sqlvalue.TypeJSONText, Datum: text}
@@ -154,15 +154,15 @@ func (c *JSONTableColumn) Convert(state *State, node *binaryjson.Node) (sqlvalue
 	case !kind.IsString():
 		return nil, sqlerror.NewUnsupported("a JSON value other than a string in the %s column '%s' of JSON_TABLE", kind, c.Name)
 	case node.Kind == binaryjson.KindOpaque:
-		value = sqlvalue.Value{Type: GetTextType(catalog.CollationDefault, sqlvalue.CoercibilityLiteral), Datum: strings.Trim(trial.ToUTF8(value), `"`)}
+		value = sqlvalue.Value{Type: GetTextType(catalog.CollationDefault, sqlvalue.CoercibilityLiteral), Datum: strings.Trim(dryRun.ToUTF8(value), `"`)}
 	}
 	// MySQL keeps some of the dates that strict mode rejects for their trailing text.
 	if text, isText := value.Datum.(string); isText && c.Type.Kind.IsTemporal() && strings.TrimRightFunc(text, unicode.IsLetter) != text &&
 		strings.IndexFunc(text, unicode.IsDigit) == 0 {
 		return nil, sqlerror.NewUnsupported("text after a date or time in the column '%s' of JSON_TABLE", c.Name)
 	}
-	cell := trial.Store(nil, &c.Column, value)
-	if err := trial.Err(); err != nil {
+	cell := dryRun.Store(nil, &c.Column, value)
+	if err := dryRun.Err(); err != nil {
 		return nil, err
 	}
 	return state.Decode(&c.Type, cell)

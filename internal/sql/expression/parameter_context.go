@@ -202,7 +202,7 @@ var integerOperandIndexes = map[string][]int{
 	"makedate": {0, 1}, "maketime": {0, 1}, "from_days": {0}, "period_add": {0, 1}, "period_diff": {0, 1}, "week": {1}, "yearweek": {1},
 }
 
-func (f *Facts) recordParameterContexts(c *Call) {
+func (f *Properties) recordParameterContexts(c *Call) {
 	switch c.Name {
 	case "=", "<=>", "<>", "<", "<=", ">", ">=":
 		if slices.ContainsFunc(c.operandList, func(e Expression) bool { return e.Type().IsColumn && e.Type().Class() == sqlvalue.ClassDateTime }) {
@@ -264,7 +264,7 @@ func (f *Facts) recordParameterContexts(c *Call) {
 }
 
 // recordIntegerOperands is for operands that a function rounds to integers.
-func (f *Facts) recordIntegerOperands(context parameterContext, operands []Expression) {
+func (f *Properties) recordIntegerOperands(context parameterContext, operands []Expression) {
 	f.setContext(context, operands)
 	for i, operand := range operands {
 		if isPlaceholder(operand) {
@@ -274,7 +274,7 @@ func (f *Facts) recordIntegerOperands(context parameterContext, operands []Expre
 }
 
 // recordIntegerParts makes FLOOR(?) and CEILING(?) exact numbers if c expects those, or has them beside one.
-func (f *Facts) recordIntegerParts(c *Call) {
+func (f *Properties) recordIntegerParts(c *Call) {
 	isIntegerPart := func(e Expression) bool {
 		call, isCall := e.(*Call)
 		return isCall && (call.Name == "floor" || call.Name == "ceiling") &&
@@ -297,7 +297,7 @@ func (f *Facts) recordIntegerParts(c *Call) {
 }
 
 // recordBitOperands gives a placeholder among the two operands of a bit operator the type of the other one.
-func (f *Facts) recordBitOperands(operands []Expression) {
+func (f *Properties) recordBitOperands(operands []Expression) {
 	for i, other := range []Expression{operands[1], operands[0]} {
 		switch t, operand := other.Type(), operands[i:i+1]; {
 		case listUntypedPlaceholders(other) != nil, t.Kind.IsInteger(), t.Kind == catalog.KindDecimal:
@@ -312,7 +312,7 @@ func (f *Facts) recordBitOperands(operands []Expression) {
 }
 
 // RecordWindowFunction notes the contexts of the value and the default of LAG and LEAD, which share one type.
-func (f *Facts) RecordWindowFunction(function *Aggregate) {
+func (f *Properties) RecordWindowFunction(function *Aggregate) {
 	if IsWindowFunction(function.Name) && len(function.Arguments) == 3 {
 		peers := []Expression{function.Arguments[0], function.Arguments[2]}
 		context := cmp.Or(getTemporalContext(peers), getNumericContext(peers))
@@ -324,13 +324,13 @@ func (f *Facts) RecordWindowFunction(function *Aggregate) {
 }
 
 // recordComparedTimes is for a comparison in which builtin.Comparator does not convert every parameter beside a TIME.
-func (f *Facts) recordComparedTimes(operands []Expression) {
+func (f *Properties) recordComparedTimes(operands []Expression) {
 	if getTemporalContext(operands) == contextTime {
 		f.setContext(contextTime, operands)
 	}
 }
 
-func (f *Facts) recordComparedOperands(operands []Expression) {
+func (f *Properties) recordComparedOperands(operands []Expression) {
 	switch numeric := getNumericContext(operands); {
 	case slices.ContainsFunc(operands, func(e Expression) bool {
 		kind := e.Type().Kind
@@ -346,7 +346,7 @@ func (f *Facts) recordComparedOperands(operands []Expression) {
 }
 
 // RecordAssignment notes that value is stored in a column of type t. A bare placeholder is converted by the store itself.
-func (f *Facts) RecordAssignment(value Expression, t *catalog.Type) {
+func (f *Properties) RecordAssignment(value Expression, t *catalog.Type) {
 	f.RecordStoredText(value, t)
 	if _, isCall := value.(*Call); isCall && t.Kind.IsInteger() {
 		if f.setContext(contextComparedInteger, []Expression{value}); !t.Unsigned {
@@ -359,7 +359,7 @@ func (f *Facts) RecordAssignment(value Expression, t *catalog.Type) {
 	}
 }
 
-func (f *Facts) setContext(context parameterContext, operands []Expression) {
+func (f *Properties) setContext(context parameterContext, operands []Expression) {
 	for i := 0; i < len(operands) && context != contextNone; i++ {
 		for _, placeholder := range listUntypedPlaceholders(operands[i]) {
 			if f.Contexts == nil {

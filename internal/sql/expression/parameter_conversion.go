@@ -152,11 +152,11 @@ func (c parameterContext) convertToNumber(state *State, v sqlvalue.Value) (_ sql
 		return sqlvalue.Value{Datum: integer, Type: sqlvalue.TypeUnsigned}, true
 	}
 	number := sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxScale]}
-	if state.Try(func(trial *sqlvalue.Context) { number.Datum = trial.ToDecimal(v) }) {
+	if state.Try(func(dryRun *sqlvalue.Context) { number.Datum = dryRun.ToDecimal(v) }) {
 		return number, true
 	}
 	double := sqlvalue.Value{Type: sqlvalue.TypeDouble}
-	if isValid = state.Try(func(trial *sqlvalue.Context) { double.Datum = trial.ToDouble(v) }); c == contextDouble || isValid && text != "" {
+	if isValid = state.Try(func(dryRun *sqlvalue.Context) { double.Datum = dryRun.ToDouble(v) }); c == contextDouble || isValid && text != "" {
 		return double, isValid
 	}
 	if c == contextInteger || c == contextUnsigned {
@@ -175,9 +175,9 @@ func truncateToInteger(state *State, v sqlvalue.Value) (number sqlvalue.Value, i
 func removeDateSuffix(state *State, v sqlvalue.Value) sqlvalue.Value {
 	var date sqlvalue.DateTime
 	isValid := false
-	if state.Try(func(trial *sqlvalue.Context) {
-		date, isValid = trial.ToComparedDateTime(v, sqlvalue.DateTextParameter)
-		isValid = isValid && !trial.HasFailed()
+	if state.Try(func(dryRun *sqlvalue.Context) {
+		date, isValid = dryRun.ToComparedDateTime(v, sqlvalue.DateTextParameter)
+		isValid = isValid && !dryRun.HasFailed()
 	}) || !isValid {
 		return v
 	}
@@ -190,8 +190,8 @@ func removeDateSuffix(state *State, v sqlvalue.Value) sqlvalue.Value {
 
 func convertToTime(state *State, v sqlvalue.Value) (converted sqlvalue.Value, isValid bool) {
 	converted.Type = timeParameterTypes[1]
-	isValid = state.Try(func(trial *sqlvalue.Context) {
-		if duration, hasValue := trial.ToTime(v); hasValue {
+	isValid = state.Try(func(dryRun *sqlvalue.Context) {
+		if duration, hasValue := dryRun.ToTime(v); hasValue {
 			converted.Datum = duration
 		}
 	})
@@ -216,7 +216,7 @@ func (c parameterContext) convertToDate(state *State, v sqlvalue.Value) (convert
 	date, isValid := state.ParseTemporal(v, false, sqlvalue.DateRules{AllowInvalidDates: state.Mode.AllowInvalidDates})
 	hasValue := isValid
 	if !isValid {
-		state.Try(func(trial *sqlvalue.Context) { date, hasValue = trial.ToDateTime(v, trial.GetDateRules()) })
+		state.Try(func(dryRun *sqlvalue.Context) { date, hasValue = dryRun.ToDateTime(v, dryRun.GetDateRules()) })
 	}
 	if hasValue {
 		converted.Datum = sqlvalue.NewDateTime(date.Fields)

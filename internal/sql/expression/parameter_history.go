@@ -38,7 +38,7 @@ var temporalOperandFunctions = []string{
 	"microsecond", "extract", "to_days", "to_seconds", "time_to_sec", "unix_timestamp", "datediff", "timestampdiff",
 }
 
-func (f *Facts) recordParameterUses(c *Call) {
+func (f *Properties) recordParameterUses(c *Call) {
 	hasOperand := func(predicate func(*sqlvalue.Type) bool) bool {
 		for i, argument := range c.Function.Arguments() {
 			if _, isParameter := c.operandList[i].(*Parameter); !isParameter && predicate(argument.Type) {
@@ -65,7 +65,7 @@ func (f *Facts) recordParameterUses(c *Call) {
 	f.recordUse(c.operandList, use)
 }
 
-func (f *Facts) recordBitOperandUse(operand, other Expression) {
+func (f *Properties) recordBitOperandUse(operand, other Expression) {
 	if invalid, isInvalid := operand.(*InvalidParameter); isInvalid {
 		operand = &invalid.Parameter
 	}
@@ -78,7 +78,7 @@ func (f *Facts) recordBitOperandUse(operand, other Expression) {
 	}
 }
 
-func (f *Facts) recordUse(operands []Expression, use parameterUse) {
+func (f *Properties) recordUse(operands []Expression, use parameterUse) {
 	for _, operand := range operands {
 		if parameter, isParameter := operand.(*Parameter); isParameter {
 			if f.parameterUses == nil {
@@ -141,8 +141,8 @@ func (h *ParameterHistory) reset(parameters []sqlvalue.Value) {
 }
 
 // Convert returns parameters in the classes that MySQL gives them in a plan with facts. It does not modify parameters.
-func (h *ParameterHistory) Convert(state *State, facts *Facts, parameters []sqlvalue.Value) ([]sqlvalue.Value, error) {
-	for index, use := range facts.parameterUses {
+func (h *ParameterHistory) Convert(state *State, properties *Properties, parameters []sqlvalue.Value) ([]sqlvalue.Value, error) {
+	for index, use := range properties.parameterUses {
 		// A placeholder beside a number has a numeric class from the start, and every one holds an integer.
 		if class := getNumericClass(parameters[index]); class > h.classes[index] && (use != useNumber || class > sqlvalue.ClassInteger) {
 			h.reset(parameters)
@@ -150,7 +150,7 @@ func (h *ParameterHistory) Convert(state *State, facts *Facts, parameters []sqlv
 		}
 	}
 	converted := slices.Clone(parameters)
-	for index, use := range facts.parameterUses {
+	for index, use := range properties.parameterUses {
 		v, class := parameters[index], h.classes[index]
 		switch {
 		case v.IsNull() || class <= getNumericClass(parameters[index]):

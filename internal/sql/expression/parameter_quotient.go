@@ -15,7 +15,7 @@ import (
 var quotientOperandType, storedQuotientOperandType = new(*sqlvalue.TypeSigned), new(*sqlvalue.TypeSigned)
 
 // markQuotients gives context to the placeholders of each quotient in operands whose type only placeholders decide.
-func (f *Facts) markQuotients(context parameterContext, operands []Expression) {
+func (f *Properties) markQuotients(context parameterContext, operands []Expression) {
 	for _, operand := range operands {
 		switch call, isCall := operand.(*Call); {
 		case !isCall || listUntypedPlaceholders(call) == nil:
@@ -38,7 +38,7 @@ func isUntypedQuotient(e Expression) bool {
 
 // recordQuotientContexts runs after the other contexts of c and of its operands are set. A quotient of placeholders is a DOUBLE, unless
 // it is an operand of a function with another result.
-func (f *Facts) recordQuotientContexts(c *Call) {
+func (f *Properties) recordQuotientContexts(c *Call) {
 	if placeholders := listUntypedPlaceholders(c); placeholders != nil {
 		if c.Name == "/" && f.Contexts[placeholders[0].Index] == contextNone {
 			f.setContext(contextDoubleQuotient, c.operandList)

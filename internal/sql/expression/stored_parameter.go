@@ -13,7 +13,7 @@ type storedText struct {
 }
 
 // RecordStoredText notes that value is stored in a column of type t, to whose character set MySQL converts its placeholders.
-func (f *Facts) RecordStoredText(value Expression, t *catalog.Type) {
+func (f *Properties) RecordStoredText(value Expression, t *catalog.Type) {
 	if !t.Kind.IsText() && !t.Kind.HasLabels() {
 		return
 	}
@@ -26,7 +26,7 @@ func (f *Facts) RecordStoredText(value Expression, t *catalog.Type) {
 
 // checkStoredTexts fails if a parameter has a character that its column lacks. Neither IGNORE nor sql_mode changes that.
 // Malformed text is left to the store.
-func (f *Facts) checkStoredTexts(ctx *Context) error {
+func (f *Properties) checkStoredTexts(ctx *Context) error {
 	if !ctx.DerivesParameterTypes() {
 		return nil
 	}

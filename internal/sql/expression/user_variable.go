@@ -110,7 +110,7 @@ func (v *UserVariable) convertValue(state *State, value sqlvalue.Value) (datum s
 	case class == sqlvalue.ClassInteger && value.Type.Class() == sqlvalue.ClassDouble:
 		value.Datum = math.Trunc(state.ToDouble(value))
 	case value.Type.Class() == sqlvalue.ClassString: // Text that is no number gives no warning.
-		state.Try(func(trial *sqlvalue.Context) { datum = trial.Coerce(value, v.valueType) })
+		state.Try(func(dryRun *sqlvalue.Context) { datum = dryRun.Coerce(value, v.valueType) })
 		return datum
 	}
 	return state.Coerce(value, v.valueType)

@@ -75,8 +75,8 @@ func compileKey(table *catalog.Table, text string) *compiledKey {
 		return nil
 	}
 	for _, id := range expression.ListColumns(key.Value) {
-		position := key.findPosition(id)
-		key.inputs, key.inputTypes = append(key.inputs, position), append(key.inputTypes, table.Columns[position].Type)
+		columnIndex := key.findIndex(id)
+		key.inputs, key.inputTypes = append(key.inputs, columnIndex), append(key.inputTypes, table.Columns[columnIndex].Type)
 	}
 	// A date function may also read a number or a string as a date, but then warns of each value that a mode rejects.
 	key.hasDates = key.hasClass(sqlvalue.ClassDateTime)
@@ -91,7 +91,7 @@ func getCompiledKey(table *catalog.Table, part *catalog.IndexPart) *compiledKey 
 	return part.Key.Compiled.Load().(*compiledKey)
 }
 
-func (k *compiledKey) findPosition(id expression.ColumnID) int { return int(id - k.Columns[0].ID) }
+func (k *compiledKey) findIndex(id expression.ColumnID) int { return int(id - k.Columns[0].ID) }
 
 func (k *compiledKey) hasClass(class sqlvalue.Class) bool {
 	return expression.Contains(k.Value, func(e plan.Expression) bool { return e.Type().Class() == class })
@@ -107,7 +107,7 @@ func isUnstable(e plan.Expression) bool {
 func (evaluator) DescribeKey(table *catalog.Table, text string, isUnique bool) *catalog.ComputedKey {
 	key := compileKey(table, text)
 	if key == nil || len(key.inputs) == 0 || expression.Contains(key.Value, isUnstable) || isUnique && key.dependsOnTimeZone ||
-		slices.ContainsFunc(key.inputs, func(position int) bool { return table.Columns[position].IsVirtual() }) {
+		slices.ContainsFunc(key.inputs, func(columnIndex int) bool { return table.Columns[columnIndex].IsVirtual() }) {
 		return nil
 	}
 	if keyType, isIndexable := getKeyType(key.Value.Type()); isIndexable {

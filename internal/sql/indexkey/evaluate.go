@@ -63,8 +63,8 @@ func (e *evaluation) evaluateInMode(mode sqlvalue.Mode, key *compiledKey, keyTyp
 	defer e.EndExecution(e.BeginExecution())
 	e.Mode, e.hasWarned, e.HasReadClock = mode, false, false
 	e.AllocateRegisters(int(key.Columns[len(key.Columns)-1].ID) + 1)
-	for i, position := range key.inputs {
-		e.Registers[key.Columns[position].ID] = e.Load(&key.inputTypes[i], row[position])
+	for i, columnIndex := range key.inputs {
+		e.Registers[key.Columns[columnIndex].ID] = e.Load(&key.inputTypes[i], row[columnIndex])
 	}
 	result, err := expression.EvaluateValue(&e.Context, key.Value)
 	// A TIME as a date depends on the current day.
@@ -76,9 +76,9 @@ func (e *evaluation) evaluateInMode(mode sqlvalue.Mode, key *compiledKey, keyTyp
 		return nil, false
 	}
 	result.Datum = e.ConvertStored(result)
-	isKnown = e.Try(func(trial *sqlvalue.Context) {
-		trial.Mode = lenientMode
-		cell = trial.Store(nil, &catalog.Column{Type: *keyType}, result)
+	isKnown = e.Try(func(dryRun *sqlvalue.Context) {
+		dryRun.Mode = lenientMode
+		cell = dryRun.Store(nil, &catalog.Column{Type: *keyType}, result)
 	})
 	if !isKnown {
 		return nil, false

@@ -15,8 +15,8 @@ type Matcher struct {
 	Table *catalog.Table
 	// Settings are those of the session.
 	Settings *sqlvalue.Settings
-	// FindPosition returns the position in Table of a column of the query, or -1.
-	FindPosition func(expression.ColumnID) int
+	// FindColumnIndex returns the position in Table of a column of the query, or -1.
+	FindColumnIndex func(expression.ColumnID) int
 }
 
 // Matches reports whether, for each row whose key is known, e has the value that an index holds in part.
@@ -57,9 +57,9 @@ func (m *Matcher) FindPrefixLength(part *catalog.IndexPart, e plan.Expression) i
 	return cast.Type().Length
 }
 
-func (m *Matcher) isColumnAt(e plan.Expression, position int) bool {
+func (m *Matcher) isColumnAt(e plan.Expression, index int) bool {
 	column, isColumn := e.(*plan.Column)
-	return isColumn && m.FindPosition(column.ID) == position
+	return isColumn && m.FindColumnIndex(column.ID) == index
 }
 
 // hasSameResults reports whether the session computes the stored values of key. A key lacks the hidden digits of a quotient.
@@ -87,7 +87,7 @@ func mayReadFloatText(e plan.Expression) bool {
 // isEquivalent compares a subexpression of key with one of the query, which may spell it otherwise than MySQL prints it.
 func (m *Matcher) isEquivalent(key *compiledKey, stored, written plan.Expression) bool {
 	if column, isColumn := stored.(*plan.Column); isColumn {
-		return m.isColumnAt(written, key.findPosition(column.ID))
+		return m.isColumnAt(written, key.findIndex(column.ID))
 	}
 	if arguments, err := expression.DescribeArguments(stored, written); err != nil {
 		return false

@@ -71,10 +71,10 @@ type Scan struct {
 	StoredRow *Column
 }
 
-// FindPosition returns the index in Table.Columns of the column id, or -1.
-func (s *Scan) FindPosition(id expression.ColumnID) int {
-	if position := int(id - s.Output[0].ID); position >= 0 && position < len(s.Output) {
-		return position
+// FindColumnIndex returns the index in Table.Columns of the column id, or -1.
+func (s *Scan) FindColumnIndex(id expression.ColumnID) int {
+	if index := int(id - s.Output[0].ID); index >= 0 && index < len(s.Output) {
+		return index
 	}
 	return -1
 }
@@ -197,10 +197,10 @@ type Window struct {
 }
 
 // RecordWindowFunctions records the functions of node in facts if it is a Window.
-func RecordWindowFunctions(facts *expression.Facts, node Node) {
+func RecordWindowFunctions(properties *expression.Properties, node Node) {
 	if window, isWindow := node.(*Window); isWindow {
 		for _, call := range window.Calls {
-			facts.RecordWindowFunction(call.Function)
+			properties.RecordWindowFunction(call.Function)
 		}
 	}
 }

@@ -14,8 +14,8 @@ func (*Change) isWrite() {}
 
 // Assignment is column = value.
 type Assignment struct {
-	// Position is the index of the column in its table.
-	Position int
+	// ColumnIndex is the index of the column in its table.
+	ColumnIndex int
 	// Value is nil for DEFAULT.
 	Value Expression
 	// IsBuffered hides the new value from later assignments.
@@ -46,8 +46,8 @@ type DeferredLiteral interface {
 // Insert is INSERT or REPLACE.
 type Insert struct {
 	Table *catalog.Table
-	// Positions are the columns that the values of a source row go to.
-	Positions []int
+	// ColumnIndexes are the columns that the values of a source row go to.
+	ColumnIndexes []int
 	// Rows is a VALUES list, in which nil is DEFAULT. It is nil if Query is set.
 	Rows [][]Expression
 	// NewRow, if not nil, has the columns through which Rows reads the earlier values of a row. It is like RowExpression.Columns.

@@ -21,9 +21,9 @@ func (b *Builder) analyzeNode(node plan.Node) {
 	_, isFilter := node.(*plan.Filter)
 	_, isJoin := node.(*plan.Join)
 	for _, e := range expressions {
-		b.Facts.Record(e, isFilter || isJoin)
+		b.Properties.Record(e, isFilter || isJoin)
 	}
-	plan.RecordWindowFunctions(&b.Facts, node)
+	plan.RecordWindowFunctions(&b.Properties, node)
 	switch node := node.(type) {
 	case *plan.Project:
 		for _, item := range slices.Backward(node.Items) {

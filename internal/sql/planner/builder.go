@@ -13,7 +13,7 @@ import (
 
 // Builder plans the parts of one statement.
 type Builder struct {
-	Facts       expression.Facts
+	Properties  expression.Properties
 	Assumptions Assumptions
 	// Roots lists the operators that EXPLAIN shows.
 	Roots []executor.Operator
@@ -54,7 +54,7 @@ func NewBuilder(ctx *expression.Context, statistics *Statistics, columns *plan.A
 func (b *Builder) fail(err error) { b.err = cmp.Or(b.err, err) }
 
 func (b *Builder) finish() error {
-	if b.Facts.RegisterCount = b.columns.Count(); b.UsedStatistics {
+	if b.Properties.RegisterCount = b.columns.Count(); b.UsedStatistics {
 		b.Assumptions, b.limits = append(b.Assumptions, b.limits...), nil
 	}
 	return b.err
@@ -71,7 +71,7 @@ func (b *Builder) BuildQuery(root plan.Node, allowsDirectOutput bool) (*executor
 	columns := root.Columns()
 	plan.VisitAllNodes(root, func(node plan.Node) {
 		if project, isProject := node.(*plan.Project); isProject {
-			b.Facts.RecordSelectList(plan.ListValues(project.Items))
+			b.Properties.RecordSelectList(plan.ListValues(project.Items))
 		}
 	})
 	operator, err := b.BuildRows(root, expression.NewColumnSet(columns...))
@@ -92,7 +92,7 @@ func (b *Builder) BuildRows(root plan.Node, required expression.ColumnSet) (exec
 
 // BuildExpression plans the subqueries of an expression that no node of the statement holds.
 func (b *Builder) BuildExpression(e plan.Expression) (plan.Expression, error) {
-	b.Facts.Record(e, false)
+	b.Properties.Record(e, false)
 	b.countReferences(e)
 	e = b.compile(e)
 	return e, b.finish()
@@ -133,8 +133,8 @@ func skipDecoding(scan *executor.Scan, columns []expression.ColumnID, evaluated 
 	scan.IsDirect, scan.Decoded = true, append(scan.Decoded[:scan.FilterColumnCount], remaining...)
 	origins := make([]executor.Origin, len(columns))
 	for i, id := range columns {
-		if position := scan.Source.FindPosition(id); position >= 0 {
-			origins[i] = executor.Origin{Table: scan.Source.Table, Position: position}
+		if index := scan.Source.FindColumnIndex(id); index >= 0 {
+			origins[i] = executor.Origin{Table: scan.Source.Table, Index: index}
 			scan.DirectColumns = append(scan.DirectColumns, id)
 		}
 	}

@@ -103,7 +103,7 @@ func (r *restriction) listCandidates(order []orderColumn) (candidates []candidat
 	primary := r.Table.Primary
 	for _, index := range r.indexes {
 		givesOrder, isReverse := r.matchOrder(index, order)
-		if !givesOrder && !r.Restricts(index.Parts[0].Column) && len(r.readPositions) > 0 {
+		if !givesOrder && !r.Restricts(index.Parts[0].Column) && len(r.readIndexes) > 0 {
 			continue
 		}
 		c := r.newCandidate(index)
@@ -112,7 +112,7 @@ func (r *restriction) listCandidates(order []orderColumn) (candidates []candidat
 			return []candidate{c}
 		}
 		// Rows that are only counted are counted in a secondary index, which is smaller.
-		if len(r.readPositions) == 0 && index != primary && index.Kind == catalog.IndexOrdered && !c.fetchesRows {
+		if len(r.readIndexes) == 0 && index != primary && index.Kind == catalog.IndexOrdered && !c.fetchesRows {
 			return []candidate{c}
 		}
 		if c.isRestricted || c.givesOrder {
@@ -150,8 +150,8 @@ func (r request) acceptRisk(isRisky bool) {
 	}
 }
 
-// chooseCandidate returns the cheapest way to read the rows that above needs.
-func (r *restriction) chooseCandidate(above request) candidate {
+// selectCandidate returns the cheapest way to read the rows that above needs.
+func (r *restriction) selectCandidate(above request) candidate {
 	candidates := r.appendMultiRangeCandidates(r.listCandidates(above.order), above.order)
 	// An equality on the only useful index beats the full scan in all but degenerate cases, and needs no estimate.
 	restricted, others := partition(candidates, func(c candidate) bool { return c.isRestricted })
@@ -195,7 +195,7 @@ func (r *restriction) matchOrder(index *catalog.Index, order []orderColumn) (mat
 	}
 	var matched []int
 	for _, requested := range order {
-		column := r.FindPosition(requested.id)
+		column := r.FindColumnIndex(requested.id)
 		if r.FindEquality(column) != nil || slices.Contains(matched, column) {
 			continue
 		}

@@ -50,32 +50,32 @@ func (b *Builder) addStore(input executor.Operator, columns []*plan.Column, requ
 type sharedRows struct {
 	operator executor.Operator
 	columns  []*plan.Column
-	// positions has the index of each of columns in the select list.
-	positions []int
+	// indexes has the index of each of columns in the select list.
+	indexes []int
 }
 
 func (b *Builder) recordSharedUse(derived *plan.Derived) {
 	if b.sharedUses[derived.Shared] == nil {
 		b.sharedUses[derived.Shared] = map[expression.ColumnID][]int{}
 	}
-	columns, positions := derived.Columns(), []int{0}
-	for position, column := range columns {
+	columns, columnIndexes := derived.Columns(), []int{0}
+	for columnIndex, column := range columns {
 		if b.referenceCounts[column.ID] > 0 {
-			positions = append(positions, position)
+			columnIndexes = append(columnIndexes, columnIndex)
 		}
 	}
-	b.sharedUses[derived.Shared][columns[0].ID] = positions
+	b.sharedUses[derived.Shared][columns[0].ID] = columnIndexes
 }
 
 // isSharedColumnRead is true for every position until all references have been analyzed.
-func (b *Builder) isSharedColumnRead(shared *plan.CommonTable, position int) bool {
+func (b *Builder) isSharedColumnRead(shared *plan.CommonTable, columnIndex int) bool {
 	uses := slices.Collect(maps.Values(b.sharedUses[shared]))
-	return len(uses) < max(shared.ReferenceCount, 2) || slices.Contains(slices.Concat(uses...), position)
+	return len(uses) < max(shared.ReferenceCount, 2) || slices.Contains(slices.Concat(uses...), columnIndex)
 }
 
-func selectColumns(columns []*plan.Column, positions []int) (selected []*plan.Column) {
-	for _, position := range positions {
-		selected = append(selected, columns[position])
+func selectColumns(columns []*plan.Column, columnIndexes []int) (selected []*plan.Column) {
+	for _, columnIndex := range columnIndexes {
+		selected = append(selected, columns[columnIndex])
 	}
 	return selected
 }
@@ -88,17 +88,17 @@ func (b *Builder) buildDerived(derived *plan.Derived, above request) (executor.O
 	}
 	shared, exists := b.commonTables[derived.Shared]
 	if !exists {
-		for position, column := range columns {
-			if b.isSharedColumnRead(derived.Shared, position) {
-				shared.columns, shared.positions = append(shared.columns, b.NewColumn(column.ValueType)), append(shared.positions, position)
+		for columnIndex, column := range columns {
+			if b.isSharedColumnRead(derived.Shared, columnIndex) {
+				shared.columns, shared.indexes = append(shared.columns, b.NewColumn(column.ValueType)), append(shared.indexes, columnIndex)
 			}
 		}
-		sources := selectColumns(columns, shared.positions)
+		sources := selectColumns(columns, shared.indexes)
 		rows := newCopy(b.buildAll(derived.Input, expression.NewColumnSet(sources...)), shared.columns, sources)
 		shared.operator = &executor.HashLookup{Input: rows, Saved: expression.NewColumnSet(shared.columns...)}
 		b.commonTables[derived.Shared] = shared
 	}
-	return b.addStore(newCopy(shared.operator, selectColumns(columns, shared.positions), shared.columns), columns, above.required), false
+	return b.addStore(newCopy(shared.operator, selectColumns(columns, shared.indexes), shared.columns), columns, above.required), false
 }
 
 func newCopy(input executor.Operator, targets, sources []*plan.Column) executor.Operator {

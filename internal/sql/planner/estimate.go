@@ -54,11 +54,11 @@ func estimateConditionSelectivity(condition plan.Expression) (selectivity float6
 
 // serves reports whether the ranges of c account for condition.
 func (r *restriction) serves(c candidate, condition plan.Expression) bool {
-	positions := r.listPositions(expression.ListColumns(condition))
-	if !c.isRestricted || c.index == nil || len(positions) == 0 {
-		return c.isRestricted || len(positions) == 0
+	indexes := r.listPositions(expression.ListColumns(condition))
+	if !c.isRestricted || c.index == nil || len(indexes) == 0 {
+		return c.isRestricted || len(indexes) == 0
 	}
-	return slices.ContainsFunc(positions, func(position int) bool { return hasPart(c.index.Parts, position) })
+	return slices.ContainsFunc(indexes, func(index int) bool { return hasPart(c.index.Parts, index) })
 }
 
 func (b *Builder) estimate(node plan.Node) estimate {

@@ -24,7 +24,7 @@ type functionalIndex struct {
 }
 
 func (r *restriction) newFunctionalIndex(index *catalog.Index) *functionalIndex {
-	f := &functionalIndex{Matcher: indexkey.Matcher{Table: r.Table, Settings: &r.builder.ctx.Settings, FindPosition: r.FindPosition}}
+	f := &functionalIndex{Matcher: indexkey.Matcher{Table: r.Table, Settings: &r.builder.ctx.Settings, FindColumnIndex: r.FindColumnIndex}}
 	f.searched = plan.Modify(index, func(searched *catalog.Index) { searched.Parts = slices.Clone(index.Parts) })
 	table := plan.Modify(r.Table, func(table *catalog.Table) { table.Columns = slices.Clip(table.Columns) })
 	f.scan = &plan.Scan{Table: table, Options: r.Options}
@@ -46,30 +46,30 @@ func (r *restriction) newFunctionalIndex(index *catalog.Index) *functionalIndex 
 // translate returns e over the columns of f.scan. A column keeps the type of the expression that it replaces, and so compares alike.
 func (f *functionalIndex) translate(root plan.Expression) plan.Expression {
 	return expression.Replace(root, func(e plan.Expression) plan.Expression {
-		position := -1
+		columnIndex := -1
 		if column, isColumn := e.(*plan.Column); isColumn {
-			position = f.FindPosition(column.ID)
+			columnIndex = f.FindColumnIndex(column.ID)
 		}
 		for i := range f.searched.Parts {
 			part, written := &f.searched.Parts[i], expression.GetInlined(e)
 			if length := f.FindPrefixLength(part, written); length > 0 || f.Matches(part, written) {
 				part.PrefixLength = max(part.PrefixLength, length)
 				return &plan.Column{ID: f.scan.Output[part.Column].ID, ValueType: e.Type()}
-			} else if part.Function != "" && part.Column == position {
+			} else if part.Function != "" && part.Column == columnIndex {
 				return e
 			}
 		}
-		if position < 0 {
+		if columnIndex < 0 {
 			return nil
 		}
-		return f.scan.Output[position]
+		return f.scan.Output[columnIndex]
 	})
 }
 
 // translateOrder returns nil unless each key of order is a column of f.scan.
 func (f *functionalIndex) translateOrder(keys []expression.SortKey) []orderColumn {
 	keys = mapKeys(keys, f.translate)
-	if order := listOrderColumns(keys); isTrueForAll(order, func(column orderColumn) bool { return f.scan.FindPosition(column.id) >= 0 }) {
+	if order := listOrderColumns(keys); isTrueForAll(order, func(column orderColumn) bool { return f.scan.FindColumnIndex(column.id) >= 0 }) {
 		return order
 	}
 	return nil
@@ -78,8 +78,8 @@ func (f *functionalIndex) translateOrder(keys []expression.SortKey) []orderColum
 // listSortKeys returns order as expressions on the table, or nil.
 func (r *restriction) listSortKeys(order []orderColumn) (keys []expression.SortKey) {
 	for _, column := range order {
-		if position := r.FindPosition(column.id); position >= 0 {
-			column.value = r.Output[position]
+		if columnIndex := r.FindColumnIndex(column.id); columnIndex >= 0 {
+			column.value = r.Output[columnIndex]
 		} else if column.value == nil {
 			return nil
 		}

@@ -77,8 +77,8 @@ func (b *Builder) planTableLookup(table filteredTable, conditions []plan.Express
 		node: plan.AddFilter(table.Scan, r.conditions), usesKeys: cheapest.isRestricted && servedKeys != nil, takesLocks: table.Options.TakesLocks()}
 }
 
-// chooseMethod sets the method and the cost of step, and returns the matches of one left row.
-func (g *joinGraph) chooseMethod(step *joinStep, leftRowCount float64) (matchCount float64) {
+// selectMethod sets the method and the cost of step, and returns the matches of one left row.
+func (g *joinGraph) selectMethod(step *joinStep, leftRowCount float64) (matchCount float64) {
 	input := step.input
 	whole, nested := g.builder.estimate(input.node), g.planLookup(input, listExpressions(step.conditions))
 	if input.kind.IsPartial() && nested.usesKeys { // It stops at the first match.

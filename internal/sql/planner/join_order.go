@@ -140,7 +140,7 @@ func (g *joinGraph) newStep(input *joinInput, missing expression.ColumnSet, left
 	} else {
 		step.filters = completed
 	}
-	switch matchCount := g.chooseMethod(&step, leftRowCount); input.kind {
+	switch matchCount := g.selectMethod(&step, leftRowCount); input.kind {
 	case plan.InnerJoin:
 		step.rowCount = leftRowCount * matchCount
 	case plan.LeftJoin:

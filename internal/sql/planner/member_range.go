@@ -22,8 +22,8 @@ func (r *restriction) addMembership(target *keyrange.Conjunction, condition *exp
 	if !isColumn || condition.Comparison != expression.Equal || !query.IsInvariant() || r.Options.TakesLocks() || r.StoredRow != nil {
 		return
 	}
-	position := r.FindPosition(column.ID)
-	if position < 0 || !slices.ContainsFunc(r.indexes, func(index *catalog.Index) bool { return hasPart(index.Parts, position) }) ||
+	ordinal := r.FindColumnIndex(column.ID)
+	if ordinal < 0 || !slices.ContainsFunc(r.indexes, func(index *catalog.Index) bool { return hasPart(index.Parts, ordinal) }) ||
 		b.newMemberEquality(column, query.Columns[0]) == nil || mayFail(query.Plan) {
 		return
 	}
@@ -70,7 +70,7 @@ func (r *restriction) estimateMemberRows(index *catalog.Index) float64 {
 			break
 		}
 		r.VisitTerms(func(term *keyrange.Term) {
-			if term.Comparison == keyrange.In && term.Position == index.Parts[i].Column {
+			if term.Comparison == keyrange.In && term.ColumnIndex == index.Parts[i].Column {
 				rowCount = keyCount * r.estimateRowsPerKey(index, i+1)
 			}
 		})
@@ -79,16 +79,16 @@ func (r *restriction) estimateMemberRows(index *catalog.Index) float64 {
 }
 
 // estimateValueCount returns the number of values that condition allows in the column at position, which may be infinite.
-func (r *restriction) estimateValueCount(condition *keyrange.Conjunction, position int) float64 {
-	if condition.FindEquality(position) != nil {
+func (r *restriction) estimateValueCount(condition *keyrange.Conjunction, index int) float64 {
+	if condition.FindEquality(index) != nil {
 		return 1
 	}
 	valueCount := math.Inf(1)
-	if listedCount := condition.CountValues(position); listedCount > 0 {
+	if listedCount := condition.CountValues(index); listedCount > 0 {
 		valueCount = float64(listedCount)
 	}
 	for _, term := range condition.Terms {
-		if term.Position == position && term.Comparison == keyrange.In {
+		if term.ColumnIndex == index && term.Comparison == keyrange.In {
 			query := r.operands[term.Operand].(*expression.Quantified).Query
 			valueCount = min(valueCount, r.builder.estimate(r.builder.rewriteSubquery(query)).rowCount)
 		}
@@ -96,7 +96,7 @@ func (r *restriction) estimateValueCount(condition *keyrange.Conjunction, positi
 	for _, branches := range condition.Disjunctions {
 		sum := 0.0
 		for i := range branches {
-			sum += r.estimateValueCount(&branches[i], position)
+			sum += r.estimateValueCount(&branches[i], index)
 		}
 		valueCount = min(valueCount, sum)
 	}
@@ -109,7 +109,7 @@ func (r *restriction) compileOperands(passes []executor.Pass) []plan.Expression 
 	r.VisitTerms(func(term *keyrange.Term) {
 		switch {
 		case term.Comparison != keyrange.In:
-		case slices.ContainsFunc(passes, func(pass executor.Pass) bool { return hasPart(pass.Searched.Parts, term.Position) }):
+		case slices.ContainsFunc(passes, func(pass executor.Pass) bool { return hasPart(pass.Searched.Parts, term.ColumnIndex) }):
 			operands[term.Operand] = expression.NewMembers(operands[term.Operand].(*expression.Quantified))
 		default:
 			operands[term.Operand] = expression.Null

@@ -17,12 +17,12 @@ func (r *restriction) findCoverage(index *catalog.Index) *executor.Coverage {
 		return nil
 	}
 	found := &executor.Coverage{PrimaryParts: rowcodec.ListDecodableParts(table, table.Primary)}
-	isCovered := func(position int) bool {
-		return found.Assumed.FindEquality(position) != nil || hasPart(found.IndexParts, position) || hasPart(found.PrimaryParts, position)
+	isCovered := func(ordinal int) bool {
+		return found.Assumed.FindEquality(ordinal) != nil || hasPart(found.IndexParts, ordinal) || hasPart(found.PrimaryParts, ordinal)
 	}
 	for assumedCount := 0; ; assumedCount++ {
 		found.IndexParts = rowcodec.ListDecodableParts(table, &catalog.Index{Parts: index.Parts[assumedCount:]})
-		if isTrueForAll(r.readPositions, isCovered) {
+		if isTrueForAll(r.readIndexes, isCovered) {
 			return found
 		}
 		if assumedCount == len(index.Parts) {
@@ -38,8 +38,8 @@ func (r *restriction) findCoverage(index *catalog.Index) *executor.Coverage {
 }
 
 // isOnlyCompared reports whether the column at position is a string that nothing but its equality reads.
-func (r *restriction) isOnlyCompared(position int) bool {
-	id, kind := r.Output[position].ID, r.Table.Columns[position].Type.Kind
+func (r *restriction) isOnlyCompared(columnIndex int) bool {
+	id, kind := r.Output[columnIndex].ID, r.Table.Columns[columnIndex].Type.Kind
 	return (kind.IsString() || kind == catalog.KindEnum) && !r.outputs.Contains(id) && r.countReads(id) == 1
 }
 
@@ -73,9 +73,9 @@ func (r *restriction) findUnion() (cheapest candidate) {
 		sum := candidate{isRestricted: true}
 		for i := 0; i < len(branches) && len(sum.passes) == i; i++ {
 			branch := plan.Modify(r, func(branch *restriction) { branch.Conjunction = branches[i] })
-			if chosen := branch.findCheapestIndex(); chosen.isRestricted {
-				sum.passes = append(sum.passes, executor.Pass{Index: chosen.index, Searched: branch.extendIndex(chosen.index), Condition: branches[i]})
-				sum.rowCount, sum.passCost = sum.rowCount+chosen.rowCount, sum.passCost+executor.LookupCost+chosen.rowCount*executor.SecondaryRowCost
+			if selected := branch.findCheapestIndex(); selected.isRestricted {
+				sum.passes = append(sum.passes, executor.Pass{Index: selected.index, Searched: branch.extendIndex(selected.index), Condition: branches[i]})
+				sum.rowCount, sum.passCost = sum.rowCount+selected.rowCount, sum.passCost+executor.LookupCost+selected.rowCount*executor.SecondaryRowCost
 			}
 		}
 		if len(sum.passes) == len(branches) && (cheapest.passes == nil || sum.passCost < cheapest.passCost) {

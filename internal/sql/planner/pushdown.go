@@ -211,8 +211,8 @@ func (b *Builder) requiresMissingRow(condition plan.Expression, right plan.Node)
 	if operands := matchCall(condition, "isnull"); !isTable || operands == nil || !isColumn(operands[0]) {
 		return false
 	}
-	return slices.ContainsFunc(table.listPositions(expression.ListColumns(condition)), func(position int) bool {
-		column := &table.Table.Columns[position]
+	return slices.ContainsFunc(table.listPositions(expression.ListColumns(condition)), func(columnIndex int) bool {
+		column := &table.Table.Columns[columnIndex]
 		return column.Type.Kind.IsInteger() && !column.Nullable && column.Generated == nil
 	})
 }

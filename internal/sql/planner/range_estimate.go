@@ -58,7 +58,7 @@ func (r *restriction) estimateCandidate(c *candidate) float64 {
 	}
 	hasRange := false
 	r.VisitTerms(func(term *keyrange.Term) {
-		hasRange = hasRange || term.Position == c.index.Parts[0].Column && term.Comparison != expression.NotEqual && term.Comparison != keyrange.IsNotNull
+		hasRange = hasRange || term.ColumnIndex == c.index.Parts[0].Column && term.Comparison != expression.NotEqual && term.Comparison != keyrange.IsNotNull
 	})
 	if hasRange {
 		return r.estimateTableRows() * unknownRangeSelectivity
@@ -87,7 +87,7 @@ func (r *restriction) estimateKnownRange(index, searched *catalog.Index) (_ floa
 	b, key := r.builder, rangeKey{indexID: index.ID}
 	operands := slices.Repeat([]plan.Expression{expression.Null}, len(r.operands))
 	r.VisitTerms(func(term *keyrange.Term) {
-		if operand := r.operands[term.Operand]; hasPart(searched.Parts, term.Position) {
+		if operand := r.operands[term.Operand]; hasPart(searched.Parts, term.ColumnIndex) {
 			operands[term.Operand], key = operand, rangeKey{index.ID, cmp.Or(key.first, operand), operand, key.termCount + 1}
 			if term.Comparison == keyrange.In { // The members are unknown, so the count is an upper bound.
 				operands[term.Operand] = expression.Null

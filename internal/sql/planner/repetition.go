@@ -17,13 +17,13 @@ func (r *restriction) findRepeatedParts(index *catalog.Index) *catalog.Index {
 		return nil
 	}
 	partCount := 0
-	for _, position := range r.readPositions {
-		partIndex := slices.IndexFunc(index.Parts, func(part catalog.IndexPart) bool { return part.Column == position && part.PrefixLength == 0 })
-		if partCount = max(partCount, partIndex+1); partIndex < 0 || !r.treatsEqualValuesAlike(r.Output[position]) {
+	for _, columnIndex := range r.readIndexes {
+		partIndex := slices.IndexFunc(index.Parts, func(part catalog.IndexPart) bool { return part.Column == columnIndex && part.PrefixLength == 0 })
+		if partCount = max(partCount, partIndex+1); partIndex < 0 || !r.treatsEqualValuesAlike(r.Output[columnIndex]) {
 			return nil
 		}
 	}
-	if partCount > len(r.readPositions) { // The scan decodes no other part.
+	if partCount > len(r.readIndexes) { // The scan decodes no other part.
 		return nil
 	}
 	return plan.Modify(index, func(leading *catalog.Index) { leading.Parts = index.Parts[:partCount] })

@@ -20,8 +20,8 @@ type restriction struct {
 	indexes  []*catalog.Index
 	// columns has all columns of the table, and outputs those that are read above its conditions.
 	columns, outputs expression.ColumnSet
-	// readPositions adds those that the conditions read.
-	readPositions []int
+	// readIndexes adds those that the conditions read.
+	readIndexes []int
 	// groupKeys is request.groupKeys.
 	groupKeys expression.ColumnSet
 	// hasMembership is true if an index could search the members of a subquery. memberBudget is the cost that each may have.
@@ -51,12 +51,12 @@ func (r *restriction) collectTerms() {
 }
 
 func (r *restriction) setOutputs(outputs expression.ColumnSet) {
-	for position, column := range r.Output {
-		if r.StoredRow != nil && r.Table.IsComputedOnRead(position) { // A write needs the whole row.
+	for columnIndex, column := range r.Output {
+		if r.StoredRow != nil && r.Table.IsComputedOnRead(columnIndex) { // A write needs the whole row.
 			outputs = outputs.Union(expression.NewColumnSet(column))
 		}
 	}
-	r.outputs, r.readPositions = outputs, r.listPositions(outputs.Union(expression.ListColumns(r.conditions...)))
+	r.outputs, r.readIndexes = outputs, r.listPositions(outputs.Union(expression.ListColumns(r.conditions...)))
 }
 
 // countReads returns how often the conditions read the column id.
@@ -73,7 +73,7 @@ func (r *restriction) countReads(id expression.ColumnID) (count int) {
 }
 
 func (r *restriction) readsComputedColumn() bool {
-	return slices.ContainsFunc(r.readPositions, r.IsComputedOnRead)
+	return slices.ContainsFunc(r.readIndexes, r.IsComputedOnRead)
 }
 
 func (r *restriction) addCondition(target *keyrange.Conjunction, condition plan.Expression) {
@@ -210,8 +210,8 @@ func (r *restriction) addTerm(target *keyrange.Conjunction, comparison expressio
 	if !isColumn {
 		return false
 	}
-	added := keyrange.Term{Position: r.FindPosition(column.ID), Comparison: comparison, Operand: len(r.operands)}
-	if added.Position < 0 || !r.canSearchColumn(added.Position) {
+	added := keyrange.Term{ColumnIndex: r.FindColumnIndex(column.ID), Comparison: comparison, Operand: len(r.operands)}
+	if added.ColumnIndex < 0 || !r.canSearchColumn(added.ColumnIndex) {
 		return false
 	}
 	operand = r.builder.foldDefault(operand)
@@ -219,7 +219,7 @@ func (r *restriction) addTerm(target *keyrange.Conjunction, comparison expressio
 	if added.Comparator, err = expression.NewComparator(r.builder.ctx, string(comparison), column, operand); err != nil || !isFixed(operand, r.columns) {
 		return false
 	}
-	switch columnType := &r.Table.Columns[added.Position].Type; {
+	switch columnType := &r.Table.Columns[added.ColumnIndex].Type; {
 	case added.Comparator.CanUseIndex(columnType, comparison.IsEquality() || comparison == expression.NotEqual):
 	case comparison == expression.Equal && added.Comparator.ComparesTextAsBytes(columnType):
 		added.Comparison = keyrange.EqualBytes

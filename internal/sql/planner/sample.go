@@ -21,20 +21,20 @@ type sampling struct {
 
 // findSamples returns passes that read what above.sampling needs at a lower cost than a scan of all matching rows, or nil.
 func (r *restriction) findSamples(above request) (passes []executor.Pass) {
-	var groupPositions []int
+	var groupIndexes []int
 	for _, id := range above.sampling.groupColumns {
-		groupPositions = append(groupPositions, r.FindPosition(id))
+		groupIndexes = append(groupIndexes, r.FindColumnIndex(id))
 	}
 	extremes := above.sampling.extremes
-	if slices.Contains(groupPositions, -1) || !isTrueForAll(groupPositions, r.canSearchColumn) || extremes != nil && !r.containsColumns(extremes) {
+	if slices.Contains(groupIndexes, -1) || !isTrueForAll(groupIndexes, r.canSearchColumn) || extremes != nil && !r.containsColumns(extremes) {
 		return nil
 	}
 	for i := range max(len(extremes), 1) {
-		position, isMaximum := -1, false
+		index, isMaximum := -1, false
 		if extremes != nil {
-			position, isMaximum = r.FindPosition(extremes[i].id), extremes[i].isDescending
+			index, isMaximum = r.FindColumnIndex(extremes[i].id), extremes[i].isDescending
 		}
-		found := r.findSample(above, groupPositions, position, isMaximum)
+		found := r.findSample(above, groupIndexes, index, isMaximum)
 		if found == nil {
 			return nil
 		}
@@ -43,17 +43,17 @@ func (r *restriction) findSamples(above request) (passes []executor.Pass) {
 	return passes
 }
 
-func (r *restriction) findSample(above request, groupPositions []int, extremePosition int, isMaximum bool) (best *executor.Pass) {
+func (r *restriction) findSample(above request, groupIndexes []int, extremeIndex int, isMaximum bool) (best *executor.Pass) {
 	bestGain, isBestRisky := 0.0, false
 	for _, index := range r.indexes {
-		partCount, isReverse, matches := r.matchGroups(index, groupPositions, extremePosition, isMaximum)
-		if !matches || !r.canSearchColumn(extremePosition) || math.IsInf(bestGain, 1) {
+		partCount, isReverse, matches := r.matchGroups(index, groupIndexes, extremeIndex, isMaximum)
+		if !matches || !r.canSearchColumn(extremeIndex) || math.IsInf(bestGain, 1) {
 			continue
 		}
 		c := r.newCandidate(index)
 		if gain, isRisky := r.estimateSampleGain(above, c, partCount); gain > bestGain {
 			found := r.newPass(c)
-			found.IsReverse, found.Sample = isReverse, &executor.Sample{Leading: *index, ExtremePosition: extremePosition}
+			found.IsReverse, found.Sample = isReverse, &executor.Sample{Leading: *index, ExtremeIndex: extremeIndex}
 			found.Sample.Leading.Parts = index.Parts[:partCount]
 			best, bestGain, isBestRisky = &found, gain, isRisky
 		}

@@ -28,7 +28,7 @@ func (r *restriction) limitSpans(pass *executor.Pass, order []orderColumn, count
 	}
 	// A reverse scan would change the order of rows with equal sort keys.
 	isTotalOrder := !r.Table.HasRowID() && isTrueForAll(r.Table.Primary.Parts, func(part catalog.IndexPart) bool {
-		return slices.ContainsFunc(order, func(column orderColumn) bool { return r.FindPosition(column.id) == part.Column })
+		return slices.ContainsFunc(order, func(column orderColumn) bool { return r.FindColumnIndex(column.id) == part.Column })
 	})
 	for partCount := 1; partCount <= len(pass.Index.Parts); partCount++ {
 		if matches, isReverse := r.matchOrder(&catalog.Index{Parts: pass.Index.Parts[partCount:]}, order); matches && (!isReverse || isTotalOrder) {

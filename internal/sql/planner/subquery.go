@@ -28,7 +28,7 @@ func (b *Builder) compile(root plan.Expression) plan.Expression {
 		return planned
 	})
 	if compiled != root {
-		b.Facts.RecordPlanned(compiled)
+		b.Properties.RecordPlanned(compiled)
 	}
 	return compiled
 }

@@ -33,23 +33,23 @@ func listUsableIndexes(scan *plan.Scan) []*catalog.Index {
 	return slices.DeleteFunc(scan.Table.ListStoredIndexes(), func(index *catalog.Index) bool { return index.Kind != catalog.IndexOrdered || !scan.CanUseIndex(index) })
 }
 
-func hasPart(parts []catalog.IndexPart, position int) bool {
-	return slices.ContainsFunc(parts, func(part catalog.IndexPart) bool { return part.Column == position })
+func hasPart(parts []catalog.IndexPart, index int) bool {
+	return slices.ContainsFunc(parts, func(part catalog.IndexPart) bool { return part.Column == index })
 }
 
 // canSearchColumn reports whether index entries have the values that the session reads in the column at position. An indexed column
 // is computed only if it depends on the time zone, and its entries have their writers' zone, which is usually the global one.
-func (r *restriction) canSearchColumn(position int) bool {
-	return position < 0 || !r.Table.IsComputedOnRead(position) || sqlvalue.IsUTC(r.builder.ctx.TimeZone) && !r.builder.ctx.HasLocalGlobalTimeZone
+func (r *restriction) canSearchColumn(index int) bool {
+	return index < 0 || !r.Table.IsComputedOnRead(index) || sqlvalue.IsUTC(r.builder.ctx.TimeZone) && !r.builder.ctx.HasLocalGlobalTimeZone
 }
 
-func (t filteredTable) listPositions(columns expression.ColumnSet) (positions []int) {
+func (t filteredTable) listPositions(columns expression.ColumnSet) (indexes []int) {
 	for _, id := range columns {
-		if position := t.FindPosition(id); position >= 0 {
-			positions = append(positions, position)
+		if index := t.FindColumnIndex(id); index >= 0 {
+			indexes = append(indexes, index)
 		}
 	}
-	return positions
+	return indexes
 }
 
 func (b *Builder) buildScan(table filteredTable, above request) (_ executor.Operator, isOrdered bool) {
@@ -66,7 +66,7 @@ func (b *Builder) buildScan(table filteredTable, above request) (_ executor.Oper
 		}
 	}
 	scan := &executor.Scan{Source: table.Scan, Guards: b.compileConditions(guards), Conditions: b.compileConditions(conditions)}
-	if scan.Passes, scan.IsUnion, isOrdered = r.choosePasses(above); slices.ContainsFunc(scan.Passes, func(p executor.Pass) bool { return !p.Condition.IsEmpty() }) {
+	if scan.Passes, scan.IsUnion, isOrdered = r.selectPasses(above); slices.ContainsFunc(scan.Passes, func(p executor.Pass) bool { return !p.Condition.IsEmpty() }) {
 		scan.Operands = r.compileOperands(scan.Passes)
 	}
 	tested := expression.ListColumns(conditions...).Intersection(r.columns)
@@ -88,12 +88,12 @@ func (b *Builder) buildScan(table filteredTable, above request) (_ executor.Oper
 // listComputedColumns returns the positions of the virtual columns to compute for columns, without the positions computed.
 func (t filteredTable) listComputedColumns(columns expression.ColumnSet, computed []int) []int {
 	virtual, _ := partition(t.listPositions(columns), t.IsComputedOnRead)
-	return slices.DeleteFunc(t.Table.AddVirtualInputs(virtual), func(position int) bool {
-		return !t.IsComputedOnRead(position) || slices.Contains(computed, position)
+	return slices.DeleteFunc(t.Table.AddVirtualInputs(virtual), func(index int) bool {
+		return !t.IsComputedOnRead(index) || slices.Contains(computed, index)
 	})
 }
 
-func (r *restriction) choosePasses(above request) (passes []executor.Pass, isUnion, isOrdered bool) {
+func (r *restriction) selectPasses(above request) (passes []executor.Pass, isUnion, isOrdered bool) {
 	if above.sampling != nil {
 		passes = r.findSamples(above)
 	}
@@ -101,7 +101,7 @@ func (r *restriction) choosePasses(above request) (passes []executor.Pass, isUni
 		matches, isReverse := r.matchOrder(passes[0].Index, above.order)
 		return passes, false, len(passes) == 1 && matches && isReverse == passes[0].IsReverse
 	}
-	best := r.chooseCandidate(above)
+	best := r.selectCandidate(above)
 	if best.passes == nil {
 		return []executor.Pass{r.newPass(best)}, false, best.givesOrder
 	}

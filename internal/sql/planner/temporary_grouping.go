@@ -70,7 +70,7 @@ func (g *joinGraph) needsHashJoinAfter(first *joinInput) bool {
 			return false
 		}
 		columns := tested.Union(expression.ListColumns(slices.Concat(table.conditions, listExpressions(input.conditions))...))
-		return !slices.ContainsFunc(table.listPositions(columns), func(position int) bool { return table.Table.FindIndexStartingWith([]int{position}) != nil })
+		return !slices.ContainsFunc(table.listPositions(columns), func(index int) bool { return table.Table.FindIndexStartingWith([]int{index}) != nil })
 	})
 }
 
@@ -80,11 +80,11 @@ func (b *Builder) isConstantColumn(input plan.Node, id expression.ColumnID) bool
 	if !isTable {
 		return slices.ContainsFunc(plan.ListInputs(input), func(child plan.Node) bool { return b.isConstantColumn(child, id) })
 	}
-	if table.FindPosition(id) < 0 {
+	if table.FindColumnIndex(id) < 0 {
 		return false
 	}
 	r := b.newRestriction(table)
-	return r.FindEquality(table.FindPosition(id)) != nil ||
+	return r.FindEquality(table.FindColumnIndex(id)) != nil ||
 		slices.ContainsFunc(r.indexes, func(index *catalog.Index) bool { return index.Unique && len(r.listVariableParts(index.Parts)) == 0 })
 }
 
@@ -110,7 +110,7 @@ func (b *Builder) isReadInOrder(input plan.Node, keys []expression.ColumnID, isJ
 	return slices.ContainsFunc(indexes, func(index *catalog.Index) bool {
 		parts := r.listVariableParts(slices.Concat(index.Parts, table.Table.Primary.Parts))
 		return slices.EqualFunc(parts[:min(len(parts), len(keys))], keys, func(part catalog.IndexPart, key expression.ColumnID) bool {
-			return part.PrefixLength == 0 && part.Column == table.FindPosition(key)
+			return part.PrefixLength == 0 && part.Column == table.FindColumnIndex(key)
 		})
 	})
 }
@@ -118,7 +118,7 @@ func (b *Builder) isReadInOrder(input plan.Node, keys []expression.ColumnID, isJ
 // isCoveredInInnoDB reports whether InnoDB's entries of index hold all columns that the query reads from the table.
 func (r *restriction) isCoveredInInnoDB(index *catalog.Index) bool {
 	parts := slices.Concat(index.Parts, r.Table.Primary.Parts)
-	return index == r.Table.Primary || isTrueForAll(r.readPositions, func(position int) bool { return hasPart(parts, position) })
+	return index == r.Table.Primary || isTrueForAll(r.readIndexes, func(ordinal int) bool { return hasPart(parts, ordinal) })
 }
 
 // listDrivingInputs returns the inputs with which MySQL may start a join that needs no hash table. It prefers a filtered input,
@@ -171,7 +171,7 @@ func (g *joinGraph) findLookupIndex(input *joinInput, available expression.Colum
 	for _, key := range g.builder.findHashKeys(input.columns, slices.Concat(g.conditions, input.conditions)) {
 		column, isColumn := key.Build.(*plan.Column)
 		for _, index := range listUsableIndexes(table.Scan) {
-			if isColumn && table.FindPosition(column.ID) == index.Parts[0].Column && expression.ListColumns(key.Probe).IsSubsetOf(available) {
+			if isColumn && table.FindColumnIndex(column.ID) == index.Parts[0].Column && expression.ListColumns(key.Probe).IsSubsetOf(available) {
 				hasIndex, isUnique = true, isUnique || index.Unique && len(index.Parts) == 1
 			}
 		}
@@ -196,8 +196,8 @@ func (b *Builder) isRemovedByMySQL(distinct *plan.Distinct) bool {
 	return slices.ContainsFunc(r.indexes, func(index *catalog.Index) bool {
 		return index.Unique && isTrueForAll(r.listVariableParts(index.Parts), func(part catalog.IndexPart) bool {
 			return part.Expression == "" && slices.ContainsFunc(keys, func(id expression.ColumnID) bool {
-				position := table.FindPosition(id)
-				return position >= 0 && position == part.Column && !table.Table.Columns[position].Nullable
+				columnIndex := table.FindColumnIndex(id)
+				return columnIndex >= 0 && columnIndex == part.Column && !table.Table.Columns[columnIndex].Nullable
 			})
 		})
 	})

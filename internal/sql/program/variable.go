@@ -58,8 +58,8 @@ func (v *Variable) Assign(ctx *expression.Context, value sqlvalue.Value) error {
 
 // storeAdjustedValue converts value as outside strict mode, without a warning.
 func storeAdjustedValue(ctx *expression.Context, column *catalog.Column, value sqlvalue.Value) (cell rowcodec.Value) {
-	ctx.Try(func(trial *sqlvalue.Context) {
-		cell = trial.Store(nil, column, expression.NewValue(value.Datum, value.Type))
+	ctx.Try(func(dryRun *sqlvalue.Context) {
+		cell = dryRun.Store(nil, column, expression.NewValue(value.Datum, value.Type))
 	})
 	return cell
 }
@@ -137,14 +137,14 @@ func (i *Invocation) FindVariable(name ast.Variable) *Variable {
 }
 
 func (i *Invocation) findRowVariable(row rowcodec.Row, name string, isReadOnly bool) *Variable {
-	position := i.Table.FindColumn(name)
-	if position < 0 {
+	columnIndex := i.Table.FindColumn(name)
+	if columnIndex < 0 {
 		return nil
 	}
-	column := &i.Table.Columns[position]
-	found := &Variable{column: column, valueType: sqlvalue.NewColumnType(&column.Type), cell: &row[position], isReadOnly: isReadOnly, trigger: i}
+	column := &i.Table.Columns[columnIndex]
+	found := &Variable{column: column, valueType: sqlvalue.NewColumnType(&column.Type), cell: &row[columnIndex], isReadOnly: isReadOnly, trigger: i}
 	if !isReadOnly {
-		found.isAssigned = &i.IsAssigned[position]
+		found.isAssigned = &i.IsAssigned[columnIndex]
 	}
 	return found
 }

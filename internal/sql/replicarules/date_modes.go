@@ -17,8 +17,8 @@ import (
 // dependsOnTableCache reports whether the old source may compute another value for row than the session did. Its table was opened
 // in the session's mode, in the global one, or for the row of another session, which may allow zero and invalid dates.
 func (r *Rules) dependsOnTableCache(table *catalog.Table, dependencies *ddl.RowDependencies, row rowcodec.Row) bool {
-	for position, inputPosition := range dependencies.DateCopies {
-		if row[inputPosition] != nil && !bytes.Equal(row[position], row[inputPosition]) {
+	for columnIndex, inputIndex := range dependencies.DateCopies {
+		if row[inputIndex] != nil && !bytes.Equal(row[columnIndex], row[inputIndex]) {
 			return true
 		}
 	}

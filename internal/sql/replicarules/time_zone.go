@@ -165,9 +165,9 @@ func (r *Rules) listCandidateSettings(table *catalog.Table, row rowcodec.Row) (c
 // getZoneOfRow returns the offset that zone has at the first TIMESTAMP of row, or else now.
 func getZoneOfRow(table *catalog.Table, row rowcodec.Row, zone *time.Location) *time.Location {
 	instant := time.Now()
-	for position := len(row) - 1; position >= 0; position-- {
-		if t := &table.Columns[position].Type; t.Kind == catalog.KindTimestamp && row[position] != nil {
-			if value := rowcodec.DecodeDateTime(t, row[position]); !value.IsZero() {
+	for columnIndex := len(row) - 1; columnIndex >= 0; columnIndex-- {
+		if t := &table.Columns[columnIndex].Type; t.Kind == catalog.KindTimestamp && row[columnIndex] != nil {
+			if value := rowcodec.DecodeDateTime(t, row[columnIndex]); !value.IsZero() {
 				instant = value.ToTime(time.UTC)
 			}
 		}
@@ -209,12 +209,12 @@ func (r *Rules) reproducesRowInMode(table *catalog.Table, row rowcodec.Row, zone
 	ctx := r.beginEvaluation(zone, mode)
 	defer ctx.Memory.Reset()
 	computed := slices.Clone(row)
-	for position := range table.Columns {
-		if table.Columns[position].Generated == nil {
+	for columnIndex := range table.Columns {
+		if table.Columns[columnIndex].Generated == nil {
 			continue
 		}
-		value, err := r.evaluator.ComputeVirtualColumn(ctx, table, position, computed)
-		if computed[position] = value; table.HasStoredValue(position) && (err != nil || !rowcodec.Equal(&table.Columns[position].Type, value, row[position])) {
+		value, err := r.evaluator.ComputeVirtualColumn(ctx, table, columnIndex, computed)
+		if computed[columnIndex] = value; table.HasStoredValue(columnIndex) && (err != nil || !rowcodec.Equal(&table.Columns[columnIndex].Type, value, row[columnIndex])) {
 			return false
 		}
 	}

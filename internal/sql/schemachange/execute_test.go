@@ -96,7 +96,7 @@ func TestCountersFollowTheRows(t *testing.T) {
 func (h *harness) newStreamRequest(sql string, set gtid.Set) schemachange.Request {
 	request := h.newRequest(sql)
 	request.Session.Origin, request.Locks = ddl.OriginStream, nil
-	request.Base = logentry.Transaction{Origin: logentry.OriginUpstream, GTIDs: set}
+	request.Base = logentry.Transaction{Origin: logentry.OriginSource, GTIDs: set}
 	return request
 }
 
@@ -108,7 +108,7 @@ func TestLeaderChangeKeepsStatementAtomicWithItsGTID(t *testing.T) {
 	for step, isApplied := 0, false; !isApplied; step++ {
 		h := newHarness(t, "CREATE TABLE t (id int primary key, a int)")
 		h.insert("t", formatLines(100, formatPair)...)
-		require.NoError(t, h.epoch.Commit(t.Context(), &logentry.Transaction{Gate: &logentry.Gate{Mode: logentry.GateFollowing}}))
+		require.NoError(t, h.epoch.Commit(t.Context(), &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing}}))
 		epoch := h.startInterruptedEpoch(step)
 		_, err := schemachange.Execute(t.Context(), epoch, h.newStreamRequest(sql, set))
 

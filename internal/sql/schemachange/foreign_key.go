@@ -37,8 +37,8 @@ func (e *execution) validateForeignKeys(ctx context.Context, p plan) error {
 }
 
 func validateForeignKey(ctx context.Context, view *statemachine.View, child, parent *catalog.Table, foreignKey *catalog.ForeignKey) error {
-	positions, isFound := parent.FindColumns(foreignKey.ReferencedColumns)
-	index := parent.FindIndexStartingWith(positions)
+	columnIndexes, isFound := parent.FindColumns(foreignKey.ReferencedColumns)
+	index := parent.FindIndexStartingWith(columnIndexes)
 	if !isFound || index == nil {
 		return errRestart
 	}
@@ -49,11 +49,11 @@ func validateForeignKey(ctx context.Context, view *statemachine.View, child, par
 			return err
 		}
 		values = values[:0]
-		for _, position := range foreignKey.Columns {
-			if row[position] == nil {
+		for _, columnIndex := range foreignKey.Columns {
+			if row[columnIndex] == nil {
 				return nil
 			}
-			values = append(values, row[position])
+			values = append(values, row[columnIndex])
 		}
 		prefix = rowcodec.AppendIndexPrefix(prefix[:0], parent, index, values...)
 		if hasParent, err := hasPrefix(view, prefix); err != nil || hasParent {

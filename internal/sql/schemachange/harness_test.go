@@ -78,10 +78,10 @@ func (h *harness) getTable(name string) *catalog.Table {
 // parseRow parses values separated by "|".
 func (h *harness) parseRow(table *catalog.Table, line string) rowcodec.Row {
 	row := make(rowcodec.Row, len(table.Columns))
-	for position, text := range strings.Split(line, "|") {
+	for columnIndex, text := range strings.Split(line, "|") {
 		if text != "NULL" {
 			var err error
-			row[position], err = rowcodec.ParseText(nil, &table.Columns[position].Type, []byte(text))
+			row[columnIndex], err = rowcodec.ParseText(nil, &table.Columns[columnIndex].Type, []byte(text))
 			require.NoError(h.t, err)
 		}
 	}
@@ -164,11 +164,11 @@ func (h *harness) readRows() map[string][]rowcodec.Row {
 func (h *harness) formatRows(table *catalog.Table, rows []rowcodec.Row) []string {
 	return formatLines(len(rows), func(i int) string {
 		texts := make([]string, len(table.Columns))
-		for position, value := range rows[i] {
-			if texts[position] = "NULL"; value != nil {
-				text, err := rowcodec.AppendText(nil, &table.Columns[position].Type, value)
+		for columnIndex, value := range rows[i] {
+			if texts[columnIndex] = "NULL"; value != nil {
+				text, err := rowcodec.AppendText(nil, &table.Columns[columnIndex].Type, value)
 				require.NoError(h.t, err)
-				texts[position] = string(text)
+				texts[columnIndex] = string(text)
 			}
 		}
 		return strings.Join(texts, "|")

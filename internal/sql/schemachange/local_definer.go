@@ -8,9 +8,9 @@ import (
 	"github.com/transload/transload/internal/sql/accounts"
 )
 
-// refuseLocalDefiners refuses a change that makes an object run as an account that the old source lacks.
+// rejectLocalDefiners refuses a change that makes an object run as an account that the old source lacks.
 // After a rollback, each use of it would get error 1449 there.
-func (e *execution) refuseLocalDefiners(change *catalog.Change) error {
+func (e *execution) rejectLocalDefiners(change *catalog.Change) error {
 	if change == nil || len(change.PutObjects) == 0 {
 		return nil
 	}

@@ -72,9 +72,9 @@ func (o *oracle) Compile(_ context.Context, _ ddl.Session, table *catalog.Table,
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
 		var columns, literals []string
-		for position, column := range table.Columns {
+		for columnIndex, column := range table.Columns {
 			if strings.Contains(expression, "`"+column.Name+"`") {
-				columns, literals = append(columns, formatPlainColumn(column.Name, &column.Type)), append(literals, formatLiteral(&column.Type, row[position]))
+				columns, literals = append(columns, formatPlainColumn(column.Name, &column.Type)), append(literals, formatLiteral(&column.Type, row[columnIndex]))
 			}
 		}
 		require.NoError(o.t, o.execute("DROP TEMPORARY TABLE IF EXISTS e"))
@@ -94,14 +94,14 @@ func (*oracle) ExpandWildcards(_ context.Context, _ *catalog.Catalog, view *cata
 
 func (o *oracle) readRows(table *catalog.Table) (rows []rowcodec.Row) {
 	expressions := make([]string, len(table.Columns))
-	for position, column := range table.Columns {
-		expressions[position] = "CONCAT(" + catalog.QuoteIdentifier(column.Name) + ")"
+	for columnIndex, column := range table.Columns {
+		expressions[columnIndex] = "CONCAT(" + catalog.QuoteIdentifier(column.Name) + ")"
 	}
 	require.NoError(o.t, sqlclient.VisitRows(o.t.Context(), o.conn, "SELECT "+strings.Join(expressions, ",")+" FROM "+table.Name, func(texts []sql.RawBytes) (err error) {
 		row := make(rowcodec.Row, len(texts))
-		for position := 0; position < len(texts) && err == nil; position++ {
-			if texts[position] != nil {
-				row[position], err = rowcodec.ParseText(nil, &table.Columns[position].Type, texts[position])
+		for columnIndex := 0; columnIndex < len(texts) && err == nil; columnIndex++ {
+			if texts[columnIndex] != nil {
+				row[columnIndex], err = rowcodec.ParseText(nil, &table.Columns[columnIndex].Type, texts[columnIndex])
 			}
 		}
 		rows = append(rows, row)
@@ -235,9 +235,9 @@ func (p pair) requireEqualTables(context string) {
 // formatStoredValues returns sorted lines with NULL for each virtual column that has no index.
 func (p pair) formatStoredValues(table *catalog.Table, rows []rowcodec.Row) []string {
 	for _, row := range rows {
-		for position := range row {
-			if !table.HasStoredValue(position) {
-				row[position] = nil
+		for columnIndex := range row {
+			if !table.HasStoredValue(columnIndex) {
+				row[columnIndex] = nil
 			}
 		}
 	}

@@ -73,8 +73,8 @@ func (t *transformer) findPartitionIndex() (int64, error) {
 
 func (t *transformer) numberRow() error {
 	table := t.work.New
-	position := table.FindAutoIncrementColumn()
-	column, value := &table.Columns[position], t.row[position]
+	columnIndex := table.FindAutoIncrementColumn()
+	column, value := &table.Columns[columnIndex], t.row[columnIndex]
 	index, err := t.findPartitionIndex()
 	if err != nil {
 		return err
@@ -92,6 +92,6 @@ func (t *transformer) numberRow() error {
 	}
 	start := len(t.values)
 	t.values, t.lastValues[index] = rowcodec.AppendUint(t.values, &column.Type, next), next
-	t.row[position] = t.values[start:]
+	t.row[columnIndex] = t.values[start:]
 	return nil
 }

@@ -126,15 +126,15 @@ func (e *execution) findLargestAutoIncrement(ctx context.Context, table *catalog
 		return 0, err
 	}
 	defer view.Close()
-	position := table.FindAutoIncrementColumn()
+	columnIndex := table.FindAutoIncrementColumn()
 	var row rowcodec.Row
 	visit := func(_, encoded []byte) (err error) {
 		if row, err = rowcodec.DecodeRow(row, table, encoded); err == nil {
-			largest = max(largest, commit.GetAutoIncrementValue(&table.Columns[position].Type, row[position]))
+			largest = max(largest, commit.GetAutoIncrementValue(&table.Columns[columnIndex].Type, row[columnIndex]))
 		}
 		return err
 	}
-	index := table.FindIndexStartingWith([]int{position})
+	index := table.FindIndexStartingWith([]int{columnIndex})
 	if index == nil {
 		err = visitSpan(ctx, view, getIndexSpan(table.Primary), visit)
 		return largest, err

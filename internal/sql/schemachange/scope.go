@@ -91,7 +91,7 @@ func (e *execution) checkScope(ctx context.Context, transaction *logentry.Transa
 				"database of that name; run `transload migrate finish` first", catalog.QuoteIdentifier(target.Database))
 		}
 	}
-	if err := e.refuseLocalDefiners(transaction.Catalog); err != nil {
+	if err := e.rejectLocalDefiners(transaction.Catalog); err != nil {
 		return err
 	}
 	for _, excluded := range scope.ExcludedTables {

@@ -62,16 +62,16 @@ func (e *execution) newTransformer(ctx context.Context, p plan) (t *transformer,
 		}
 		return compiled
 	}
-	for position, source := range work.Columns {
-		t.expressions = append(t.expressions, compile(source.Expression, &work.New.Columns[position]))
+	for columnIndex, source := range work.Columns {
+		t.expressions = append(t.expressions, compile(source.Expression, &work.New.Columns[columnIndex]))
 	}
 	for _, condition := range work.Conditions {
 		t.conditions = append(t.conditions, compile(condition.Expression, conditionColumn))
 	}
 	if session.SQLMode = e.relaxStrictMode(p); e.Base.Origin == logentry.OriginClient && session.SQLMode != e.Session.SQLMode {
-		for position, source := range work.Columns {
-			if column := &work.New.Columns[position]; source.Expression != "" && !source.IsVirtual {
-				t.expressions[position] = requireSameValue(column, t.expressions[position], compile(source.Expression, column))
+		for columnIndex, source := range work.Columns {
+			if column := &work.New.Columns[columnIndex]; source.Expression != "" && !source.IsVirtual {
+				t.expressions[columnIndex] = requireSameValue(column, t.expressions[columnIndex], compile(source.Expression, column))
 			}
 		}
 	}
@@ -128,8 +128,8 @@ func (t *transformer) transformRow(table *catalog.Table, encoded []byte) (isKept
 	}
 	t.rowCount++
 	t.values = t.values[:0]
-	for position := range work.Columns {
-		if err := t.copyColumn(position); err != nil {
+	for columnIndex := range work.Columns {
+		if err := t.copyColumn(columnIndex); err != nil {
 			return false, err
 		}
 	}
@@ -138,13 +138,13 @@ func (t *transformer) transformRow(table *catalog.Table, encoded []byte) (isKept
 			return false, err
 		}
 	}
-	for position, expression := range t.expressions {
+	for columnIndex, expression := range t.expressions {
 		if expression == nil {
 			continue
 		}
 		value, err := expression(t.row)
 		if err == nil {
-			err = t.setValue(position, value)
+			err = t.setValue(columnIndex, value)
 		}
 		if err != nil {
 			return false, err
@@ -169,36 +169,36 @@ func (t *transformer) transformRow(table *catalog.Table, encoded []byte) (isKept
 	return true, nil
 }
 
-func (t *transformer) copyColumn(position int) error {
-	source := &t.work.Columns[position]
-	if source.Position == ddl.NewColumn || source.Expression != "" {
-		t.row[position] = source.Constant
+func (t *transformer) copyColumn(columnIndex int) error {
+	source := &t.work.Columns[columnIndex]
+	if source.ColumnIndex == ddl.NewColumn || source.Expression != "" {
+		t.row[columnIndex] = source.Constant
 		return nil
 	}
-	value := t.oldRow[source.Position]
+	value := t.oldRow[source.ColumnIndex]
 	if source.KeepsPadding && value != nil {
 		start := len(t.values)
-		for t.values = append(t.values, value...); len(t.values)-start < t.work.New.Columns[position].Type.Length; {
+		for t.values = append(t.values, value...); len(t.values)-start < t.work.New.Columns[columnIndex].Type.Length; {
 			t.values = append(t.values, ' ')
 		}
 		value = t.values[start:]
 	} else if source.Converts && value != nil {
-		if t.converters[position] == nil {
-			t.converters[position] = convert.New(&t.work.New.Columns[position], &t.work.Old.Columns[source.Position].Type, t.session.GetConversionMode())
+		if t.converters[columnIndex] == nil {
+			t.converters[columnIndex] = convert.New(&t.work.New.Columns[columnIndex], &t.work.Old.Columns[source.ColumnIndex].Type, t.session.GetConversionMode())
 		}
-		values, err := t.converters[position].AppendValue(t.values, value, t.rowCount)
+		values, err := t.converters[columnIndex].AppendValue(t.values, value, t.rowCount)
 		if err != nil {
 			return err
 		}
 		value, t.values = values[len(t.values):], values
 	}
-	return t.setValue(position, value)
+	return t.setValue(columnIndex, value)
 }
 
-func (t *transformer) setValue(position int, value rowcodec.Value) error {
-	if t.row[position] = value; value == nil {
-		source := &t.work.Columns[position]
-		t.row[position] = source.NullReplacement
+func (t *transformer) setValue(columnIndex int, value rowcodec.Value) error {
+	if t.row[columnIndex] = value; value == nil {
+		source := &t.work.Columns[columnIndex]
+		t.row[columnIndex] = source.NullReplacement
 		return source.NullError
 	}
 	return nil

@@ -87,7 +87,7 @@ func describeRoutine(l *listing, routine *program.Program) error {
 
 func describeParameters(l *listing, routine *program.Program) error {
 	// Position 0 is the result of a function.
-	for position, parameter := range append([]ast.ProgramParameter{{Type: routine.ReturnType}}, routine.Parameters...) {
+	for index, parameter := range append([]ast.ProgramParameter{{Type: routine.ReturnType}}, routine.Parameters...) {
 		if parameter.Type == "" {
 			continue
 		}
@@ -96,8 +96,8 @@ func describeParameters(l *listing, routine *program.Program) error {
 			return err
 		}
 		mode := generic.IfElse(parameter.In, "IN", "") + generic.IfElse(parameter.Out, "OUT", "")
-		l.add(slices.Concat([]any{"def", routine.Object.Database, routine.Object.Name, position, generic.IfElse[any](position > 0, mode, nil),
-			generic.IfElse[any](position > 0, parameter.Name, nil)}, columns, []any{string(routine.Object.Kind)})...)
+		l.add(slices.Concat([]any{"def", routine.Object.Database, routine.Object.Name, index, generic.IfElse[any](index > 0, mode, nil),
+			generic.IfElse[any](index > 0, parameter.Name, nil)}, columns, []any{string(routine.Object.Kind)})...)
 	}
 	return nil
 }

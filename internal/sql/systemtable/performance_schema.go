@@ -28,7 +28,7 @@ func (s *source) listVariables(ctx *expression.Context, isGlobal bool) ([]expres
 	}
 	var rows []expression.Row
 	for _, definition := range sysvar.List() {
-		if definition.IsRefused || isGlobal && definition.Scope == sysvar.ScopeSession {
+		if definition.IsRejected || isGlobal && definition.Scope == sysvar.ScopeSession {
 			continue
 		}
 		value, err := s.ReadVariable(ctx, definition.Name, isGlobal)

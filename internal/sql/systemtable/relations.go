@@ -134,15 +134,15 @@ func formatExtra(column *catalog.Column) string {
 	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), " ")
 }
 
-func formatColumnKey(table *catalog.Table, position int) (key string) {
+func formatColumnKey(table *catalog.Table, columnIndex int) (key string) {
 	if table.Primary == nil { // A view has no index.
 		return ""
 	}
-	if slices.ContainsFunc(table.Primary.Parts, func(part catalog.IndexPart) bool { return part.Column == position }) {
+	if slices.ContainsFunc(table.Primary.Parts, func(part catalog.IndexPart) bool { return part.Column == columnIndex }) {
 		return "PRI"
 	}
 	for _, index := range table.ListUserIndexes() {
-		if index.Parts[0].Column != position || index.Parts[0].Expression != "" {
+		if index.Parts[0].Column != columnIndex || index.Parts[0].Expression != "" {
 			continue
 		}
 		if key = "MUL"; index.Unique { // The first unique index decides.
@@ -220,8 +220,8 @@ func describeKeyColumns(l *listing, table *catalog.Table) {
 		}
 	}
 	for _, key := range table.ForeignKeys {
-		for i, position := range key.Columns {
-			l.add("def", table.Database, key.Name, "def", table.Database, table.Name, table.Columns[position].Name, i+1, i+1,
+		for i, columnIndex := range key.Columns {
+			l.add("def", table.Database, key.Name, "def", table.Database, table.Name, table.Columns[columnIndex].Name, i+1, i+1,
 				key.ReferencedDatabase, key.ReferencedTable, key.ReferencedColumns[i])
 		}
 	}

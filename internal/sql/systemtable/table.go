@@ -41,16 +41,16 @@ func init() {
 	registerDiagnosisTables()
 }
 
-// refusedSystemTables are the other tables of the database mysql.
-var refusedSystemTables = strings.Fields(`columns_priv component db default_roles engine_cost func general_log global_grants gtid_executed help_category help_keyword
+// rejectedSystemTables are the other tables of the database mysql.
+var rejectedSystemTables = strings.Fields(`columns_priv component db default_roles engine_cost func general_log global_grants gtid_executed help_category help_keyword
 	help_relation help_topic innodb_index_stats innodb_table_stats ndb_binlog_index password_history plugin procs_priv proxies_priv
 	replication_asynchronous_connection_failover replication_asynchronous_connection_failover_managed
 	replication_group_configuration_version replication_group_member_actions role_edges server_cost servers slave_master_info
 	slave_relay_log_info slave_worker_info slow_log tables_priv time_zone time_zone_leap_second time_zone_transition
 	time_zone_transition_type`)
 
-// refusedInformationTables has, with the names that start with innodb_, the other tables of information_schema.
-var refusedInformationTables = strings.Fields(`administrable_role_authorizations applicable_roles columns_extensions enabled_roles optimizer_trace
+// rejectedInformationTables has, with the names that start with innodb_, the other tables of information_schema.
+var rejectedInformationTables = strings.Fields(`administrable_role_authorizations applicable_roles columns_extensions enabled_roles optimizer_trace
 	profiling resource_groups role_column_grants role_routine_grants role_table_grants schemata_extensions table_constraints_extensions
 	tables_extensions tablespaces_extensions view_routine_usage view_table_usage`)
 
@@ -67,11 +67,11 @@ func Find(databaseName, name string, nameCase catalog.NameCase) (*binder.SystemT
 			setCaseInsensitiveNames(table.Columns)
 		}
 		return table, nil
-	case databaseName == "performance_schema", databaseName == "mysql" && slices.Contains(refusedSystemTables, lowercase):
+	case databaseName == "performance_schema", databaseName == "mysql" && slices.Contains(rejectedSystemTables, lowercase):
 		return nil, sqlerror.NewUnsupported("%s.%s", databaseName, name)
 	case databaseName != binder.InformationSchema:
 		return nil, sqlerror.NewNoSuchTable(databaseName, name)
-	case strings.HasPrefix(lowercase, "innodb_"), slices.Contains(refusedInformationTables, lowercase):
+	case strings.HasPrefix(lowercase, "innodb_"), slices.Contains(rejectedInformationTables, lowercase):
 		return nil, sqlerror.NewUnsupported("information_schema.%s", strings.ToUpper(name))
 	}
 	return nil, sqlerror.New(sqlerror.UnknownTable, "Unknown table '%s' in information_schema", strings.ToUpper(name))

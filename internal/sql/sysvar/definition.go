@@ -52,9 +52,9 @@ type Definition struct {
 	Name       string
 	Scope      Scope
 	IsReadOnly bool
-	// IsRefused is true for a variable of MySQL that can be neither read nor set here.
-	IsRefused bool
-	Default   sqlvalue.Datum
+	// IsRejected is true for a variable of MySQL that can be neither read nor set here.
+	IsRejected bool
+	Default    sqlvalue.Datum
 
 	kind kind
 	// minimum and maximum bound a number, and labels lists the members of an enumeration or set.
@@ -82,9 +82,9 @@ var getDefinitions = sync.OnceValue(func() map[string]*Definition {
 	} {
 		definitions[name].Default = value
 	}
-	for prefix, names := range refusedVariables {
+	for prefix, names := range rejectedVariables {
 		for name := range strings.FieldsSeq(names) {
-			definitions[prefix+name] = &Definition{Name: prefix + name, Scope: ScopeBoth, IsRefused: true, kind: kindText}
+			definitions[prefix+name] = &Definition{Name: prefix + name, Scope: ScopeBoth, IsRejected: true, kind: kindText}
 		}
 	}
 	return definitions

@@ -1,8 +1,8 @@
 package sysvar
 
-// refusedVariables lists, by prefix, MySQL 8.4's variables about parts of that server that have no counterpart here. Reading or setting one
+// rejectedVariables lists, by prefix, MySQL 8.4's variables about parts of that server that have no counterpart here. Reading or setting one
 // gives error 1235, and SHOW VARIABLES omits them.
-var refusedVariables = map[string]string{
+var rejectedVariables = map[string]string{
 	"": `authentication_policy build_id connection_memory_chunk_size connection_memory_limit explain_json_format_version
 		global_connection_memory_limit global_connection_memory_tracking init_replica init_slave keyring_operations locked_in_memory
 		log_bin_basename log_bin_index log_slow_replica_statements log_slow_slave_statements log_statements_unsafe_for_binlog

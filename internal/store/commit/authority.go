@@ -11,35 +11,35 @@ import (
 // takes no locks, so locks from before the change protect nothing.
 var ErrAuthorityChanged = errors.New("a cutover or rollback has moved the writes of the database")
 
-// GatePeriod is the part of an epoch between two submitted changes of the Gate. It is safe for concurrent use.
-type GatePeriod struct {
-	gate logentry.Gate
+// AccessPeriod is the part of an epoch between two submitted changes of the Gate. It is safe for concurrent use.
+type AccessPeriod struct {
+	accessPolicy logentry.AccessPolicy
 	// next is set before ended is closed.
-	next  *GatePeriod
+	next  *AccessPeriod
 	ended chan struct{}
 }
 
-// GatePeriod returns the current period. It is never older than the Gate of an earlier result of State.
-func (e *Epoch) GatePeriod() *GatePeriod { return e.gatePeriod.Load() }
+// AccessPeriod returns the current period. It is never older than the Gate of an earlier result of State.
+func (e *Epoch) AccessPeriod() *AccessPeriod { return e.accessPeriod.Load() }
 
-// startGatePeriod requires e.mutex once the epoch is in use.
-func (e *Epoch) startGatePeriod(gate logentry.Gate) {
-	next := &GatePeriod{gate: gate, ended: make(chan struct{})}
-	if previous := e.gatePeriod.Swap(next); previous != nil {
+// startAccessPeriod requires e.mutex once the epoch is in use.
+func (e *Epoch) startAccessPeriod(accessPolicy logentry.AccessPolicy) {
+	next := &AccessPeriod{accessPolicy: accessPolicy, ended: make(chan struct{})}
+	if previous := e.accessPeriod.Swap(next); previous != nil {
 		previous.next = next
 		close(previous.ended)
 	}
 }
 
-// AcceptsUpstream reports whether the stream may write to database during p.
-func (p *GatePeriod) AcceptsUpstream(database string) bool {
-	return p.gate.GetMode(database).AcceptsUpstream()
+// AcceptsSource reports whether the stream may write to database during p.
+func (p *AccessPeriod) AcceptsSource(database string) bool {
+	return p.accessPolicy.GetMode(database).AcceptsSource()
 }
 
-// CheckAuthority returns ErrAuthorityChanged if AcceptsUpstream of any later period differs for database.
-func (p *GatePeriod) CheckAuthority(database string) error {
+// CheckAuthority returns ErrAuthorityChanged if AcceptsSource of any later period differs for database.
+func (p *AccessPeriod) CheckAuthority(database string) error {
 	for ; p.hasEnded(); p = p.next {
-		if p.AcceptsUpstream(database) != p.next.AcceptsUpstream(database) {
+		if p.AcceptsSource(database) != p.next.AcceptsSource(database) {
 			return ErrAuthorityChanged
 		}
 	}
@@ -47,17 +47,17 @@ func (p *GatePeriod) CheckAuthority(database string) error {
 }
 
 // HasAuthorityReturned reports whether, since p, a rollback has moved writes to the source, and they have moved back.
-func (p *GatePeriod) HasAuthorityReturned() bool {
+func (p *AccessPeriod) HasAuthorityReturned() bool {
 	for hasRolledBack := false; p.hasEnded(); p = p.next {
-		if hasRolledBack && p.next.gate.Mode == logentry.GateOpen {
+		if hasRolledBack && p.next.accessPolicy.Mode == logentry.AccessOpen {
 			return true
 		}
-		hasRolledBack = hasRolledBack || !p.gate.Mode.AcceptsUpstream() && p.next.gate.Mode == logentry.GateFollowing
+		hasRolledBack = hasRolledBack || !p.accessPolicy.Mode.AcceptsSource() && p.next.accessPolicy.Mode == logentry.AccessFollowing
 	}
 	return false
 }
 
-func (p *GatePeriod) hasEnded() bool {
+func (p *AccessPeriod) hasEnded() bool {
 	select {
 	case <-p.ended:
 		return true
@@ -83,7 +83,7 @@ func getPrecondition(ctx context.Context) func() error {
 
 // RunWithAuthority calls work with a context that ends, and refuses submissions, once the writes of one of databases move.
 func (e *Epoch) RunWithAuthority(ctx context.Context, databases []string, work func(context.Context) error) error {
-	first := e.GatePeriod()
+	first := e.AccessPeriod()
 	check := func() (err error) {
 		for i := 0; i < len(databases) && err == nil; i++ {
 			err = first.CheckAuthority(databases[i])

@@ -51,8 +51,8 @@ func (s *rowStore) getRow(id int) rowcodec.Row {
 	return rowcodec.Row{encodeInteger(id), encodeInteger(int(hash % uint64(len(s.versions)))), s.text[start : start+s.rowSize]}
 }
 
-// chooseRow sends half of the traffic to 1% of the rows, which are spread over the table.
-func (s *rowStore) chooseRow() int {
+// selectRow sends half of the traffic to 1% of the rows, which are spread over the table.
+func (s *rowStore) selectRow() int {
 	id := s.random.IntN(len(s.versions))
 	if s.random.IntN(2) == 0 {
 		id -= id % 100
@@ -78,8 +78,8 @@ func loadRowStore(b *testing.B, rowSize, rowCount int) *rowStore {
 	}
 	s.epoch = s.WaitForEpoch(b)
 	require.NoError(b, s.epoch.Commit(b.Context(), &logentry.Transaction{
-		Gate:    &logentry.Gate{Mode: logentry.GateFollowing},
-		Catalog: &catalog.Change{PutDatabases: []*catalog.Database{{Name: "d"}}, PutTables: []*catalog.Table{s.table}},
+		AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing},
+		Catalog:      &catalog.Change{PutDatabases: []*catalog.Database{{Name: "d"}}, PutTables: []*catalog.Table{s.table}},
 	}))
 	// As in a load, each chunk has a file of rows and a file of index entries.
 	for first, chunkRowCount := 0, 32<<20/rowSize; first < rowCount; first += chunkRowCount {
@@ -110,9 +110,9 @@ func (s *rowStore) updateRows(b *testing.B, updateCount int) {
 		return buffer[start:]
 	}
 	for number := uint64(1); updateCount > 0; number++ {
-		transaction = logentry.Transaction{Origin: logentry.OriginUpstream, GTIDs: gtid.NewSet(gtid.GTID{Number: number}), Rows: transaction.Rows[:0]}
+		transaction = logentry.Transaction{Origin: logentry.OriginSource, GTIDs: gtid.NewSet(gtid.GTID{Number: number}), Rows: transaction.Rows[:0]}
 		for buffer = buffer[:0]; len(buffer) < 4<<20 && updateCount > 0; updateCount-- {
-			id := s.chooseRow()
+			id := s.selectRow()
 			before := s.getRow(id)
 			s.versions[id]++
 			transaction.Rows = append(transaction.Rows, logentry.RowChange{
@@ -165,7 +165,7 @@ func (s *rowStore) waitForCompactions(b *testing.B) {
 func (s *rowStore) readRows(b *testing.B, readCount int) {
 	var key, actual, expected []byte
 	for range readCount {
-		row := s.getRow(s.chooseRow())
+		row := s.getRow(s.selectRow())
 		key, expected = rowcodec.AppendPrimaryKey(key[:0], s.table, row), rowcodec.AppendRow(expected[:0], s.table, row)
 		view := s.Machine.View()
 		actual, _, _ = view.Get(actual[:0], key)

@@ -47,15 +47,15 @@ func (e *Epoch) CheckSpace(isGrowth bool, byteCount int64) error {
 // reserveSpace adds byteCount to Pipeline.reservedBytes, or returns the error of CheckSpace. It waits while the change
 // fits only without the other reservations.
 func (e *Epoch) reserveSpace(ctx context.Context, isGrowth bool, byteCount int64) error {
-	var refusal error
+	var rejection error
 	err := e.waitUntil(ctx, func() bool {
 		reservedBytes := e.pipeline.reservedBytes.Load()
-		if refusal = e.CheckSpace(isGrowth, reservedBytes+byteCount); refusal != nil {
+		if rejection = e.CheckSpace(isGrowth, reservedBytes+byteCount); rejection != nil {
 			return reservedBytes == 0
 		}
 		return e.pipeline.reservedBytes.CompareAndSwap(reservedBytes, reservedBytes+byteCount)
 	})
-	return cmp.Or(err, refusal)
+	return cmp.Or(err, rejection)
 }
 
 // releaseSpaceAfter ends a reservation once its transaction is applied and measured. future is nil if it was not submitted.

@@ -47,10 +47,10 @@ func TestLowDiskSpaceRefusesClientsAndDelaysTheMigration(t *testing.T) {
 	require.True(t, space.isSufficient.Load())
 }
 
-// limitedSpace has spareBytes for changes, and sends each size that it refuses to refusedSizes if that has capacity.
+// limitedSpace has spareBytes for changes, and sends each size that it refuses to rejectedSizes if that has capacity.
 type limitedSpace struct {
-	spareBytes   atomic.Int64
-	refusedSizes chan int64
+	spareBytes    atomic.Int64
+	rejectedSizes chan int64
 }
 
 func (s *limitedSpace) CheckDeletion(byteCount int64) error { return s.CheckGrowth(byteCount) }
@@ -60,7 +60,7 @@ func (s *limitedSpace) CheckGrowth(byteCount int64) error {
 		return nil
 	}
 	select {
-	case s.refusedSizes <- byteCount:
+	case s.rejectedSizes <- byteCount:
 	default:
 	}
 	return commit.ErrDiskFull
@@ -79,7 +79,7 @@ func TestConcurrentLargeTransactionsDoNotShareSpareSpace(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			node, space := committest.Start(t), &limitedSpace{refusedSizes: make(chan int64, 1)}
+			node, space := committest.Start(t), &limitedSpace{rejectedSizes: make(chan int64, 1)}
 			table, epoch := commitNumberedTables(t, node, 1), node.WaitForEpoch(t)
 			space.spareBytes.Store(spareBytes)
 			node.Pipeline.SetSpaceChecker(space)
@@ -99,7 +99,7 @@ func TestConcurrentLargeTransactionsDoNotShareSpareSpace(t *testing.T) {
 				select {
 				case err := <-secondResult:
 					t.Fatalf("the second transaction did not wait for the reservation of the first: %v", err)
-				case size := <-space.refusedSizes:
+				case size := <-space.rejectedSizes:
 					require.GreaterOrEqual(t, size, int64(2*rowSize))
 				}
 				if space.spareBytes.Store(test.remainingBytes); test.firstError != nil {

@@ -94,12 +94,12 @@ func (e *Epoch) replicateFile(ctx context.Context, admit admitFunc, written disk
 // waitForCompaction is the backpressure of ingestion, which Pebble never stalls. It applies here and
 // not in apply, where it would delay every later entry too. A compaction needs disk space, so an error of admit ends the wait.
 func (e *Epoch) waitForCompaction(ctx context.Context, admit admitFunc) error {
-	var refusal error
+	var rejection error
 	err := e.waitUntil(ctx, func() bool {
-		refusal = admit(ctx)
-		return refusal != nil || e.pipeline.machine.GetStatistics().ReadAmplification <= storage.MaxReadAmplification
+		rejection = admit(ctx)
+		return rejection != nil || e.pipeline.machine.GetStatistics().ReadAmplification <= storage.MaxReadAmplification
 	})
-	return cmp.Or(err, refusal)
+	return cmp.Or(err, rejection)
 }
 
 // ReplicateOutput completes the sstables of output and passes each to ReplicateFile. After an error none of them remains.

@@ -55,7 +55,7 @@ type overlayLayer struct {
 }
 
 func (o *overlay) addTransaction(future *Future, run pendingRun, header *logentry.Transaction) *overlay {
-	affectsAnyTable := header.Gate != nil || len(header.DeleteSpans)+len(header.Files) > 0 || header.Catalog != nil && len(header.Rows)+len(header.Writes) > 0
+	affectsAnyTable := header.AccessPolicy != nil || len(header.DeleteSpans)+len(header.Files) > 0 || header.Catalog != nil && len(header.Rows)+len(header.Writes) > 0
 	isOpaque := affectsAnyTable || header.Catalog != nil
 	if !isOpaque && len(run) == 0 {
 		return o
@@ -100,7 +100,7 @@ func (o *overlay) removeApplied(sequence, appliedIndex uint64) *overlay {
 }
 
 // Reader is a storage.Reader of the applied state together with the pending transactions, except
-// that the rows of OriginUpstream appear only once they are applied. It is not safe for concurrent
+// that the rows of OriginSource appear only once they are applied. It is not safe for concurrent
 // use.
 type Reader struct {
 	view       *statemachine.View
@@ -156,8 +156,8 @@ func (r *Reader) Dependency() *Future { return r.dependency }
 // Get implements storage.Reader.
 func (r *Reader) Get(dst, key []byte) ([]byte, bool, error) {
 	for _, layer := range slices.Backward(r.overlay.layers) {
-		if position, found := layer.run.findKey(key); found {
-			write := layer.run[position]
+		if index, found := layer.run.findKey(key); found {
+			write := layer.run[index]
 			if write.future.sequence <= r.overlay.appliedSequence {
 				break
 			}
@@ -201,17 +201,17 @@ func (r *Reader) openIterator(lower, upper []byte, reverse bool) (storage.Iterat
 
 // runCursor is the storage.Changes of a run. It skips applied writes, which the view has.
 type runCursor struct {
-	reader   *Reader
-	run      pendingRun
-	reverse  bool
-	position int
+	reader  *Reader
+	run     pendingRun
+	reverse bool
+	index   int
 }
 
 func (c *runCursor) Seek(key []byte) ([]byte, bool) {
-	if c.position, _ = c.run.findKey(key); c.reverse && key == nil {
-		c.position = len(c.run)
+	if c.index, _ = c.run.findKey(key); c.reverse && key == nil {
+		c.index = len(c.run)
 	} else if !c.reverse {
-		c.position--
+		c.index--
 	}
 	return c.Next()
 }
@@ -219,21 +219,21 @@ func (c *runCursor) Seek(key []byte) ([]byte, bool) {
 func (c *runCursor) Next() ([]byte, bool) {
 	for {
 		if c.reverse {
-			c.position--
+			c.index--
 		} else {
-			c.position++
+			c.index++
 		}
-		if c.position < 0 || c.position >= len(c.run) {
+		if c.index < 0 || c.index >= len(c.run) {
 			return nil, false
 		}
-		if write := c.run[c.position]; write.future.sequence > c.reader.overlay.appliedSequence {
+		if write := c.run[c.index]; write.future.sequence > c.reader.overlay.appliedSequence {
 			return write.Key, true
 		}
 	}
 }
 
 func (c *runCursor) Read() (value []byte, isDeleted bool) {
-	write := c.run[c.position]
+	write := c.run[c.index]
 	c.reader.dependency = SelectLater(c.reader.dependency, write.future)
 	return write.Value, write.Delete
 }

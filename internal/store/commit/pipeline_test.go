@@ -300,18 +300,18 @@ func TestRowsGiveTheSameIndexEntriesAndCounterForEveryOrigin(t *testing.T) {
 		Primary: &catalog.Index{ID: 2, Unique: true, Parts: []catalog.IndexPart{{Column: 0}}},
 		Indexes: []*catalog.Index{{ID: 3, Parts: []catalog.IndexPart{{Column: 1}}}},
 	}
-	for _, origin := range []logentry.Origin{logentry.OriginInternal, logentry.OriginClient, logentry.OriginUpstream} {
+	for _, origin := range []logentry.Origin{logentry.OriginInternal, logentry.OriginClient, logentry.OriginSource} {
 		node := committest.Start(t)
 		epoch, random := node.WaitForEpoch(t), rand.New(rand.NewPCG(2, 2))
 		submit(t, epoch, &logentry.Transaction{
-			Gate:    &logentry.Gate{Mode: logentry.GateFollowing, Databases: []string{"other"}},
-			Catalog: &catalog.Change{PutDatabases: []*catalog.Database{{Name: "d"}}, PutTables: []*catalog.Table{table}},
+			AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing, Databases: []string{"other"}},
+			Catalog:      &catalog.Change{PutDatabases: []*catalog.Database{{Name: "d"}}, PutTables: []*catalog.Table{table}},
 		})
 		model, watchedCount, changeCount, largestID := map[string]rowcodec.Row{}, 0, 0, 0
 		epoch.WatchTable(table.ID, func([]byte) { watchedCount++ })
 		for number, rowCount := range []int{1, 50, 5000, 3} {
 			transaction := &logentry.Transaction{Origin: origin}
-			if origin == logentry.OriginUpstream {
+			if origin == logentry.OriginSource {
 				transaction.GTIDs = gtid.NewSet(gtid.GTID{Number: uint64(number + 1)})
 			}
 			for range rowCount {

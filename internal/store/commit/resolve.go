@@ -95,7 +95,7 @@ func (e *Epoch) resolveTransaction(basis *statemachine.State, t *logentry.Transa
 		}
 	}
 	resolved.body = logentry.AppendBody(make([]byte, 0, logentry.EstimateBodySize(loggedRows, loggedWrites)), loggedRows, loggedWrites)
-	if t.Origin != logentry.OriginUpstream {
+	if t.Origin != logentry.OriginSource {
 		resolved.writes = writes
 	}
 	return resolved, nil

@@ -17,7 +17,7 @@ func sortWrites(writes []logentry.Write) []logentry.Write {
 	// Comparing the first 16 bytes as integers decides most pairs without following a pointer.
 	type sortItem struct {
 		high, low uint64
-		position  int
+		index     int
 	}
 	items := make([]sortItem, len(writes))
 	for i := range writes {
@@ -32,11 +32,11 @@ func sortWrites(writes []logentry.Write) []logentry.Write {
 		if a.low != b.low {
 			return cmp.Compare(a.low, b.low)
 		}
-		return cmp.Or(bytes.Compare(writes[a.position].Key, writes[b.position].Key), a.position-b.position)
+		return cmp.Or(bytes.Compare(writes[a.index].Key, writes[b.index].Key), a.index-b.index)
 	})
 	sorted := make([]logentry.Write, 0, len(writes))
 	for i, item := range items {
-		write := writes[item.position]
+		write := writes[item.index]
 		if i > 0 && item.low == items[i-1].low && bytes.Equal(write.Key, sorted[len(sorted)-1].Key) {
 			sorted = sorted[:len(sorted)-1]
 		}

@@ -21,8 +21,8 @@ type BinlogDetails struct {
 	InvokerUser, InvokerHost string
 	// NamesDatabase tells that Statement.Database is the database that the statement creates, alters or drops.
 	NamesDatabase bool
-	// FollowsUpstream marks an empty transaction before which the binlog lacks transactions of the source.
-	FollowsUpstream bool
+	// FollowsSource marks an empty transaction before which the binlog lacks transactions of the source.
+	FollowsSource bool
 	// LogsAllRowIDs gives the updates and deletes of a table without a key their hidden row IDs. It needs FeatureAllRowIDs.
 	LogsAllRowIDs bool
 }
@@ -102,7 +102,7 @@ const (
 func appendBinlogDetails(dst []byte, details *BinlogDetails) []byte {
 	dst = binary.AppendUvarint(dst, details.GTIDCount)
 	dst = binary.AppendUvarint(dst, selectFlag(details.NamesDatabase, namesDatabase)|selectFlag(details.LogsAllRowIDs, logsAllRowIDs))
-	dst = binary.AppendUvarint(dst, selectFlag(details.FollowsUpstream, 1))
+	dst = binary.AppendUvarint(dst, selectFlag(details.FollowsSource, 1))
 	dst = binary.AppendUvarint(dst, selectFlag(!details.StatementTime.IsZero(), uint64(details.StatementTime.UnixMicro())))
 	dst = appendBytes(appendBytes(dst, details.InvokerUser), details.InvokerHost)
 	return appendList(dst, details.Settings, func(dst []byte, settings RowSettings) []byte {
@@ -112,7 +112,7 @@ func appendBinlogDetails(dst []byte, details *BinlogDetails) []byte {
 
 func (d *Decoder) readBinlogDetails() *BinlogDetails {
 	gtidCount, flags := d.readNumber(), d.readNumber()
-	details := &BinlogDetails{GTIDCount: gtidCount, NamesDatabase: flags&namesDatabase != 0, LogsAllRowIDs: flags&logsAllRowIDs != 0, FollowsUpstream: d.readNumber() != 0}
+	details := &BinlogDetails{GTIDCount: gtidCount, NamesDatabase: flags&namesDatabase != 0, LogsAllRowIDs: flags&logsAllRowIDs != 0, FollowsSource: d.readNumber() != 0}
 	if microseconds := d.readNumber(); microseconds != 0 {
 		details.StatementTime = time.UnixMicro(int64(microseconds))
 	}

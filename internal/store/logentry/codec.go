@@ -34,12 +34,12 @@ var ErrMalformed = errors.New("malformed log entry")
 const (
 	hasGTIDs = 1 << iota
 	hasResetGTIDs
-	hasUpstreamCondition
+	hasSourceCondition
 	hasCatalogCondition
 	hasNoTablesCondition
 	hasCatalog
 	hasStatement
-	hasGate
+	hasAccessPolicy
 	hasIdentity
 	hasHashRequest
 	hasRowFiles
@@ -57,12 +57,12 @@ func selectFlag(condition bool, flag uint64) uint64 {
 func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 	flags := selectFlag(!t.GTIDs.IsEmpty(), hasGTIDs) |
 		selectFlag(t.ResetGTIDs != nil, hasResetGTIDs) |
-		selectFlag(t.Conditions.UpstreamGTIDs != nil, hasUpstreamCondition) |
+		selectFlag(t.Conditions.SourceGTIDs != nil, hasSourceCondition) |
 		selectFlag(t.Conditions.CatalogVersion != nil, hasCatalogCondition) |
 		selectFlag(t.Conditions.NoTables, hasNoTablesCondition) |
 		selectFlag(t.Catalog != nil, hasCatalog) |
 		selectFlag(t.Statement != nil, hasStatement) |
-		selectFlag(t.Gate != nil, hasGate) |
+		selectFlag(t.AccessPolicy != nil, hasAccessPolicy) |
 		selectFlag(t.Identity != nil, hasIdentity) |
 		selectFlag(t.RequestHash, hasHashRequest) |
 		selectFlag(t.RowFiles != nil, hasRowFiles) |
@@ -76,8 +76,8 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 	if t.ResetGTIDs != nil {
 		dst = appendBytes(dst, t.ResetGTIDs.AppendBinary(nil))
 	}
-	if t.Conditions.UpstreamGTIDs != nil {
-		dst = appendBytes(dst, t.Conditions.UpstreamGTIDs.AppendBinary(nil))
+	if t.Conditions.SourceGTIDs != nil {
+		dst = appendBytes(dst, t.Conditions.SourceGTIDs.AppendBinary(nil))
 	}
 	if t.Conditions.CatalogVersion != nil {
 		dst = binary.AppendUvarint(dst, *t.Conditions.CatalogVersion)
@@ -100,9 +100,9 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		dst = binary.AppendUvarint(dst, uint64(s.AutoIncrementIncrement))
 		dst = binary.AppendUvarint(dst, uint64(s.AutoIncrementOffset))
 	}
-	if t.Gate != nil {
-		dst = binary.AppendUvarint(dst, uint64(t.Gate.Mode))
-		dst = appendList(dst, t.Gate.Databases, appendBytes)
+	if t.AccessPolicy != nil {
+		dst = binary.AppendUvarint(dst, uint64(t.AccessPolicy.Mode))
+		dst = appendList(dst, t.AccessPolicy.Databases, appendBytes)
 	}
 	if t.Identity != nil {
 		dst = appendBytes(appendBytes(dst, t.Identity.ClusterID), t.Identity.ServerUUID[:])

@@ -21,7 +21,7 @@ func newFullTransaction(t testing.TB) *logentry.Transaction {
 		Origin: logentry.OriginClient, GTIDs: set, ResetGTIDs: &set, CommitTime: time.UnixMicro(1700000000123456),
 		Conditions: logentry.Conditions{
 			Records:  []logentry.RecordWrite{{Name: "absent"}, {Name: "empty", Value: []byte{}}},
-			NoTables: true, UpstreamGTIDs: &set, CatalogVersion: new(uint64(7)),
+			NoTables: true, SourceGTIDs: &set, CatalogVersion: new(uint64(7)),
 		},
 		Catalog: &catalog.Change{BaseVersion: 7, DropTables: []uint32{3}},
 		Statement: &logentry.Statement{
@@ -34,14 +34,14 @@ func newFullTransaction(t testing.TB) *logentry.Transaction {
 			{TableID: 1 << 31, Key: []byte("b"), After: []byte("new")},
 			{TableID: 2, Key: []byte("c"), Before: []byte("old"), After: []byte("new")},
 		},
-		Writes:      []logentry.Write{{Key: []byte("k"), Value: []byte{}}, {Key: []byte("l"), Delete: true}},
-		DeleteSpans: []logentry.Span{{Start: []byte("m"), End: []byte("n")}},
-		Files:       []logentry.FileReference{{ID: "f", Size: 10, Checksum: 1 << 63}},
-		Counters:    []logentry.CounterAdvance{{ID: 4, Value: 1 << 63}},
-		Records:     []logentry.RecordWrite{{Name: "r", Value: []byte("v")}},
-		Gate:        &logentry.Gate{Mode: logentry.GateFrozen, Databases: []string{"a", "b"}},
-		Identity:    &logentry.Identity{ClusterID: "c", ServerUUID: [16]byte{1, 2}},
-		RequestHash: true,
+		Writes:       []logentry.Write{{Key: []byte("k"), Value: []byte{}}, {Key: []byte("l"), Delete: true}},
+		DeleteSpans:  []logentry.Span{{Start: []byte("m"), End: []byte("n")}},
+		Files:        []logentry.FileReference{{ID: "f", Size: 10, Checksum: 1 << 63}},
+		Counters:     []logentry.CounterAdvance{{ID: 4, Value: 1 << 63}},
+		Records:      []logentry.RecordWrite{{Name: "r", Value: []byte("v")}},
+		AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFrozen, Databases: []string{"a", "b"}},
+		Identity:     &logentry.Identity{ClusterID: "c", ServerUUID: [16]byte{1, 2}},
+		RequestHash:  true,
 	}
 }
 

@@ -80,8 +80,8 @@ func (d *Decoder) readHeader(t *Transaction) {
 	if flags&hasResetGTIDs != 0 {
 		t.ResetGTIDs = d.readGTIDSet()
 	}
-	if flags&hasUpstreamCondition != 0 {
-		t.Conditions.UpstreamGTIDs = d.readGTIDSet()
+	if flags&hasSourceCondition != 0 {
+		t.Conditions.SourceGTIDs = d.readGTIDSet()
 	}
 	if flags&hasCatalogCondition != 0 {
 		t.Conditions.CatalogVersion = new(d.readNumber())
@@ -100,10 +100,10 @@ func (d *Decoder) readHeader(t *Transaction) {
 			AutoIncrementIncrement: uint16(d.readNumber()), AutoIncrementOffset: uint16(d.readNumber()),
 		}
 	}
-	if flags&hasGate != 0 {
-		t.Gate = &Gate{Mode: GateMode(d.readNumber())}
+	if flags&hasAccessPolicy != 0 {
+		t.AccessPolicy = &AccessPolicy{Mode: AccessMode(d.readNumber())}
 		for range d.readCount() {
-			t.Gate.Databases = append(t.Gate.Databases, string(d.readBytes()))
+			t.AccessPolicy.Databases = append(t.AccessPolicy.Databases, string(d.readBytes()))
 		}
 	}
 	if flags&hasIdentity != 0 {

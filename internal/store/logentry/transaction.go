@@ -17,8 +17,8 @@ const (
 	OriginInternal Origin = iota
 	// OriginClient gets the cluster's next GTID and goes to the binlog.
 	OriginClient
-	// OriginUpstream carries transactions of the source, identified by Transaction.GTIDs.
-	OriginUpstream
+	// OriginSource carries transactions of the source, identified by Transaction.GTIDs.
+	OriginSource
 )
 
 // Transaction is one atomic change of the replicated state. Its parts take effect in the order
@@ -53,9 +53,9 @@ type Transaction struct {
 	// RowFiles is set if the transaction is a client's and its rows are in files instead of in Rows.
 	RowFiles *RowFiles
 
-	Counters []CounterAdvance
-	Records  []RecordWrite
-	Gate     *Gate
+	Counters     []CounterAdvance
+	Records      []RecordWrite
+	AccessPolicy *AccessPolicy
 
 	// Identity takes effect unless the state already has one with the same ClusterID.
 	Identity *Identity
@@ -165,7 +165,7 @@ type Conditions struct {
 	Records []RecordWrite
 	// NoTables requires a catalog without tables.
 	NoTables bool
-	// UpstreamGTIDs must equal the stored upstream set.
-	UpstreamGTIDs  *gtid.Set
+	// SourceGTIDs must equal the stored upstream set.
+	SourceGTIDs    *gtid.Set
 	CatalogVersion *uint64
 }

@@ -127,10 +127,10 @@ func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) 
 			}
 			t.RowFiles.VisitRows = a.newRowSource(entry.FilePaths[len(t.Files)-t.RowFiles.FileCount:])
 		}
-		after, refusal := a.state.Advance(t)
-		if refusal != nil {
+		after, rejection := a.state.Advance(t)
+		if rejection != nil {
 			a.machine.rejectedCount.Add(1)
-			a.machine.options.Logger.Warn("skipped a refused transaction", "index", entry.Index, "reason", refusal)
+			a.machine.options.Logger.Warn("skipped a refused transaction", "index", entry.Index, "reason", rejection)
 			continue
 		}
 		if err := a.addTransaction(t, after, entry.Data[0]); err != nil {

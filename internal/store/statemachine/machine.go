@@ -143,11 +143,11 @@ func (m *Machine) reportFailure(err error) error {
 		if m.Err() != nil {
 			return
 		}
-		remedy := "check the free disk space, the limit on open files and the disk"
+		hint := "check the free disk space, the limit on open files and the disk"
 		if storage.IsCorruption(err) {
-			remedy, err = "its data is corrupt", m.options.OnCorruption(err)
+			hint, err = "its data is corrupt", m.options.OnCorruption(err)
 		}
-		m.stop(fmt.Errorf("storage in %s failed, so this node stops; %s: %w", m.directory, remedy, err))
+		m.stop(fmt.Errorf("storage in %s failed, so this node stops; %s: %w", m.directory, hint, err))
 		m.options.Logger.Error("storage failed", "directory", m.directory, "error", err)
 		m.options.OnFailure(m.Err())
 	})

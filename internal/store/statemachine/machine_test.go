@@ -28,7 +28,7 @@ func TestStateSurvivesRestart(t *testing.T) {
 	defer view.Close()
 	require.Equal(t, expected.AppliedIndex, view.AppliedIndex)
 	require.Equal(t, expected.Identity, view.Identity)
-	require.Equal(t, expected.Gate, view.Gate)
+	require.Equal(t, expected.AccessPolicy, view.AccessPolicy)
 	require.Equal(t, expected.Configuration, view.Configuration)
 	require.Equal(t, expected.ExecutedGTIDSet().String(), view.ExecutedGTIDSet().String())
 	require.Equal(t, maps.Collect(expected.ScanRecords("")), maps.Collect(view.ScanRecords("")))
@@ -50,26 +50,26 @@ func TestStateSurvivesRestart(t *testing.T) {
 func TestRefusedTransactionChangesNothing(t *testing.T) {
 	s := newScript(t, 6, 4)
 	writes := []logentry.Write{{Key: getKey(7, 7), Value: []byte("v")}}
-	setGate := func(mode logentry.GateMode, databases ...string) *logentry.Transaction {
-		return &logentry.Transaction{Gate: &logentry.Gate{Mode: mode, Databases: databases}}
+	setAccessPolicy := func(mode logentry.AccessMode, databases ...string) *logentry.Transaction {
+		return &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: mode, Databases: databases}}
 	}
 	clientRow := logentry.Transaction{Origin: logentry.OriginClient, Rows: []logentry.RowChange{{TableID: 1, Key: getKey(7, 7), After: []byte("v")}}}
 	for name, c := range map[string]struct {
 		preparation *logentry.Transaction
-		refused     logentry.Transaction
+		rejected    logentry.Transaction
 		expected    error
 	}{
-		"duplicate GTID":            {nil, logentry.Transaction{Origin: logentry.OriginUpstream, GTIDs: newGTIDSet(2).Union(newGTIDSet(50))}, statemachine.ErrDuplicateGTID},
-		"upstream after cutover":    {setGate(logentry.GateOpen), logentry.Transaction{Origin: logentry.OriginUpstream, GTIDs: newGTIDSet(50)}, statemachine.ErrUpstreamRefused},
+		"duplicate GTID":            {nil, logentry.Transaction{Origin: logentry.OriginSource, GTIDs: newGTIDSet(2).Union(newGTIDSet(50))}, statemachine.ErrDuplicateGTID},
+		"upstream after cutover":    {setAccessPolicy(logentry.AccessOpen), logentry.Transaction{Origin: logentry.OriginSource, GTIDs: newGTIDSet(50)}, statemachine.ErrSourceRejected},
 		"not empty":                 {nil, logentry.Transaction{Conditions: logentry.Conditions{NoTables: true}}, statemachine.ErrNotEmpty},
 		"record present":            {nil, logentry.Transaction{Conditions: logentry.Conditions{Records: []logentry.RecordWrite{{Name: "1"}}}}, statemachine.ErrConditionFailed},
-		"other load position":       {nil, logentry.Transaction{Conditions: logentry.Conditions{UpstreamGTIDs: new(newGTIDSet(1))}}, statemachine.ErrConditionFailed},
+		"other load position":       {nil, logentry.Transaction{Conditions: logentry.Conditions{SourceGTIDs: new(newGTIDSet(1))}}, statemachine.ErrConditionFailed},
 		"outdated catalog change":   {nil, logentry.Transaction{Catalog: &catalog.Change{}}, catalog.ErrVersionMismatch},
-		"client row when following": {setGate(logentry.GateFollowing, "d"), clientRow, statemachine.GateError{Mode: logentry.GateFollowing}},
-		"client DDL when frozen": {setGate(logentry.GateFrozen, "d"), logentry.Transaction{
+		"client row when following": {setAccessPolicy(logentry.AccessFollowing, "d"), clientRow, statemachine.AccessPolicyError{Mode: logentry.AccessFollowing}},
+		"client DDL when frozen": {setAccessPolicy(logentry.AccessFrozen, "d"), logentry.Transaction{
 			Origin: logentry.OriginClient, Catalog: &catalog.Change{BaseVersion: 1, DropTables: []uint32{1}},
-		}, statemachine.GateError{Mode: logentry.GateFrozen}},
-		"account when read-only": {setGate(logentry.GateReadOnly), logentry.Transaction{Origin: logentry.OriginClient}, statemachine.GateError{Mode: logentry.GateReadOnly}},
+		}, statemachine.AccessPolicyError{Mode: logentry.AccessFrozen}},
+		"account when read-only": {setAccessPolicy(logentry.AccessReadOnly), logentry.Transaction{Origin: logentry.OriginClient}, statemachine.AccessPolicyError{Mode: logentry.AccessReadOnly}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var hashes []statemachine.Hash
@@ -81,11 +81,11 @@ func TestRefusedTransactionChangesNothing(t *testing.T) {
 					preparation = newEntry(t, 5, c.preparation)
 				}
 				require.NoError(t, machine.Apply([]logentry.Entry{preparation}))
-				c.refused.Writes, c.refused.Records = writes, []logentry.RecordWrite{{Name: "new", Value: []byte{}}}
-				_, err := machine.State().Advance(&c.refused)
+				c.rejected.Writes, c.rejected.Records = writes, []logentry.RecordWrite{{Name: "new", Value: []byte{}}}
+				_, err := machine.State().Advance(&c.rejected)
 				require.ErrorIs(t, err, c.expected)
 				if isProposed {
-					last = newEntry(t, 6, &c.refused)
+					last = newEntry(t, 6, &c.rejected)
 				}
 				require.NoError(t, machine.Apply([]logentry.Entry{last}))
 				hashes = append(hashes, computeHash(t, machine))
@@ -119,13 +119,13 @@ func TestAppliedSetIsEmptyDuringLoadAndNewIdentityKeepsOwnGTIDs(t *testing.T) {
 	client := &logentry.Transaction{Origin: logentry.OriginClient}
 	require.NoError(t, machine.Apply([]logentry.Entry{newEntry(t, 1,
 		identify("a", 1), client, identify("a", 2), client, identify("b", 3), client,
-		&logentry.Transaction{Gate: &logentry.Gate{Mode: logentry.GateLoading}, ResetGTIDs: new(newGTIDSet(4))},
+		&logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessLoading}, ResetGTIDs: new(newGTIDSet(4))},
 	)}))
 	require.NoError(t, machine.Close())
 	machine = openMachine(t, fs, statemachine.Options{})
 	defer machine.Close()
 	require.Equal(t, "01000000-0000-0000-0000-000000000000:1-2,03000000-0000-0000-0000-000000000000:1", machine.State().ExecutedGTIDSet().String())
-	require.True(t, machine.State().UpstreamGTIDSet().Equal(newGTIDSet(4)))
+	require.True(t, machine.State().SourceGTIDSet().Equal(newGTIDSet(4)))
 }
 
 func TestHashIsTakenAtTheRequestingEntryWhateverTheBatching(t *testing.T) {

@@ -27,9 +27,9 @@ const (
 	positionKey      = "\x01position"
 	configurationKey = "\x01configuration"
 	catalogKey       = "\x01catalog"
-	gateKey          = "\x01gate"
+	accessPolicyKey  = "\x01gate"
 	identityKey      = "\x01identity"
-	upstreamKey      = "\x01upstream"
+	sourceKey        = "\x01upstream"
 	recordPrefix     = "\x02"
 	counterPrefix    = "\x03"
 )
@@ -77,10 +77,10 @@ func (m metadataChanges) addTransaction(t *logentry.Transaction, after *State, r
 		m[string(getCounterKey(id))] = nil
 	}
 	if t.ResetGTIDs != nil || !t.GTIDs.IsEmpty() {
-		m[upstreamKey] = after.upstream.AppendBinary(nil)
+		m[sourceKey] = after.sourceGTIDSet.AppendBinary(nil)
 	}
-	if t.Gate != nil {
-		if m[gateKey], err = json.Marshal(after.Gate); err != nil {
+	if t.AccessPolicy != nil {
+		if m[accessPolicyKey], err = json.Marshal(after.AccessPolicy); err != nil {
 			return err
 		}
 	}
@@ -149,14 +149,14 @@ func (s *State) loadKey(key string, value []byte) (err error) {
 		s.Configuration = value
 	case catalogKey:
 		s.Catalog, err = catalog.DecodeCatalog(value)
-	case gateKey:
-		err = json.Unmarshal(value, &s.Gate)
+	case accessPolicyKey:
+		err = json.Unmarshal(value, &s.AccessPolicy)
 	case identityKey:
 		var stored storedIdentity
 		err = json.Unmarshal(value, &stored)
 		s.Identity, s.formerGTIDs = stored.Identity, stored.FormerGTIDs
-	case upstreamKey:
-		s.upstream, err = gtid.DecodeBinary(value)
+	case sourceKey:
+		s.sourceGTIDSet, err = gtid.DecodeBinary(value)
 	default:
 		if strings.HasPrefix(key, catalogChangePrefix) {
 			return s.loadCatalogChange(value)

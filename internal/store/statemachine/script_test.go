@@ -98,9 +98,9 @@ func newScript(t testing.TB, seed uint64, entryCount int) *script {
 			Indexes: []*catalog.Index{{ID: 2, Kind: catalog.IndexRowHash}}, Columns: []catalog.Column{{Name: "c", Type: catalog.Type{Kind: catalog.KindInt}}}}}
 	}
 	add(&logentry.Transaction{
-		Identity: &logentry.Identity{ClusterID: "cluster", ServerUUID: [16]byte{1}},
-		Gate:     &logentry.Gate{Mode: logentry.GateFollowing, Databases: []string{"source"}},
-		Catalog:  &catalog.Change{PutDatabases: []*catalog.Database{{Name: "d"}}, PutTables: newTable(100)},
+		Identity:     &logentry.Identity{ClusterID: "cluster", ServerUUID: [16]byte{1}},
+		AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing, Databases: []string{"source"}},
+		Catalog:      &catalog.Change{PutDatabases: []*catalog.Database{{Name: "d"}}, PutTables: newTable(100)},
 	})
 	primaryID, catalogVersion := uint32(100), uint64(1)
 	for len(s.entries) < entryCount {
@@ -109,8 +109,8 @@ func newScript(t testing.TB, seed uint64, entryCount int) *script {
 		for i := range value {
 			value[i] = byte(random.Uint32())
 		}
-		upstream := &logentry.Transaction{
-			Origin: logentry.OriginUpstream, GTIDs: newGTIDSet(number),
+		sourceGTIDSet := &logentry.Transaction{
+			Origin: logentry.OriginSource, GTIDs: newGTIDSet(number),
 			Counters: []logentry.CounterAdvance{{ID: primaryID, Value: number}},
 			Records:  []logentry.RecordWrite{{Name: fmt.Sprint(number % 5), Value: fmt.Append(nil, number)}, {Name: fmt.Sprint((number + 2) % 5)}},
 		}
@@ -122,12 +122,12 @@ func newScript(t testing.TB, seed uint64, entryCount int) *script {
 		switch number % 14 {
 		case 3:
 			// This file overlaps nothing in the memtable.
-			upstream.Files = []logentry.FileReference{s.writeFile(t, uint32(1000+number), random)}
-			add(upstream)
+			sourceGTIDSet.Files = []logentry.FileReference{s.writeFile(t, uint32(1000+number), random)}
+			add(sourceGTIDSet)
 		case 4:
-			upstream.Files = []logentry.FileReference{s.writeFile(t, 2, random), s.writeFile(t, primaryID, random)}
-			upstream.DeleteSpans = []logentry.Span{{Start: getKey(3, 0), End: getKey(3, 50)}}
-			add(upstream)
+			sourceGTIDSet.Files = []logentry.FileReference{s.writeFile(t, 2, random), s.writeFile(t, primaryID, random)}
+			sourceGTIDSet.DeleteSpans = []logentry.Span{{Start: getKey(3, 0), End: getKey(3, 50)}}
+			add(sourceGTIDSet)
 		case 6:
 			truncate(client)
 			client.Files = []logentry.FileReference{s.writeFile(t, primaryID, random)}
@@ -135,14 +135,14 @@ func newScript(t testing.TB, seed uint64, entryCount int) *script {
 		case 8:
 			s.entries = append(s.entries, logentry.Entry{Index: number + 1, Term: 1, Configuration: fmt.Append(nil, number)})
 		case 12:
-			truncate(upstream)
-			add(upstream)
+			truncate(sourceGTIDSet)
+			add(sourceGTIDSet)
 		default:
 			for range 4 {
-				upstream.Writes = append(upstream.Writes, logentry.Write{Key: getKey(3, random.IntN(100)), Value: value, Delete: random.IntN(4) == 0})
+				sourceGTIDSet.Writes = append(sourceGTIDSet.Writes, logentry.Write{Key: getKey(3, random.IntN(100)), Value: value, Delete: random.IntN(4) == 0})
 				client.Rows = append(client.Rows, logentry.RowChange{TableID: 1, Key: getKey(primaryID, random.IntN(100)), After: value[:random.IntN(len(value))+1]})
 			}
-			add(upstream, client)
+			add(sourceGTIDSet, client)
 		}
 	}
 

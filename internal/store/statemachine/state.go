@@ -13,7 +13,7 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// The reasons for which State.Advance refuses a transaction, besides GateError.
+// The reasons for which State.Advance refuses a transaction, besides AccessPolicyError.
 var (
 	// ErrConditionFailed means that one of Transaction.Conditions does not hold, or that
 	// Transaction.Catalog was planned against another catalog version.
@@ -22,16 +22,16 @@ var (
 	ErrNotEmpty = fmt.Errorf("%w: the cluster is not empty", ErrConditionFailed)
 	// ErrDuplicateGTID means that an upstream transaction was already applied.
 	ErrDuplicateGTID = errors.New("upstream transaction is already applied")
-	// ErrUpstreamRefused means that the Gate accepts no upstream transactions.
-	ErrUpstreamRefused = errors.New("the cluster does not accept upstream transactions")
+	// ErrSourceRejected means that the Gate accepts no upstream transactions.
+	ErrSourceRejected = errors.New("the cluster does not accept upstream transactions")
 	// ErrUnknownTable means that a row change names a table that is not in the catalog.
 	ErrUnknownTable = errors.New("table is not in the catalog")
 )
 
-// GateError means that the Gate refuses a client.
-type GateError struct{ Mode logentry.GateMode }
+// AccessPolicyError means that the Gate refuses a client.
+type AccessPolicyError struct{ Mode logentry.AccessMode }
 
-func (e GateError) Error() string { return "the cluster is in mode " + e.Mode.String() }
+func (e AccessPolicyError) Error() string { return "the cluster is in mode " + e.Mode.String() }
 
 // State is the replicated state other than rows and counters. It is immutable, and so is everything
 // that its methods return.
@@ -40,7 +40,7 @@ type State struct {
 	// Configuration is the last Entry.Configuration.
 	Configuration []byte
 	Catalog       *catalog.Catalog
-	Gate          logentry.Gate
+	AccessPolicy  logentry.AccessPolicy
 	// Identity is set by the first leader of a cluster, before any client transaction.
 	logentry.Identity
 	// ClientTransactionCount is the number of the cluster's last own GTID.
@@ -55,22 +55,22 @@ type State struct {
 	// catalogChangeCount is the number of stored changes after the stored catalog. Only apply maintains it.
 	catalogChangeCount int
 
-	upstream gtid.Set
+	sourceGTIDSet gtid.Set
 	// formerGTIDs are the own GTIDs of earlier identities.
 	formerGTIDs gtid.Set
 	// records share their unchanged nodes with other States.
 	records btree.Map[string, []byte]
 }
 
-// UpstreamGTIDSet returns the stored upstream set, which during a load is the load position.
-func (s *State) UpstreamGTIDSet() gtid.Set { return s.upstream.Clone() }
+// SourceGTIDSet returns the stored upstream set, which during a load is the load position.
+func (s *State) SourceGTIDSet() gtid.Set { return s.sourceGTIDSet.Clone() }
 
 // AppliedGTIDSet returns the upstream transactions whose rows are visible: none during a load.
 func (s *State) AppliedGTIDSet() gtid.Set {
-	if s.Gate.Mode == logentry.GateLoading {
+	if s.AccessPolicy.Mode == logentry.AccessLoading {
 		return gtid.Set{}
 	}
-	return s.upstream.Clone()
+	return s.sourceGTIDSet.Clone()
 }
 
 // ExecutedGTIDSet returns AppliedGTIDSet together with the cluster's own GTIDs.
@@ -98,17 +98,17 @@ func (s *State) Advance(t *logentry.Transaction) (*State, error) {
 		return nil, err
 	}
 	next := *s
-	if t.Origin == logentry.OriginUpstream && !s.Gate.Mode.AcceptsUpstream() {
-		return nil, fmt.Errorf("%w in mode %s", ErrUpstreamRefused, s.Gate.Mode)
+	if t.Origin == logentry.OriginSource && !s.AccessPolicy.Mode.AcceptsSource() {
+		return nil, fmt.Errorf("%w in mode %s", ErrSourceRejected, s.AccessPolicy.Mode)
 	}
 	if t.ResetGTIDs != nil {
-		next.upstream = t.ResetGTIDs.Clone()
+		next.sourceGTIDSet = t.ResetGTIDs.Clone()
 	}
 	if !t.GTIDs.IsEmpty() {
-		if next.upstream.Intersects(t.GTIDs) {
-			return nil, fmt.Errorf("%w: %s", ErrDuplicateGTID, next.upstream.Intersect(t.GTIDs))
+		if next.sourceGTIDSet.Intersects(t.GTIDs) {
+			return nil, fmt.Errorf("%w: %s", ErrDuplicateGTID, next.sourceGTIDSet.Intersect(t.GTIDs))
 		}
-		next.upstream = next.upstream.Union(t.GTIDs)
+		next.sourceGTIDSet = next.sourceGTIDSet.Union(t.GTIDs)
 	}
 	if t.Catalog != nil {
 		var err error
@@ -122,8 +122,8 @@ func (s *State) Advance(t *logentry.Transaction) (*State, error) {
 		}
 	}
 	next.ClientTransactionCount += t.CountGTIDs()
-	if t.Gate != nil {
-		next.Gate = logentry.Gate{Mode: t.Gate.Mode, Databases: slices.Clone(t.Gate.Databases)}
+	if t.AccessPolicy != nil {
+		next.AccessPolicy = logentry.AccessPolicy{Mode: t.AccessPolicy.Mode, Databases: slices.Clone(t.AccessPolicy.Databases)}
 	}
 	if t.Identity != nil && t.Identity.ClusterID != s.ClusterID {
 		next.Identity, next.formerGTIDs, next.ClientTransactionCount = *t.Identity, next.OwnGTIDSet(), 0
@@ -148,8 +148,8 @@ func (s *State) checkConditions(conditions logentry.Conditions) error {
 	if conditions.NoTables && s.Catalog.TableCount() > 0 {
 		return fmt.Errorf("%w: it has table %s", ErrNotEmpty, s.Catalog.AllTables()[0].QualifiedName())
 	}
-	if expected := conditions.UpstreamGTIDs; expected != nil && !expected.Equal(s.upstream) {
-		return fmt.Errorf("%w: upstream GTID set is %q, expected %q", ErrConditionFailed, s.upstream, expected)
+	if expected := conditions.SourceGTIDs; expected != nil && !expected.Equal(s.sourceGTIDSet) {
+		return fmt.Errorf("%w: upstream GTID set is %q, expected %q", ErrConditionFailed, s.sourceGTIDSet, expected)
 	}
 	if expected := conditions.CatalogVersion; expected != nil && *expected != s.Catalog.Version {
 		return fmt.Errorf("%w: %w: version is %d, expected %d", ErrConditionFailed, catalog.ErrVersionMismatch, s.Catalog.Version, *expected)
@@ -160,26 +160,26 @@ func (s *State) checkConditions(conditions logentry.Conditions) error {
 // checkClientWrite enforces the Gate. A transaction that touches no database, such as an account
 // statement, is refused only while the whole cluster is read-only.
 func (s *State) checkClientWrite(t *logentry.Transaction, after *catalog.Catalog) error {
-	gate := s.Gate
-	if gate.Mode == logentry.GateOpen {
+	accessPolicy := s.AccessPolicy
+	if accessPolicy.Mode == logentry.AccessOpen {
 		return nil
 	}
-	if gate.Mode == logentry.GateReadOnly && len(gate.Databases) == 0 {
-		return GateError{gate.Mode}
+	if accessPolicy.Mode == logentry.AccessReadOnly && len(accessPolicy.Databases) == 0 {
+		return AccessPolicyError{accessPolicy.Mode}
 	}
 	for id := range t.ScanTableIDs {
 		table := after.TableByID(id)
 		if table == nil {
 			return fmt.Errorf("%w: ID %d", ErrUnknownTable, id)
 		}
-		if gate.GetMode(table.Database) != logentry.GateOpen {
-			return GateError{gate.Mode}
+		if accessPolicy.GetMode(table.Database) != logentry.AccessOpen {
+			return AccessPolicyError{accessPolicy.Mode}
 		}
 	}
 	if t.Catalog != nil {
 		for _, database := range listChangedDatabases(s.Catalog, t.Catalog) {
-			if gate.GetMode(database) != logentry.GateOpen {
-				return GateError{gate.Mode}
+			if accessPolicy.GetMode(database) != logentry.AccessOpen {
+				return AccessPolicyError{accessPolicy.Mode}
 			}
 		}
 	}

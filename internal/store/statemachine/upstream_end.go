@@ -10,17 +10,17 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// upstreamEndRecordName holds the server UUID and the upstream GTID set at the time when the cluster last stopped following a source.
-const upstreamEndRecordName = "binlog_upstream_end"
+// sourceEndRecordName holds the server UUID and the upstream GTID set at the time when the cluster last stopped following a source.
+const sourceEndRecordName = "binlog_upstream_end"
 
-// NewUpstreamEndRecord returns the record for the transaction that stops following a source.
-func (s *State) NewUpstreamEndRecord() logentry.RecordWrite {
-	return logentry.RecordWrite{Name: upstreamEndRecordName, Value: s.upstream.AppendBinary(slices.Clone(s.ServerUUID[:]))}
+// NewSourceEndRecord returns the record for the transaction that stops following a source.
+func (s *State) NewSourceEndRecord() logentry.RecordWrite {
+	return logentry.RecordWrite{Name: sourceEndRecordName, Value: s.sourceGTIDSet.AppendBinary(slices.Clone(s.ServerUUID[:]))}
 }
 
-// GetLastUpstreamEnd returns the upstream set of the last NewUpstreamEndRecord under the current identity.
-func (s *State) GetLastUpstreamEnd() (_ gtid.Set, isRecorded bool) {
-	encoded, hasIdentity := bytes.CutPrefix(s.Record(upstreamEndRecordName), s.ServerUUID[:])
+// GetLastSourceEnd returns the upstream set of the last NewSourceEndRecord under the current identity.
+func (s *State) GetLastSourceEnd() (_ gtid.Set, isRecorded bool) {
+	encoded, hasIdentity := bytes.CutPrefix(s.Record(sourceEndRecordName), s.ServerUUID[:])
 	if !hasIdentity {
 		return gtid.Set{}, false
 	}
@@ -46,11 +46,11 @@ func (s *State) NewRollbackRecords() []logentry.RecordWrite {
 
 // NewGapRecord returns the record which says that the binlog may lack changes after the own GTID lastNumber.
 func (s *State) NewGapRecord(lastNumber uint64) logentry.RecordWrite {
-	return logentry.RecordWrite{Name: fmt.Sprintf("%s%020d", s.getRollbackRecordPrefix(), lastNumber), Value: s.upstream.AppendBinary(nil)}
+	return logentry.RecordWrite{Name: fmt.Sprintf("%s%020d", s.getRollbackRecordPrefix(), lastNumber), Value: s.sourceGTIDSet.AppendBinary(nil)}
 }
 
 // scanGapRecords yields the own GTID number and the encoded upstream set of each NewGapRecord, in ascending order.
-func (s *State) scanGapRecords(yield func(lastNumber uint64, encodedUpstream []byte) bool) {
+func (s *State) scanGapRecords(yield func(lastNumber uint64, encodedSource []byte) bool) {
 	prefix := s.getRollbackRecordPrefix()
 	for name, value := range s.ScanRecords(prefix) {
 		lastNumber, _ := strconv.ParseUint(name[len(prefix):], 10, 64) // NewGapRecord has formatted it.
@@ -71,12 +71,12 @@ func (s *State) MayLackUnloggedChange(knownSet gtid.Set, markerNumber uint64) (m
 			encoded = value
 		}
 	}
-	upstream, err := gtid.DecodeBinary(encoded)
+	sourceGTIDSet, err := gtid.DecodeBinary(encoded)
 	if err != nil {
 		return missing, encoded != nil
 	}
 	own := s.OwnGTIDSet()
-	earlier, later := upstream.Subtract(own), s.upstream.Subtract(upstream).Subtract(own)
+	earlier, later := sourceGTIDSet.Subtract(own), s.sourceGTIDSet.Subtract(sourceGTIDSet).Subtract(own)
 	return earlier.Subtract(knownSet), mayPrecedeChange(knownSet, earlier, later)
 }
 
@@ -89,7 +89,7 @@ func mayPrecedeChange(knownSet, earlier, later gtid.Set) bool {
 func (s *State) FindLastNumberBeforeGap(knownSet gtid.Set) (lastNumber uint64) {
 	knownOrOwn := knownSet.Union(s.OwnGTIDSet())
 	for number, value := range s.scanGapRecords {
-		if upstream, err := gtid.DecodeBinary(value); err != nil || !knownOrOwn.ContainsSet(upstream) {
+		if sourceGTIDSet, err := gtid.DecodeBinary(value); err != nil || !knownOrOwn.ContainsSet(sourceGTIDSet) {
 			break
 		}
 		lastNumber = number

@@ -8,7 +8,7 @@ import (
 // VisitKeys looks up keys, best in ascending order, and calls visit with the position and value of each,
 // until visit returns false. A value is valid only during the call. On a Snapshot the lookups share one
 // iterator, which opens each sstable once instead of once per key.
-func VisitKeys(reader Reader, keys iter.Seq2[int, []byte], visit func(position int, value []byte, found bool) bool) (err error) {
+func VisitKeys(reader Reader, keys iter.Seq2[int, []byte], visit func(index int, value []byte, found bool) bool) (err error) {
 	var buffer []byte
 	get := func(key []byte) (_ []byte, found bool, err error) {
 		buffer, found, err = reader.Get(buffer[:0], key)
@@ -34,9 +34,9 @@ func VisitKeys(reader Reader, keys iter.Seq2[int, []byte], visit func(position i
 			return value, true, err
 		}
 	}
-	for position, key := range keys {
+	for index, key := range keys {
 		value, found, err := get(key)
-		if err != nil || !visit(position, value, found) {
+		if err != nil || !visit(index, value, found) {
 			return err
 		}
 	}

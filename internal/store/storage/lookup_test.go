@@ -39,10 +39,10 @@ func TestVisitKeysAgreesWithGet(t *testing.T) {
 	defer snapshot.Close()
 	for _, order := range [][][]byte{keys, slices.SortedFunc(slices.Values(keys), slices.Compare)} {
 		foundCount := 0
-		require.NoError(t, storage.VisitKeys(&snapshot, slices.All(order), func(position int, value []byte, found bool) bool {
-			expected, expectedFound, err := db.Get(nil, order[position])
+		require.NoError(t, storage.VisitKeys(&snapshot, slices.All(order), func(index int, value []byte, found bool) bool {
+			expected, expectedFound, err := db.Get(nil, order[index])
 			require.NoError(t, err)
-			require.Equal(t, expectedFound, found, "%s", order[position])
+			require.Equal(t, expectedFound, found, "%s", order[index])
 			require.Equal(t, string(expected), string(value))
 			if found {
 				foundCount++

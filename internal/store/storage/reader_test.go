@@ -27,7 +27,7 @@ func openMemoryDatabase(t testing.TB) *storage.DB {
 // Open snapshots keep many versions of each key in the sstables too. Some keys are the immediate successors of others.
 func TestScansOfKeysWithManyVersionsEqualAModel(t *testing.T) {
 	db, random, model := openMemoryDatabase(t), rand.New(rand.NewPCG(1, 1)), map[string]string{}
-	chooseKey := func() string {
+	selectKey := func() string {
 		return fmt.Sprint("k", random.IntN(1+random.IntN(60)), strings.Repeat("\x00", random.IntN(3)))
 	}
 	var snapshots []storage.Snapshot
@@ -35,7 +35,7 @@ func TestScansOfKeysWithManyVersionsEqualAModel(t *testing.T) {
 	for round := range 120 {
 		batch := db.NewBatch(0)
 		for range 100 {
-			switch key, other, kind := chooseKey(), chooseKey(), random.IntN(400); {
+			switch key, other, kind := selectKey(), selectKey(), random.IntN(400); {
 			case kind == 0 && key < other:
 				require.NoError(t, batch.DeleteRange([]byte(key), []byte(other)))
 				maps.DeleteFunc(model, func(stored, _ string) bool { return stored >= key && stored < other })
@@ -52,14 +52,14 @@ func TestScansOfKeysWithManyVersionsEqualAModel(t *testing.T) {
 			require.NoError(t, db.Flush())
 		}
 		for range 10 {
-			chosen, lower, upper := len(models)-1-random.IntN(1+random.IntN(len(models))), chooseKey(), chooseKey()
+			selected, lower, upper := len(models)-1-random.IntN(1+random.IntN(len(models))), selectKey(), selectKey()
 			var expected, actual []string
-			for _, key := range slices.Sorted(maps.Keys(models[chosen])) {
+			for _, key := range slices.Sorted(maps.Keys(models[selected])) {
 				if key >= lower && key < upper {
-					expected = append(expected, key+"="+models[chosen][key])
+					expected = append(expected, key+"="+models[selected][key])
 				}
 			}
-			iterator, err := snapshots[chosen].NewIterator([]byte(lower), []byte(upper))
+			iterator, err := snapshots[selected].NewIterator([]byte(lower), []byte(upper))
 			require.NoError(t, err)
 			for iterator.Next() {
 				actual = append(actual, string(iterator.Key())+"="+string(iterator.Value()))

@@ -106,8 +106,8 @@ func TestSplitWriterMakesOneIngestibleFilePerIndex(t *testing.T) {
 	keys := [][]byte{[]byte("AAAAA"), []byte("AAAAA1"), []byte("AAAAA2"), []byte("AAAAB1"), []byte("AAAAA1")}
 	for _, reader := range []storage.Reader{db, &snapshot} {
 		var lookups []string
-		require.NoError(t, storage.VisitKeys(reader, slices.All(keys), func(position int, value []byte, found bool) bool {
-			lookups = append(lookups, fmt.Sprintf("%d %t %s", position, found, value))
+		require.NoError(t, storage.VisitKeys(reader, slices.All(keys), func(index int, value []byte, found bool) bool {
+			lookups = append(lookups, fmt.Sprintf("%d %t %s", index, found, value))
 			return true
 		}))
 		require.Equal(t, []string{"0 false ", "1 true a", "2 false ", "3 true b", "4 true a"}, lookups)

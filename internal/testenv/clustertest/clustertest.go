@@ -52,7 +52,7 @@ func New(t testing.TB, nodeCount int, nodeArguments ...string) *Cluster {
 	layout := localcluster.Layout{NodeCount: nodeCount, BasePort: reservation.First}
 	directory := t.TempDir()
 	// A witness is of no use once its data directory is deleted, and a process crash spares any file system.
-	arguments := append([]string{memoryFlag, "--witness-dir", GetWitnessDirectory(directory)}, nodeArguments...)
+	arguments := append([]string{memoryFlag, "--witness-dir", GetWatermarkDirectory(directory)}, nodeArguments...)
 	cluster := &Cluster{newLauncher(t).NewCluster(directory, layout, arguments...), t}
 	t.Cleanup(func() {
 		for _, node := range cluster.Nodes {
@@ -62,8 +62,8 @@ func New(t testing.TB, nodeCount int, nodeArguments ...string) *Cluster {
 	return cluster
 }
 
-// GetWitnessDirectory returns where the nodes under clusterDirectory keep the files that a reboot deletes.
-func GetWitnessDirectory(clusterDirectory string) string {
+// GetWatermarkDirectory returns where the nodes under clusterDirectory keep the files that a reboot deletes.
+func GetWatermarkDirectory(clusterDirectory string) string {
 	return filepath.Join(clusterDirectory, "witness")
 }
 
@@ -83,7 +83,7 @@ func StartUpstream(t testing.TB, arguments ...string) *localcluster.Process {
 	t.Cleanup(reservation.Release)
 	directory := t.TempDir()
 	upstream := newLauncher(t).NewUpstream(filepath.Join(directory, "upstream"), ports.FormatAddress(reservation.First),
-		append([]string{memoryFlag, "--witness-dir", GetWitnessDirectory(directory)}, arguments...)...)
+		append([]string{memoryFlag, "--witness-dir", GetWatermarkDirectory(directory)}, arguments...)...)
 	t.Cleanup(func() { endProcess(t, upstream) })
 	Restart(t, upstream)
 	return upstream

@@ -13,26 +13,26 @@ type schemaChange struct {
 }
 
 func (w *Workload) generateSchemaChange(random *rand.Rand) schemaChange {
-	target := chooseRandom(random, w.tables...)
-	position := random.IntN(len(target.columns))
-	existing := target.columns[position]
+	target := selectRandom(random, w.tables...)
+	columnIndex := random.IntN(len(target.columns))
+	existing := target.columns[columnIndex]
 	alter := func(clause string, updateModel func()) schemaChange {
 		return schemaChange{[]string{"ALTER TABLE " + target.name + " " + clause}, updateModel}
 	}
 	isIndependent := !target.isParent && len(target.references) == 0
 	switch choice := random.IntN(13); {
 	case choice == 0 && len(target.columns) > 1:
-		return alter("DROP COLUMN "+existing.name, func() { target.columns = slices.Delete(target.columns, position, position+1) })
+		return alter("DROP COLUMN "+existing.name, func() { target.columns = slices.Delete(target.columns, columnIndex, columnIndex+1) })
 	case choice == 1 && existing.dataType.indexable:
 		name := w.newName("i")
 		return alter(fmt.Sprintf("ADD INDEX %s (%s, counter)", name, existing.name), func() { target.indexes = append(target.indexes, name) })
 	case choice == 2 && len(target.indexes) > 0:
 		return alter("DROP INDEX "+target.indexes[0], func() { target.indexes = target.indexes[1:] })
 	case choice == 3 && existing.dataType.widened != "":
-		return alter(fmt.Sprintf("MODIFY %s %s", existing.name, existing.dataType.widened), func() { target.columns[position].nullable = true })
+		return alter(fmt.Sprintf("MODIFY %s %s", existing.name, existing.dataType.widened), func() { target.columns[columnIndex].nullable = true })
 	case choice == 4 && !w.isMySQL57:
 		name := w.newName("c")
-		return alter(fmt.Sprintf("RENAME COLUMN %s TO %s", existing.name, name), func() { target.columns[position].name = name })
+		return alter(fmt.Sprintf("RENAME COLUMN %s TO %s", existing.name, name), func() { target.columns[columnIndex].name = name })
 	case choice == 5:
 		name := w.newName("t")
 		return schemaChange{[]string{fmt.Sprintf("RENAME TABLE %s TO %s", target.name, name)}, func() { target.name = name }}
@@ -62,10 +62,10 @@ func (w *Workload) generateSchemaChange(random *rand.Rand) schemaChange {
 			"DROP TABLE " + old,
 		}, func() {}}
 	case choice == 11:
-		return schemaChange{[]string{chooseRandom(random, "ANALYZE TABLE ", "OPTIMIZE TABLE ") + target.name}, func() {}}
+		return schemaChange{[]string{selectRandom(random, "ANALYZE TABLE ", "OPTIMIZE TABLE ") + target.name}, func() {}}
 	case len(target.columns) < 12:
 		added, definition := w.generateColumn(random)
-		return alter("ADD COLUMN "+definition+chooseRandom(random, "", " FIRST", " AFTER id"), func() { target.columns = append(target.columns, added) })
+		return alter("ADD COLUMN "+definition+selectRandom(random, "", " FIRST", " AFTER id"), func() { target.columns = append(target.columns, added) })
 	default:
 		return alter(fmt.Sprintf("COMMENT = '%d'", random.IntN(100)), func() {})
 	}

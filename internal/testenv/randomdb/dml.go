@@ -38,10 +38,10 @@ func (t *table) generateInsert(random *rand.Rand, keyNumbers ...int) string {
 }
 
 func (t *table) generateAssignment(random *rand.Rand) string {
-	assigned := chooseRandom(random, slices.Concat(t.columns, t.references)...)
+	assigned := selectRandom(random, slices.Concat(t.columns, t.references)...)
 	value := assigned.generateValue(random)
 	if assigned.dataType.definition == jsonType.definition && random.IntN(4) > 0 {
-		value = fmt.Sprintf(chooseRandom(random,
+		value = fmt.Sprintf(selectRandom(random,
 			"JSON_SET(%s, '$.a', %d)", "JSON_REPLACE(%s, '$.bb[1]', 'v%d', '$.bb[2].c', 1.25)", "JSON_REMOVE(%s, '$.bb[%d]')",
 			"JSON_SET(%s, '$.new%d', CAST('[1, {}]' AS JSON), '$.bb[9]', 0)", "JSON_REMOVE(JSON_SET(%s, '$.a', 'w%d'), '$.new1')",
 		), assigned.name, random.IntN(3))
@@ -50,7 +50,7 @@ func (t *table) generateAssignment(random *rand.Rand) string {
 }
 
 func (w *Workload) generateStatement(random *rand.Rand) string {
-	target := chooseRandom(random, w.tables...)
+	target := selectRandom(random, w.tables...)
 	number := func() int { return random.IntN(w.options.KeyCount) }
 	key := func() string { return target.key.format(random, number()) }
 	switch choice := random.IntN(20); {
@@ -79,8 +79,8 @@ func (w *Workload) generateStatement(random *rand.Rand) string {
 func (w *Workload) generateTransaction(random *rand.Rand) []string {
 	statements := []string{fmt.Sprintf(
 		"SET binlog_row_image = %s, /*!80000 binlog_transaction_compression = %s, binlog_row_value_options = '%s', */ foreign_key_checks = %d, time_zone = '%s'",
-		chooseRandom(random, "FULL", "FULL", "MINIMAL", "NOBLOB"), chooseRandom(random, "OFF", "OFF", "ON"), chooseRandom(random, "", "PARTIAL_JSON"),
-		min(random.IntN(20), 1), chooseRandom(random, "+00:00", "+05:30", "-08:00"))}
+		selectRandom(random, "FULL", "FULL", "MINIMAL", "NOBLOB"), selectRandom(random, "OFF", "OFF", "ON"), selectRandom(random, "", "PARTIAL_JSON"),
+		min(random.IntN(20), 1), selectRandom(random, "+00:00", "+05:30", "-08:00"))}
 	var body []string
 	for range 1 + random.IntN(4) {
 		body = append(body, w.generateStatement(random))
@@ -88,7 +88,7 @@ func (w *Workload) generateTransaction(random *rand.Rand) []string {
 	switch random.IntN(20) {
 	case 0:
 		xid := fmt.Sprintf("'%x'", random.Uint64())
-		end := chooseRandom(random,
+		end := selectRandom(random,
 			[]string{"XA PREPARE " + xid, "XA COMMIT " + xid}, []string{"XA PREPARE " + xid, "XA ROLLBACK " + xid}, []string{"XA COMMIT " + xid + " ONE PHASE"})
 		return slices.Concat(statements, []string{"XA START " + xid}, body, []string{"XA END " + xid}, end)
 	case 1:

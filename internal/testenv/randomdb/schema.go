@@ -42,7 +42,7 @@ func (w *Workload) selectByVersion(mysql8Text, mysql57Text string) string {
 }
 
 func (w *Workload) generateColumn(random *rand.Rand) (column, string) {
-	added := column{name: w.newName("c"), dataType: chooseRandom(random, columnTypes...), nullable: true}
+	added := column{name: w.newName("c"), dataType: selectRandom(random, columnTypes...), nullable: true}
 	definition := added.name + " " + added.dataType.definition
 	if added.dataType.indexable && random.IntN(2) == 0 {
 		if added.nullable = random.IntN(2) == 0; !added.nullable {
@@ -55,7 +55,7 @@ func (w *Workload) generateColumn(random *rand.Rand) (column, string) {
 
 // generateTable returns a new table and its CREATE TABLE statement.
 func (w *Workload) generateTable(random *rand.Rand) (*table, string) {
-	created := &table{name: w.newName("t"), key: chooseRandom(random, keyTypes...)}
+	created := &table{name: w.newName("t"), key: selectRandom(random, keyTypes...)}
 	definitions := []string{"id " + created.key.definition + " NOT NULL", "counter INT NOT NULL DEFAULT 0"}
 	var constraints []string
 	for range 1 + random.IntN(6) {
@@ -63,10 +63,10 @@ func (w *Workload) generateTable(random *rand.Rand) (*table, string) {
 		created.columns, definitions = append(created.columns, added), append(definitions, definition)
 		if added.dataType.indexable && random.IntN(4) == 0 {
 			created.indexes = append(created.indexes, w.newName("i"))
-			constraints = append(constraints, fmt.Sprintf("KEY %s (%s%s)", created.indexes[len(created.indexes)-1], added.name, chooseRandom(random, "", " DESC")))
+			constraints = append(constraints, fmt.Sprintf("KEY %s (%s%s)", created.indexes[len(created.indexes)-1], added.name, selectRandom(random, "", " DESC")))
 		}
 	}
-	definitions = append(definitions, chooseRandom(random,
+	definitions = append(definitions, selectRandom(random,
 		"doubled BIGINT AS (counter * 2) VIRTUAL", "doubled BIGINT AS (counter * 2) STORED",
 		"updated_at TIMESTAMP(6) NOT NULL DEFAULT CURRENT_TIMESTAMP(6) ON UPDATE CURRENT_TIMESTAMP(6)",
 		w.selectByVersion("hidden INT DEFAULT 5 INVISIBLE", "unchecked INT DEFAULT 5 CHECK (unchecked < 0)"),
@@ -97,12 +97,12 @@ func (w *Workload) generateTable(random *rand.Rand) (*table, string) {
 		if len(parents) == 0 || created.hasPartition {
 			break
 		}
-		parent := chooseRandom(random, parents...)
+		parent := selectRandom(random, parents...)
 		parent.isParent = true
 		reference := column{name: w.newName("r"), nullable: true, dataType: columnType{
 			literal: func(random *rand.Rand) string { return parent.key.format(random, random.IntN(w.options.KeyCount)) },
 		}}
-		actions := chooseRandom(random, "CASCADE ON UPDATE CASCADE", "SET NULL ON UPDATE CASCADE", "CASCADE ON UPDATE SET NULL")
+		actions := selectRandom(random, "CASCADE ON UPDATE CASCADE", "SET NULL ON UPDATE CASCADE", "CASCADE ON UPDATE SET NULL")
 		if parent != created && key == "PRIMARY KEY (id)" && random.IntN(3) == 0 {
 			// A cascade then changes the child's primary key.
 			reference.nullable, actions = false, "CASCADE ON UPDATE CASCADE"

@@ -15,8 +15,8 @@ const (
 	Unknown Outcome = iota
 	// Acknowledged means that the server reported the commit.
 	Acknowledged
-	// Refused means that COMMIT was never sent, or that the server reported that it did not commit.
-	Refused
+	// Rejected means that COMMIT was never sent, or that the server reported that it did not commit.
+	Rejected
 )
 
 // Record is one transaction as its client saw it.
@@ -132,7 +132,7 @@ func (h History) CheckCommitted(committedIDs []int64) error {
 	for _, record := range h {
 		_, isCommitted := slices.BinarySearch(committedIDs, record.ID)
 		switch {
-		case isCommitted && record.Outcome == Refused:
+		case isCommitted && record.Outcome == Rejected:
 			return fmt.Errorf("transaction %d is present, but %s refused it: %w", record.ID, record.Address, record.Err)
 		case !isCommitted && record.Outcome == Acknowledged:
 			return fmt.Errorf("transaction %d is missing, but %s acknowledged it", record.ID, record.Address)

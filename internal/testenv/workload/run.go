@@ -164,7 +164,7 @@ var ErrNotStarted = errors.New("the transaction did not start")
 func ExecuteTransaction(ctx context.Context, pool *sql.DB, beginStatement string, body func(*sql.Conn) error) (Outcome, error) {
 	connection, err := pool.Conn(ctx)
 	if err != nil {
-		return Refused, fmt.Errorf("%w: %w", ErrNotStarted, err)
+		return Rejected, fmt.Errorf("%w: %w", ErrNotStarted, err)
 	}
 	defer connection.Close()
 	if _, err = connection.ExecContext(ctx, beginStatement); err == nil {
@@ -177,7 +177,7 @@ func ExecuteTransaction(ctx context.Context, pool *sql.DB, beginStatement string
 			// The next BEGIN on this connection would commit the partial transaction.
 			_ = connection.Raw(func(any) error { return driver.ErrBadConn })
 		}
-		return Refused, err
+		return Rejected, err
 	}
 	_, err = connection.ExecContext(ctx, "COMMIT")
 	return ClassifyCommit(err), err
@@ -190,7 +190,7 @@ func ClassifyCommit(err error) Outcome {
 	}
 	switch sqlclient.GetErrorNumber(err) {
 	case sqlerror.LockWaitTimeout, sqlerror.Deadlock, sqlerror.OptionPrevents, sqlerror.SchemaReadOnly:
-		return Refused
+		return Rejected
 	}
 	return Unknown
 }

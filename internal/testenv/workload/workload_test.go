@@ -39,7 +39,7 @@ func TestTransactionKeysAreSkewed(t *testing.T) {
 }
 
 func TestCheckCommittedComparesOutcomesWithPresence(t *testing.T) {
-	history := History{{ID: 1, Outcome: Acknowledged}, {ID: 2, Outcome: Refused, Err: errors.New("1290")}, {ID: 3, Outcome: Unknown}}
+	history := History{{ID: 1, Outcome: Acknowledged}, {ID: 2, Outcome: Rejected, Err: errors.New("1290")}, {ID: 3, Outcome: Unknown}}
 	require.NoError(t, history.CheckCommitted([]int64{1}))
 	require.NoError(t, history.CheckCommitted([]int64{1, 3}))
 	require.ErrorContains(t, history.CheckCommitted([]int64{3}), "transaction 1 is missing")
@@ -49,7 +49,7 @@ func TestCheckCommittedComparesOutcomesWithPresence(t *testing.T) {
 
 func TestFindLongestGapIgnoresUnacknowledgedTransactions(t *testing.T) {
 	at := func(second int64) time.Time { return time.Unix(second, 0) }
-	history := History{{Outcome: Acknowledged, End: at(1)}, {Outcome: Refused, End: at(4)}, {Outcome: Acknowledged, End: at(8)}}
+	history := History{{Outcome: Acknowledged, End: at(1)}, {Outcome: Rejected, End: at(4)}, {Outcome: Acknowledged, End: at(8)}}
 	require.Equal(t, 7*time.Second, history.FindLongestGap(at(0), at(10)))
 	require.Equal(t, 12*time.Second, history.FindLongestGap(at(0), at(20)))
 }

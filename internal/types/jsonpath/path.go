@@ -57,13 +57,13 @@ func (p Path) IsSingular() bool {
 // FindChild returns the position of the child of node that a member or element step names. If
 // there is none, it returns the position at which one would be inserted, or -1 if node is not the
 // kind of container that the step applies to.
-func (s Step) FindChild(node *binaryjson.Node) (position int, isFound bool) {
+func (s Step) FindChild(node *binaryjson.Node) (index int, isFound bool) {
 	switch {
 	case s.Kind == StepMember && node.Kind == binaryjson.KindObject:
 		return node.FindMember(s.Key)
 	case s.Kind == StepElement && node.Kind == binaryjson.KindArray:
-		position = s.First.Resolve(len(node.Children))
-		return min(max(position, 0), len(node.Children)), position >= 0 && position < len(node.Children)
+		index = s.First.Resolve(len(node.Children))
+		return min(max(index, 0), len(node.Children)), index >= 0 && index < len(node.Children)
 	default:
 		return -1, false
 	}

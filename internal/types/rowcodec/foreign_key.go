@@ -10,8 +10,8 @@ import (
 // InnoDB compares and copies the values of a foreign key as it stores them, so a CHAR has its padding.
 
 // PadChar returns the value of the column at position as InnoDB stores it.
-func PadChar(table *catalog.Table, position int, value Value) Value {
-	t := &table.Columns[position].Type
+func PadChar(table *catalog.Table, columnIndex int, value Value) Value {
+	t := &table.Columns[columnIndex].Type
 	if t.Kind != catalog.KindChar || value == nil {
 		return value
 	}
@@ -41,16 +41,16 @@ func NewKeySearch(table *catalog.Table, index *catalog.Index, origin *catalog.Ta
 	search := KeySearch{table: table}
 	values := make([]Value, len(originColumns))
 	var paddedParts []int
-	for i, originPosition := range originColumns {
-		position := index.Parts[i].Column
-		t := &table.Columns[position].Type
-		switch values[i] = row[originPosition]; {
-		case t.Kind == origin.Columns[originPosition].Type.Kind || !t.Kind.IsText() || t.Collation.PadsSpace():
+	for i, originIndex := range originColumns {
+		columnIndex := index.Parts[i].Column
+		t := &table.Columns[columnIndex].Type
+		switch values[i] = row[originIndex]; {
+		case t.Kind == origin.Columns[originIndex].Type.Kind || !t.Kind.IsText() || t.Collation.PadsSpace():
 		case t.Kind == catalog.KindChar:
 			if search.paddedSortKeys == nil {
 				search.paddedSortKeys = map[int][]byte{}
 			}
-			search.paddedSortKeys[position], values[i] = GetTextSortKey(t.Collation, values[i]), TrimTrailingSpaces(t.Collation, values[i])
+			search.paddedSortKeys[columnIndex], values[i] = GetTextSortKey(t.Collation, values[i]), TrimTrailingSpaces(t.Collation, values[i])
 		default:
 			paddedParts = append(paddedParts, i)
 		}
@@ -67,8 +67,8 @@ func NewKeySearch(table *catalog.Table, index *catalog.Index, origin *catalog.Ta
 
 // Matches reports whether a row with one of the Prefixes is related.
 func (s KeySearch) Matches(row Row) bool {
-	for position, expected := range s.paddedSortKeys {
-		if !bytes.Equal(expected, GetTextSortKey(s.table.Columns[position].Type.Collation, PadChar(s.table, position, row[position]))) {
+	for columnIndex, expected := range s.paddedSortKeys {
+		if !bytes.Equal(expected, GetTextSortKey(s.table.Columns[columnIndex].Type.Collation, PadChar(s.table, columnIndex, row[columnIndex]))) {
 			return false
 		}
 	}

@@ -39,12 +39,12 @@ var orderedTypes = []string{
 	"enum('z','a','m')", "set('z','a','m','b','c','d','e','f','g')",
 }
 
-func chooseRandom[T any](random *rand.Rand, choices ...T) T {
+func selectRandom[T any](random *rand.Rand, choices ...T) T {
 	return choices[random.IntN(len(choices))]
 }
 
 func generateDigits(random *rand.Rand, count int) string {
-	digits, filler := make([]byte, count), chooseRandom(random, "0123456789", "0123456789", "0", "9")
+	digits, filler := make([]byte, count), selectRandom(random, "0123456789", "0123456789", "0", "9")
 	for i := range digits {
 		digits[i] = filler[random.IntN(len(filler))]
 	}
@@ -57,12 +57,12 @@ func generateFraction(random *rand.Rand, scale int) string {
 
 // generateText returns text that both MySQL and ParseText store in columnType without loss.
 func generateText(random *rand.Rand, columnType *catalog.Type) string {
-	sign, bits := chooseRandom(random, "", "-"), random.Uint64()
+	sign, bits := selectRandom(random, "", "-"), random.Uint64()
 	if columnType.Unsigned {
 		sign = ""
 	}
-	bits = chooseRandom(random, bits, bits, bits>>random.IntN(64), 0, math.MaxUint64, 1<<63, 1<<63-1)
-	date := fmt.Sprintf("%04d-%02d-%02d", chooseRandom(random, 0, 9999, random.IntN(10000)), random.IntN(13), random.IntN(32))
+	bits = selectRandom(random, bits, bits, bits>>random.IntN(64), 0, math.MaxUint64, 1<<63, 1<<63-1)
+	date := fmt.Sprintf("%04d-%02d-%02d", selectRandom(random, 0, 9999, random.IntN(10000)), random.IntN(13), random.IntN(32))
 	clock := fmt.Sprintf(":%02d:%02d%s", random.IntN(60), random.IntN(60), generateFraction(random, columnType.Scale%7))
 	switch kind := columnType.Kind; {
 	case kind.IsInteger() && columnType.Unsigned:
@@ -78,20 +78,20 @@ func generateText(random *rand.Rand, columnType *catalog.Type) string {
 	case kind == catalog.KindBit:
 		return string(binary.BigEndian.AppendUint64(nil, bits>>(64-columnType.Length)))
 	case kind == catalog.KindYear:
-		return chooseRandom(random, "0000", "1901", "2155", strconv.Itoa(1901+random.IntN(255)))
+		return selectRandom(random, "0000", "1901", "2155", strconv.Itoa(1901+random.IntN(255)))
 	case kind == catalog.KindDate:
 		return date
 	case kind == catalog.KindTime:
-		return chooseRandom(random, "838:59:59", "-838:59:59", "-00:00:00"+generateFraction(random, columnType.Scale), fmt.Sprintf("%s%02d%s", sign, random.IntN(838), clock))
+		return selectRandom(random, "838:59:59", "-838:59:59", "-00:00:00"+generateFraction(random, columnType.Scale), fmt.Sprintf("%s%02d%s", sign, random.IntN(838), clock))
 	case kind == catalog.KindDateTime:
 		return fmt.Sprintf("%s %02d%s", date, random.IntN(24), clock)
 	case kind == catalog.KindTimestamp:
-		return chooseRandom(random, "0000-00-00 00:00:00", "1970-01-01 00:00:01", "2038-01-19 03:14:07",
+		return selectRandom(random, "0000-00-00 00:00:00", "1970-01-01 00:00:01", "2038-01-19 03:14:07",
 			fmt.Sprintf("%d-%02d-%02d 23%s", 1970+random.IntN(67), 1+random.IntN(12), 1+random.IntN(28), clock))
 	case kind == catalog.KindEnum:
-		return chooseRandom(random, columnType.Labels...)
+		return selectRandom(random, columnType.Labels...)
 	case kind == catalog.KindSet:
-		return chooseRandom(random, "", "z", "g", "z,g", "a,m,f", "b,c")
+		return selectRandom(random, "", "z", "g", "z,g", "a,m,f", "b,c")
 	default:
 		return generateString(random, []string{"\x00", "\x01", "\xff", " ", "a"}, columnType.Length)
 	}
@@ -105,7 +105,7 @@ var collationAlphabet = strings.Split(" | | |\t|\x00|\x01|\u00a0|\u3000|!|_|-|~|
 func generateString(random *rand.Rand, alphabet []string, maxCount int) string {
 	var text string
 	for range random.IntN(maxCount + 1) {
-		text += chooseRandom(random, alphabet...)
+		text += selectRandom(random, alphabet...)
 	}
 	return text
 }
@@ -126,12 +126,12 @@ func generateJSON(random *rand.Rand, depth int) string {
 	case choice == 6:
 		return `"` + generateString(random, []string{"plain text", `\"`, `\\`, `\/`, `\u0001`, `\u007f`, `\u00e9`, `\ud83d\ude00`, "😀", `\t`}, 5) + `"`
 	case choice == 8:
-		return chooseRandom(random, "", "-") + chooseRandom(random, "0", "1"+generateDigits(random, random.IntN(25))) + generateFraction(random, random.IntN(25)) +
-			chooseRandom(random, "", "", "e"+strconv.Itoa(random.IntN(600)-330))
+		return selectRandom(random, "", "-") + selectRandom(random, "0", "1"+generateDigits(random, random.IntN(25))) + generateFraction(random, random.IntN(25)) +
+			selectRandom(random, "", "", "e"+strconv.Itoa(random.IntN(600)-330))
 	case choice == 7 && random.IntN(20) == 0:
 		return `"` + strings.Repeat("x", 65500+random.IntN(40)) + `"`
 	default:
-		return chooseRandom(random, "null", "true", "false", "0", "-1", "32767", "32768", "-32769", "65536", "2147483648", "-2147483649", "4294967296",
+		return selectRandom(random, "null", "true", "false", "0", "-1", "32767", "32768", "-32769", "65536", "2147483648", "-2147483649", "4294967296",
 			"9223372036854775807", "-9223372036854775808", "18446744073709551615", "1.0", "-0.0", "0.5", "1e15", "1e14", "1.25e-7", "1e-15", "1e-16", "1E+2")
 	}
 }

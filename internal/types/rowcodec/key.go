@@ -136,8 +136,8 @@ func HasNullPart(table *catalog.Table, index *catalog.Index, row Row) bool {
 // EqualParts reports whether a and b have identical bytes in every part of index, in which case
 // their entries are identical if their primary keys are.
 func EqualParts(index *catalog.Index, a, b Row) bool {
-	isChanged := func(position int) bool {
-		return (a[position] == nil) != (b[position] == nil) || !bytes.Equal(a[position], b[position])
+	isChanged := func(ordinal int) bool {
+		return (a[ordinal] == nil) != (b[ordinal] == nil) || !bytes.Equal(a[ordinal], b[ordinal])
 	}
 	for i := range index.Parts {
 		if part := &index.Parts[i]; isChanged(part.Column) || part.Key != nil && slices.ContainsFunc(part.Key.Inputs, isChanged) {

@@ -124,10 +124,10 @@ func listCodecOperations(t testing.TB) map[string]func() {
 		"AccentedEntry":    func() { rowcodec.AppendIndexEntry(buffer, table, table.Indexes[0], accentedRow, primaryKey) },
 		"FixedLengthEntry": func() { rowcodec.AppendIndexEntry(buffer, table, table.Indexes[1], row, primaryKey) },
 	}
-	for position := range table.Columns {
-		columnType := &table.Columns[position].Type
-		operations["ParseText/"+columnType.Name()] = func() { _, _ = rowcodec.ParseText(buffer, columnType, texts[position]) }
-		operations["AppendText/"+columnType.Name()] = func() { _, _ = rowcodec.AppendText(buffer, columnType, row[position]) }
+	for columnIndex := range table.Columns {
+		columnType := &table.Columns[columnIndex].Type
+		operations["ParseText/"+columnType.Name()] = func() { _, _ = rowcodec.ParseText(buffer, columnType, texts[columnIndex]) }
+		operations["AppendText/"+columnType.Name()] = func() { _, _ = rowcodec.AppendText(buffer, columnType, row[columnIndex]) }
 	}
 	return operations
 }

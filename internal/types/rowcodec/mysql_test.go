@@ -124,7 +124,7 @@ func checkCollation(t *testing.T, o oracle, collation catalog.Collation) {
 	var texts, literals []string
 	for i := range 600 {
 		// A small subset of the alphabet makes long common prefixes and ties likely.
-		alphabet := append(slices.Clone(collationAlphabet[i/30*3:][:4]), " ", "a", chooseRandom(random, collationAlphabet...))
+		alphabet := append(slices.Clone(collationAlphabet[i/30*3:][:4]), " ", "a", selectRandom(random, collationAlphabet...))
 		texts = append(texts, generateString(random, alphabet, 4))
 		literals = append(literals, fmt.Sprintf("CONVERT(_utf8mb4 x'%x' USING %s)", texts[i], collation.CharsetName()))
 	}

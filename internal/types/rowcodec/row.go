@@ -43,11 +43,11 @@ func AppendRow(dst []byte, table *catalog.Table, row Row) []byte {
 		return dst
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(table.CellColumns)))
-	for _, position := range table.CellColumns {
-		if position == catalog.DroppedColumn {
+	for _, columnIndex := range table.CellColumns {
+		if columnIndex == catalog.DroppedColumn {
 			dst = append(dst, 0)
 		} else {
-			dst = appendCell(dst, row[position])
+			dst = appendCell(dst, row[columnIndex])
 		}
 	}
 	return dst
@@ -79,13 +79,13 @@ func DecodeRow(dst Row, table *catalog.Table, encoded []byte) (Row, error) {
 	offset := 1 + size
 	dst = slices.Grow(dst[:0], len(table.Columns))[:len(table.Columns)]
 	for cell := range cellCount {
-		position := cell
+		columnIndex := cell
 		if table.CellColumns != nil {
-			position = table.CellColumns[cell]
+			columnIndex = table.CellColumns[cell]
 		}
 		if cell >= int(storedCount) {
-			if position != catalog.DroppedColumn {
-				dst[position] = table.Columns[position].Backfill
+			if columnIndex != catalog.DroppedColumn {
+				dst[columnIndex] = table.Columns[columnIndex].Backfill
 			}
 			continue
 		}
@@ -104,8 +104,8 @@ func DecodeRow(dst Row, table *catalog.Table, encoded []byte) (Row, error) {
 			end := offset + int(length-1)
 			value, offset = encoded[offset:end:end], end
 		}
-		if position != catalog.DroppedColumn {
-			dst[position] = value
+		if columnIndex != catalog.DroppedColumn {
+			dst[columnIndex] = value
 		}
 	}
 	if offset != len(encoded) {
@@ -125,10 +125,10 @@ func (r Row) Clone() Row {
 		size += len(value)
 	}
 	buffer, clone := make([]byte, 0, size), make(Row, len(r))
-	for position, value := range r {
+	for index, value := range r {
 		if value != nil {
 			buffer = append(buffer, value...)
-			clone[position] = buffer[len(buffer)-len(value) : len(buffer) : len(buffer)]
+			clone[index] = buffer[len(buffer)-len(value) : len(buffer) : len(buffer)]
 		}
 	}
 	return clone
@@ -136,8 +136,8 @@ func (r Row) Clone() Row {
 
 // EqualRows reports whether all values of a and b are Equal.
 func EqualRows(table *catalog.Table, a, b Row) bool {
-	for position := range table.Columns {
-		if !Equal(&table.Columns[position].Type, a[position], b[position]) {
+	for columnIndex := range table.Columns {
+		if !Equal(&table.Columns[columnIndex].Type, a[columnIndex], b[columnIndex]) {
 			return false
 		}
 	}

@@ -14,10 +14,10 @@ import (
 
 func parseRow(t testing.TB, table *catalog.Table, texts ...string) rowcodec.Row {
 	row := make(rowcodec.Row, len(texts))
-	for position, text := range texts {
+	for columnIndex, text := range texts {
 		if text != "NULL" {
 			var err error
-			row[position], err = rowcodec.ParseText(nil, &table.Columns[position].Type, []byte(text))
+			row[columnIndex], err = rowcodec.ParseText(nil, &table.Columns[columnIndex].Type, []byte(text))
 			require.NoError(t, err)
 		}
 	}

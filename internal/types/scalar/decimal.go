@@ -34,11 +34,11 @@ func GetDecimalSize(precision, scale int) int {
 }
 
 // getGroupDigitCount returns the digit count of the group that starts at digit position.
-func getGroupDigitCount(position, precision, scale int) int {
-	if leading := (precision - scale) % groupDigitCount; position == 0 && leading > 0 {
+func getGroupDigitCount(offset, precision, scale int) int {
+	if leading := (precision - scale) % groupDigitCount; offset == 0 && leading > 0 {
 		return leading
 	}
-	return min(groupDigitCount, precision-position)
+	return min(groupDigitCount, precision-offset)
 }
 
 // AppendDecimal appends the binary DECIMAL(precision, scale) for text, which has the form
@@ -55,16 +55,16 @@ func AppendDecimal(dst, text []byte, precision, scale int) (result []byte, round
 		mask = ^mask
 	}
 	start := len(dst)
-	for position := 0; position < precision; {
-		digitCount := getGroupDigitCount(position, precision, scale)
+	for offset := 0; offset < precision; {
+		digitCount := getGroupDigitCount(offset, precision, scale)
 		var group uint32
-		for _, digit := range digits[position : position+digitCount] {
+		for _, digit := range digits[offset : offset+digitCount] {
 			group = group*10 + uint32(digit)
 		}
 		for shift := 8 * (getGroupSize(digitCount) - 1); shift >= 0; shift -= 8 {
 			dst = append(dst, byte((group^mask)>>shift))
 		}
-		position += digitCount
+		offset += digitCount
 	}
 	dst[start] ^= 0x80
 	return dst, rounded, nil
@@ -98,24 +98,24 @@ func parseDecimalDigits(digits, text []byte, scale int) (negative, rounded bool,
 	if integerCount < 0 {
 		integerCount = digitCount
 	}
-	position := len(digits) - scale - integerCount - exponent
+	offset := len(digits) - scale - integerCount - exponent
 	var carry, anyDigit byte
 	for _, character := range text {
 		switch {
 		case character == '.':
 			continue
 		case character == '0':
-		case position < 0:
+		case offset < 0:
 			return false, false, ErrRange
-		case position < len(digits):
-			digits[position], anyDigit = character-'0', 1
+		case offset < len(digits):
+			digits[offset], anyDigit = character-'0', 1
 		default:
 			rounded = true
-			if position == len(digits) && character >= '5' {
+			if offset == len(digits) && character >= '5' {
 				carry, anyDigit = 1, 1
 			}
 		}
-		position++
+		offset++
 	}
 	for i := len(digits) - 1; carry > 0; i-- {
 		if i < 0 {
@@ -137,14 +137,14 @@ func DecodeUnscaledDecimal(encoded []byte, precision, scale int) (unscaled int64
 	if encoded[0]&0x80 == 0 {
 		mask, sign = 0xFF, -1
 	}
-	for position := 0; position < precision; {
-		digitCount := getGroupDigitCount(position, precision, scale)
+	for offset := 0; offset < precision; {
+		digitCount := getGroupDigitCount(offset, precision, scale)
 		size := getGroupSize(digitCount)
 		var group int64
 		for _, part := range encoded[:size] {
 			group, signBit = group<<8|int64(part^mask^signBit), 0
 		}
-		unscaled, encoded, position = unscaled*int64(powersOfTen[digitCount])+group, encoded[size:], position+digitCount
+		unscaled, encoded, offset = unscaled*int64(powersOfTen[digitCount])+group, encoded[size:], offset+digitCount
 	}
 	return sign * unscaled, true
 }

@@ -178,7 +178,7 @@ func (m Comparison) convertUnrounded(c *Context, v Value) Datum {
 		return nil
 	}
 	if v.Type.ZeroMayBeNull && v.Datum == DateTime(0) {
-		c.Refuse("comparing a zero date from FROM_DAYS")
+		c.Reject("comparing a zero date from FROM_DAYS")
 	}
 	switch class := m.Type.Class(); {
 	case class == ClassString:
@@ -205,7 +205,7 @@ func (m Comparison) convertUnrounded(c *Context, v Value) Datum {
 		if c.WarnInvalidDate(v); m.DateText == DateTextParameter {
 			return nil
 		} else if v.Type.InvalidDateMayBeNull {
-			c.Refuse("comparing a date with a string from CASE, IF, MIN or MAX that is no date")
+			c.Reject("comparing a date with a string from CASE, IF, MIN or MAX that is no date")
 		}
 	} else {
 		c.adviseDeprecatedForm(v, true)
@@ -227,9 +227,9 @@ func (c *Context) ToComparedDateTime(v Value, textRule DateTextRule) (converted 
 		return 0, false
 	}
 	if textRule == DateTextParameter && !c.Mode.AllowInvalidDates && (DateRules{}).check(parsed.Fields) != problemNone {
-		c.Refuse("comparing a date with the parameter '%.32s', which is not in the calendar", c.ToUTF8(v))
+		c.Reject("comparing a date with the parameter '%.32s', which is not in the calendar", c.ToUTF8(v))
 	} else if parsed.isShifted && textRule == DateTextComputed {
-		c.Refuse("this comparison of a date with a string that has a time zone offset; CAST the string to DATETIME")
+		c.Reject("this comparison of a date with a string that has a time zone offset; CAST the string to DATETIME")
 	}
 	if parsed.problem != problemNone {
 		c.WarnTruncated("date", c.ToUTF8(v))

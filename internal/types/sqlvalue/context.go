@@ -158,8 +158,8 @@ func (c *Context) Fail(number uint16, format string, arguments ...any) Datum {
 	return nil
 }
 
-// Refuse records error 1235, for a case in which MySQL's answer is not reproduced. It returns NULL.
-func (c *Context) Refuse(format string, arguments ...any) Datum {
+// Reject records error 1235, for a case in which MySQL's answer is not reproduced. It returns NULL.
+func (c *Context) Reject(format string, arguments ...any) Datum {
 	c.FailWith(sqlerror.NewUnsupported(format, arguments...))
 	return nil
 }
@@ -191,9 +191,9 @@ func (c *Context) addWarning(isNote bool, number uint16, format string, argument
 
 // Try calls convert with a context of its own, and reports whether that stayed free of errors, warnings and notes.
 func (c *Context) Try(convert func(*Context)) (isClean bool) {
-	trial := Context{Settings: c.Settings, Now: c.Now, CheckMemory: c.CheckMemory}
-	convert(&trial)
-	return trial.err == nil && !trial.hasWarned
+	dryRun := Context{Settings: c.Settings, Now: c.Now, CheckMemory: c.CheckMemory}
+	convert(&dryRun)
+	return dryRun.err == nil && !dryRun.hasWarned
 }
 
 // WarnTruncated records MySQL's warning for text that is not wholly a value of the named type.

@@ -81,7 +81,7 @@ func (c *Context) ToJSONNode(v Value) binaryjson.Node {
 		return binaryjson.Node{Kind: binaryjson.KindDouble, Bits: math.Float64bits(datum)}
 	case Decimal:
 		if -datum.Exponent() > MaxScale {
-			c.Refuse("a DECIMAL of more than %d fractional digits in JSON", MaxScale)
+			c.Reject("a DECIMAL of more than %d fractional digits in JSON", MaxScale)
 		}
 		scale := min(max(-int(datum.Exponent()), 0), MaxScale)
 		text := datum.StringFixed(int32(scale))
@@ -106,13 +106,13 @@ func (c *Context) ToJSONNode(v Value) binaryjson.Node {
 	case t.IsBoolean:
 		return binaryjson.Node{Kind: binaryjson.KindFalse}
 	case t.Kind == catalog.KindGeometry:
-		c.Refuse("geometry values in JSON")
+		c.Reject("geometry values in JSON")
 		return binaryjson.Node{}
 	case t.IsBinaryString() && !t.IsColumn && (t.Kind == catalog.KindBlob || t.Length > MaxVarCharSize/4):
-		c.Refuse("a computed BLOB in JSON")
+		c.Reject("a computed BLOB in JSON")
 		return binaryjson.Node{}
 	case t.MayBeBinary:
-		c.Refuse("a string that may be binary or text in JSON")
+		c.Reject("a string that may be binary or text in JSON")
 		return binaryjson.Node{}
 	case t.Collation == catalog.CollationBinary:
 		return newOpaque(getBinaryFieldType(t), c.AppendText(nil, v))
@@ -177,13 +177,13 @@ func (c *Context) getJSONNumber(v Value, typeName string) Value {
 	root := v.Datum.(*JSON).GetRoot(c)
 	hasValueOfText := root.Kind == binaryjson.KindInt || root.Kind == binaryjson.KindUint || root.Kind == binaryjson.KindDouble && typeName != "INTEGER"
 	if v.Type.HasMixedSources && !hasValueOfText { // MySQL converts its text.
-		c.Refuse("a number from COALESCE or IFNULL of JSON values")
+		c.Reject("a number from COALESCE or IFNULL of JSON values")
 	}
 	if root.Kind == binaryjson.KindTrue || root.Kind == binaryjson.KindFalse {
 		return Value{TypeBoolean, NewBoolean(root.Kind == binaryjson.KindTrue)}
 	}
 	if root.Kind == binaryjson.KindUint && root.Bits > math.MaxInt64 && typeName == "DECIMAL" {
-		c.Refuse("a JSON integer of 2^63 or more as a DECIMAL")
+		c.Reject("a JSON integer of 2^63 or more as a DECIMAL")
 	}
 	result := c.GetJSONScalar(root)
 	if text, isString := result.Datum.(string); isString {
@@ -284,7 +284,7 @@ func (c *Context) CompareJSON(a, b *binaryjson.Node) int {
 
 // getExactDecimal is ToDecimal without a warning: a double that is too large is still beyond every DECIMAL.
 func getExactDecimal(c *Context, v Value) (number Decimal) {
-	c.Try(func(trial *Context) { number = trial.ToDecimal(v) })
+	c.Try(func(dryRun *Context) { number = dryRun.ToDecimal(v) })
 	return number
 }
 

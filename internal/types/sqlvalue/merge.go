@@ -101,9 +101,9 @@ func (c *Context) Coerce(v Value, target *Type) Datum {
 	case v.IsNull():
 		return nil
 	case class == ClassString && v.Type.IsBinaryString() && GetValidLength(v.Datum.(string), target.Collation) < len(v.Datum.(string)):
-		return c.Refuse("a binary string that is not valid %s as a branch of a text result", target.Collation.CharsetName())
+		return c.Reject("a binary string that is not valid %s as a branch of a text result", target.Collation.CharsetName())
 	case target.IsBinaryString() && v.Type.Kind.IsText() && !IsASCII(v.Datum.(string)) && v.Type.Collation.CharsetName() != "utf8mb4":
-		return c.Refuse("%s text as a branch of a binary result", v.Type.Collation.CharsetName())
+		return c.Reject("%s text as a branch of a binary result", v.Type.Collation.CharsetName())
 	case class == ClassString && v.Type.Kind == catalog.KindBit: // A set operation stores the digits of the number.
 		return c.Coerce(Value{TypeUnsigned, v.Datum}, target)
 	case target.Kind == catalog.KindBinary:

@@ -82,7 +82,7 @@ func RoundToInteger(number Decimal, isUnsigned bool) (result Integer, isInRange 
 // getNumberText returns a string in a form that the number and date parsers read.
 func (c *Context) getNumberText(v Value) string {
 	if v.Type.HasMixedSources {
-		c.Refuse("a number from a string that may stand for a date, FLOAT, ENUM, SET or JSON value")
+		c.Reject("a number from a string that may stand for a date, FLOAT, ENUM, SET or JSON value")
 	}
 	text := v.Datum.(string)
 	if v.Type.Collation != 0 && IsWide(v.Type.Collation) {
@@ -117,7 +117,7 @@ func decodeBitLiteral(text string) (number uint64) {
 // formatDigits returns a temporal value as YYYYMMDD, YYYYMMDDhhmmss or hhmmss, and its microseconds.
 func (c *Context) formatDigits(v Value) (whole, microseconds int64) {
 	if v.Type.HasMixedSources {
-		c.Refuse("a number from a value that may be a date, a time or both")
+		c.Reject("a number from a value that may be a date, a time or both")
 	}
 	if duration, isTime := v.Datum.(Time); isTime {
 		return int64(duration/time.Hour*10000 + duration/time.Minute%60*100 + duration/time.Second%60), (duration % time.Second).Microseconds()
@@ -179,7 +179,7 @@ func (c *Context) ToDecimal(v Value) Decimal {
 		return decimal.NewFromUint(datum)
 	case float64:
 		if v.Type.HasMixedSources && math.Abs(datum) >= 1<<53 {
-			c.Refuse("a DECIMAL from a floating-point number that may stand for a number of another type")
+			c.Reject("a DECIMAL from a floating-point number that may stand for a number of another type")
 		}
 		text := strconv.FormatFloat(datum, 'e', -1, 64)
 		number, isInRange := ParseDecimal(text)
@@ -225,11 +225,11 @@ func (c *Context) ToInteger(v Value) Integer {
 		return Integer{datum, true}
 	case float64:
 		if math.Abs(datum) >= 1<<63 {
-			c.Refuse("a floating-point number of 2^63 or more as an integer")
+			c.Reject("a floating-point number of 2^63 or more as an integer")
 		}
 		// CASE and IF round their branch in its own type.
 		if _, fraction := math.Modf(math.Abs(datum)); v.Type.HasMixedSources && (fraction == 0.5 || math.Abs(datum) >= 1<<53) {
-			c.Refuse("an integer from a floating-point number that may stand for a number of another type")
+			c.Reject("an integer from a floating-point number that may stand for a number of another type")
 		}
 		if v.Type.TruncatesToInteger {
 			datum = math.Trunc(datum)
@@ -243,12 +243,12 @@ func (c *Context) ToInteger(v Value) Integer {
 		if v.Type.IsAverage {
 			rounded := c.ToInteger(Value{TypeDouble, c.ToDouble(v)})
 			if v.Type.HasMixedSources && rounded != result {
-				c.Refuse("rounding to an integer a half that may come from AVG; use ROUND")
+				c.Reject("rounding to an integer a half that may come from AVG; use ROUND")
 			}
 			return rounded
 		}
 		if !isInRange && !v.Type.IsColumn && !v.Type.Unsigned && datum.Sign() > 0 && datum.FitsDigits(20) {
-			c.Refuse("a computed DECIMAL of 2^63 or more as an integer")
+			c.Reject("a computed DECIMAL of 2^63 or more as an integer")
 		} else if !isInRange {
 			c.WarnTruncated("DECIMAL", datum.String())
 		}
@@ -278,7 +278,7 @@ func (c *Context) ToInteger(v Value) Integer {
 func (c *Context) roundToSeconds(t *Type, duration Time) Time {
 	rounded := duration.Round(time.Second)
 	if !t.IsColumn && rounded.Abs() > duration.Abs() && (c.Mode.TimeTruncateFractional || rounded%time.Minute == 0) {
-		c.Refuse("rounding this computed time to an integer")
+		c.Reject("rounding this computed time to an integer")
 	}
 	return rounded
 }

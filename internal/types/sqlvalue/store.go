@@ -30,7 +30,7 @@ func (c *Context) Store(dst []byte, column *catalog.Column, v Value) rowcodec.Va
 	isNumber := t.Kind.IsNumeric() || t.Kind == catalog.KindBit || t.Kind == catalog.KindYear
 	if v.Type.Kind.IsTemporal() && v.Type.IsColumn && isNumber ||
 		v.Type.Kind == catalog.KindBit && (t.Kind == catalog.KindText || t.Kind == catalog.KindBlob) || v.Type.Kind == catalog.KindFloat && t.Kind.IsString() {
-		c.Refuse("storing a %s in the %s column '%s' without CAST", v.Type.Kind, t.Kind, column.Name)
+		c.Reject("storing a %s in the %s column '%s' without CAST", v.Type.Kind, t.Kind, column.Name)
 	}
 	if v.Type.IsBitLiteral && t.Kind.IsNumeric() && !t.Kind.IsInteger() {
 		v = s.limitBitLiteral(v.Datum.(string))
@@ -126,7 +126,7 @@ func (s storer) roundInteger(v Value, isUnsigned bool) (result Integer, isInRang
 		rounded := math.RoundToEven(datum)
 		if isUnsigned && rounded >= 1<<63 {
 			if rounded >= 1<<64-1<<12 && rounded <= 1<<64 {
-				s.Refuse("storing a floating-point number near 2^64 in the integer column '%s'", s.column.Name)
+				s.Reject("storing a floating-point number near 2^64 in the integer column '%s'", s.column.Name)
 			}
 			if rounded >= 1<<64 {
 				return Integer{math.MaxUint64, true}, false, scanned
@@ -195,7 +195,7 @@ func (s storer) appendDecimal(dst []byte, v Value) []byte {
 	} else if v.Type.HasMixedSources { // The conversion may be refused.
 		number, isInRange = s.ToDecimal(v), true
 	} else {
-		isInRange = s.Try(func(trial *Context) { number = trial.ToDecimal(v) })
+		isInRange = s.Try(func(dryRun *Context) { number = dryRun.ToDecimal(v) })
 	}
 	rounded := number.Round(int32(t.Scale))
 	switch {
@@ -245,7 +245,7 @@ func (s storer) convertFloat(v Value) (number float64) {
 	}
 	if math.Abs(number) > limit {
 		if v.Type.IsColumn && v.Type.Kind == t.Kind && t.Precision > 0 { // MySQL may copy the bytes unchecked.
-			s.Refuse("copying a %s beyond the digits of the column '%s'", t.Kind, s.column.Name)
+			s.Reject("copying a %s beyond the digits of the column '%s'", t.Kind, s.column.Name)
 		}
 		s.warnOutOfRange()
 		return math.Copysign(limit, number)
@@ -294,7 +294,7 @@ func (s storer) convertYear(v Value) uint64 {
 	if number, isDouble := v.Datum.(float64); isDouble {
 		v.Datum = math.Floor(number)
 	} else if v.Type.Kind == catalog.KindTime {
-		s.Refuse("storing a TIME in the YEAR column '%s'", s.column.Name)
+		s.Reject("storing a TIME in the YEAR column '%s'", s.column.Name)
 	} else if v.Type.Kind.IsTemporal() {
 		temporal, _ := s.ToDateTime(v, DateRules{})
 		v = Value{TypeSigned, int64(temporal.Year)}

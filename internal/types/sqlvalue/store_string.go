@@ -25,7 +25,7 @@ func (s storer) convertString(v Value) string {
 		v.Type = TypeUnsigned
 	} else if v.Type.Kind == catalog.KindDecimal && !v.Type.IsColumn {
 		if v = (Value{Type: typeStoredDecimal, Datum: v.GetExactDatum()}); -v.Datum.(Decimal).Exponent() > MaxScale {
-			s.Refuse("storing a DECIMAL of more than %d fractional digits in the string column '%s'", MaxScale, s.column.Name)
+			s.Reject("storing a DECIMAL of more than %d fractional digits in the string column '%s'", MaxScale, s.column.Name)
 		}
 	} else if v.Type.Kind == catalog.KindDouble && !v.Type.IsColumn {
 		v.Type = TypeDouble
@@ -34,7 +34,7 @@ func (s storer) convertString(v Value) string {
 	}
 	original, from := s.GetText(v)
 	if v.Type.Class() == ClassDouble && len(s.AppendText(nil, v)) > maxDoubleTextLength {
-		s.Refuse("storing a floating-point number of more than %d characters in the string column '%s'", maxDoubleTextLength, s.column.Name)
+		s.Reject("storing a floating-point number of more than %d characters in the string column '%s'", maxDoubleTextLength, s.column.Name)
 	}
 	if from == catalog.CollationBinary { // MySQL completes the first character of UCS-2, UTF-16 and UTF-32 with zeros.
 		size := rowcodec.GetMinCharacterSize(t.Collation)
@@ -65,7 +65,7 @@ func (s storer) convertString(v Value) string {
 	case excess == "" && invalidOffset < 0:
 	case v.Type.Class() == ClassDouble:
 		// MySQL drops digits until the number fits.
-		s.Refuse("storing a floating-point number in the shorter string column '%s'", s.column.Name)
+		s.Reject("storing a floating-point number in the shorter string column '%s'", s.column.Name)
 	case invalidOffset < 0 && t.Kind.IsText() && len(rowcodec.TrimTrailingSpaces(t.Collation, ViewBytes(excess))) == 0:
 		if t.Kind != catalog.KindChar {
 			s.noteDataTruncated()
@@ -219,7 +219,7 @@ func (s storer) convertOpaque(v Value) string {
 	t := &s.column.Type
 	if t.Kind == catalog.KindVector {
 		if !isString || !v.Type.IsBinaryString() || len(content)%4 != 0 || content == "" || len(content) > t.MaxSize() {
-			s.Refuse("a value for the VECTOR column '%s' other than its binary form", s.column.Name)
+			s.Reject("a value for the VECTOR column '%s' other than its binary form", s.column.Name)
 		}
 		return content
 	}

@@ -135,7 +135,7 @@ func (c *Context) readTemporal(v Value, prefersTime bool, rules DateRules) (resu
 		return result
 	case Time:
 		if v.Type.ReadsDateFromText && !prefersTime {
-			c.Refuse("a TIME from a subquery as a date; CAST it inside the subquery")
+			c.Reject("a TIME from a subquery as a date; CAST it inside the subquery")
 		}
 		return parsedTemporal{Temporal: Temporal{Duration: datum, HasTime: true, Scale: v.Type.Scale}, isValid: true}
 	case *JSON:
@@ -157,7 +157,7 @@ func (c *Context) readTemporal(v Value, prefersTime bool, rules DateRules) (resu
 	}
 	day := result.Day
 	if c.finishTemporal(&result); prefersTime && result.roundsUp && result.Day != day {
-		c.Refuse("the time of a date that rounds up to midnight")
+		c.Reject("the time of a date that rounds up to midnight")
 	}
 	return result
 }
@@ -212,7 +212,7 @@ func (c *Context) getDateSource(v Value) Value {
 		if date, err := time.Parse(time.DateTime, text); err == nil {
 			if !c.Mode.TimeTruncateFractional {
 				if v.Type.RoundsWithoutCarry && date.Round(time.Second).Minute() != date.Minute() {
-					c.Refuse("a date from NULLIF of the computed value '%s'; use IF", text)
+					c.Reject("a date from NULLIF of the computed value '%s'; use IF", text)
 				}
 				date = date.Round(time.Second)
 			}
@@ -223,7 +223,7 @@ func (c *Context) getDateSource(v Value) Value {
 		return v
 	}
 	var number Integer
-	if !c.Try(func(trial *Context) { number = trial.ToInteger(v) }) && (!v.Type.IsQuietAsDouble || v.Type.HasMixedSources) {
+	if !c.Try(func(dryRun *Context) { number = dryRun.ToInteger(v) }) && (!v.Type.IsQuietAsDouble || v.Type.HasMixedSources) {
 		c.ToInteger(v) // This reports the warning or error.
 	}
 	return Value{TypeSigned, number.Datum()}
@@ -241,9 +241,9 @@ func (c *Context) ToDateTime(v Value, rules DateRules) (result Temporal, isValid
 	parsed := c.readTemporal(v, false, rules)
 	switch {
 	case parsed.problem != problemNone && v.Type.Class() == ClassDateTime && !v.Type.IsColumn && c.IsStrict:
-		c.Refuse("a computed zero date as the argument of a date function in a statement that changes data")
+		c.Reject("a computed zero date as the argument of a date function in a statement that changes data")
 	case parsed.problem != problemNone && v.Type.MaySkipZeroDate:
-		c.Refuse("a zero date from COALESCE or IFNULL as the argument of this date function")
+		c.Reject("a zero date from COALESCE or IFNULL as the argument of this date function")
 	case parsed.problem == problemNone || v.Type.Class() == ClassDateTime:
 		c.adviseDeprecatedForm(v, true)
 	case !parsed.isValid:

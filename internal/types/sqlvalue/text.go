@@ -96,7 +96,7 @@ func (c *Context) fitFloatingPointText(v Value, text string) string {
 	if v.Type.Kind == catalog.KindFloat {
 		// Depending on the function, MySQL converts a merged FLOAT with the digits of a DOUBLE.
 		if !v.Type.IsColumn && len(text) > maxFloatTextLength || v.Type.HasMixedSources && text != string(scalar.AppendDouble(nil, number)) {
-			c.Refuse("the computed FLOAT %s as a string", text)
+			c.Reject("the computed FLOAT %s as a string", text)
 		}
 		if len(text) <= maxFloatColumnTextLength {
 			return text
@@ -108,7 +108,7 @@ func (c *Context) fitFloatingPointText(v Value, text string) string {
 		return text
 	}
 	if text = formatScientific(number); len(text) > maxDoubleTextLength && !v.Type.IsColumn {
-		c.Refuse("the computed DOUBLE %s as a string", text)
+		c.Reject("the computed DOUBLE %s as a string", text)
 	}
 	return text
 }
@@ -131,7 +131,7 @@ func (c *Context) GetText(v Value) (text string, collation catalog.Collation) {
 		var buffer [32]byte
 		text = string(c.AppendText(buffer[:0], v))
 		if v.Type.Kind == catalog.KindDouble && v.Type.HasMixedSources {
-			c.Refuse("a string from a DOUBLE that may stand for a number of another type")
+			c.Reject("a string from a DOUBLE that may stand for a number of another type")
 		} else if v.Type.Class() == ClassDouble && v.Type.Scale == VariableScale && !v.IsNull() {
 			if text = c.fitFloatingPointText(v, text); v.Type.ZeroFill {
 				text = strings.Repeat("0", max(v.Type.Length-len(text), 0)) + text
@@ -163,7 +163,7 @@ func (c *Context) ToString(v Value, collation catalog.Collation) string {
 	text, from := c.GetText(v)
 	converted, isExact := Transcode(text, collation, from)
 	if converted != text {
-		c.RefuseMislabeledASCII(v.Type, text, collation)
+		c.RejectMislabeledASCII(v.Type, text, collation)
 	}
 	if !isExact || from == catalog.CollationBinary && GetValidLength(text, collation) < len(text) {
 		c.Fail(sqlerror.CannotConvertString, "Cannot convert string '%s' from %s to %s", FormatBytes(text, 6), from.CharsetName(), collation.CharsetName())
@@ -171,10 +171,10 @@ func (c *Context) ToString(v Value, collation catalog.Collation) string {
 	return converted
 }
 
-// RefuseMislabeledASCII is for text of type t that a conversion to collation changes. MySQL takes RPAD('a', 2, 'é') for
+// RejectMislabeledASCII is for text of type t that a conversion to collation changes. MySQL takes RPAD('a', 2, 'é') for
 // ASCII by its first argument, and copies its bytes unconverted.
-func (c *Context) RefuseMislabeledASCII(t *Type, text string, collation catalog.Collation) {
+func (c *Context) RejectMislabeledASCII(t *Type, text string, collation catalog.Collation) {
 	if t.IsASCII && !IsASCII(text) {
-		c.Refuse("converting an ASCII string that a function extended with other characters to %s", collation.CharsetName())
+		c.Reject("converting an ASCII string that a function extended with other characters to %s", collation.CharsetName())
 	}
 }

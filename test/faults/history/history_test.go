@@ -11,7 +11,7 @@ import (
 
 const (
 	acknowledged = workload.Acknowledged
-	refused      = workload.Refused
+	rejected     = workload.Rejected
 	unknown      = workload.Unknown
 )
 
@@ -26,7 +26,7 @@ func TestCheckLinearizable(t *testing.T) {
 	require.NoError(t, check(unknown, 0))
 	require.NoError(t, check(unknown, 1))
 	require.Error(t, check(acknowledged, 0), "stale read")
-	require.Error(t, check(refused, 1), "read of a refused write")
+	require.Error(t, check(rejected, 1), "read of a refused write")
 	require.Error(t, CheckLinearizable([]RegisterOperation{
 		{Action: CompareAndSwap, Value: 1, Swapped: true, Outcome: acknowledged, Start: 1, End: 4},
 		{Action: CompareAndSwap, Value: 2, Swapped: true, Outcome: acknowledged, Start: 2, End: 3},
@@ -39,8 +39,8 @@ func TestCheckStrictSerializable(t *testing.T) {
 	read := func(start time.Duration, reads lists) ListTransaction {
 		return ListTransaction{ID: 2, ReadOnly: true, Reads: reads, Outcome: acknowledged, Start: start, End: start + 1}
 	}
-	refusedWrite := write
-	refusedWrite.Outcome = refused
+	rejectedWrite := write
+	rejectedWrite.Outcome = rejected
 	applied := lists{0: {1}, 1: {1}}
 
 	require.NoError(t, CheckStrictSerializable([]ListTransaction{write, read(2, lists{0: nil, 1: nil})}, applied))
@@ -54,8 +54,8 @@ func TestCheckStrictSerializable(t *testing.T) {
 		"read skew":      {[]ListTransaction{write, read(2, lists{0: {1}, 1: nil})}, applied, "cycle"},
 		"partial write":  {[]ListTransaction{write}, lists{0: {1}}, "lost the append"},
 		"repeated write": {[]ListTransaction{write}, lists{0: {1, 1}, 1: {1}}, "expected 2 appends"},
-		"refused write":  {[]ListTransaction{refusedWrite}, applied, "refused"},
-		"dirty read":     {[]ListTransaction{refusedWrite, read(2, applied)}, lists{}, "never had"},
+		"refused write":  {[]ListTransaction{rejectedWrite}, applied, "refused"},
+		"dirty read":     {[]ListTransaction{rejectedWrite, read(2, applied)}, lists{}, "never had"},
 		"unknown writer": {nil, applied, "no client"},
 	} {
 		require.ErrorContains(t, CheckStrictSerializable(testCase.transactions, testCase.finalLists), testCase.expectedMessage, name)

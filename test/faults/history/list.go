@@ -58,7 +58,7 @@ func findCommitted(transactions []ListTransaction, finalLists map[int][]int64) (
 	var committed []ListTransaction
 	for _, transaction := range transactions {
 		isCommitted := transaction.Outcome == workload.Acknowledged || appendCounts[transaction.ID] > 0
-		if isCommitted && transaction.Outcome == workload.Refused {
+		if isCommitted && transaction.Outcome == workload.Rejected {
 			return nil, fmt.Errorf("refused transaction is present: %+v", transaction)
 		}
 		expectedCount := 0

@@ -88,12 +88,12 @@ func (c *Converter) AppendValue(dst []byte, value rowcodec.Value, rowNumber int6
 	source := sqlvalue.Value{Type: c.source, Datum: c.context.Load(c.from, value)}
 	if c.from.Kind.IsBinary() && c.to.Type.Kind.IsText() && c.to.Type.Collation.CharsetName() == "ascii" && !sqlvalue.IsASCII(string(value)) {
 		if !c.context.IsStrict {
-			return nil, c.newRefusal(value)
+			return nil, c.newRejection(value)
 		}
 		return nil, sqlerror.New(sqlerror.IncorrectColumnValue, "Incorrect string value: %+.32q for column '%s' at row %d", value, c.to.Name, rowNumber)
 	}
 	if !c.isSupported || c.needsUnknownZone(source) || c.isLooselyDefined(source) {
-		return nil, c.newRefusal(value)
+		return nil, c.newRejection(value)
 	}
 	result := c.context.Store(dst, c.to, c.adapt(source))
 	err := c.context.Err()
@@ -107,7 +107,7 @@ func (c *Converter) AppendValue(dst []byte, value rowcodec.Value, rowNumber int6
 func (c *Converter) StoreDefault(value rowcodec.Value) (rowcodec.Value, error) {
 	source := sqlvalue.Value{Type: c.source, Datum: c.context.Load(c.from, value)}
 	if c.needsUnknownZone(source) {
-		return nil, c.newRefusal(value)
+		return nil, c.newRejection(value)
 	}
 	result := c.context.Store(nil, c.to, source)
 	return result, c.context.Err()
@@ -123,7 +123,7 @@ func (c *Converter) needsUnknownZone(v sqlvalue.Value) bool {
 	return c.to.Type.Kind == catalog.KindTimestamp && strings.ContainsAny(text, "123456789") || strings.Count(text, ":") > 2
 }
 
-func (c *Converter) newRefusal(value rowcodec.Value) error {
+func (c *Converter) newRejection(value rowcodec.Value) error {
 	text, _ := rowcodec.AppendText(nil, c.from, value)
 	return sqlerror.NewUnsupported("converting the value %.64q of column %s from %s to %s", text, c.to.Name, c.from.Name(), c.to.Type.Name())
 }

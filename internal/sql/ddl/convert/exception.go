@@ -22,7 +22,7 @@ func (c *Converter) isLooselyDefined(v sqlvalue.Value) bool {
 	case isFractional(c.from.Kind) && to.Kind == catalog.KindDecimal:
 		return c.from.Kind != catalog.KindDecimal && math.Abs(c.context.ToDouble(v)) >= math.Pow10(sqlvalue.MaxPrecision)
 	case isWide(c.from) || isWide(to): // MySQL's copy routines look at the bytes of such text as if they were characters.
-		hasFailed := !c.context.Try(func(trial *sqlvalue.Context) { trial.Store(nil, c.to, c.adapt(v)) })
+		hasFailed := !c.context.Try(func(dryRun *sqlvalue.Context) { dryRun.Store(nil, c.to, c.adapt(v)) })
 		return hasFailed && to.Kind.HasLabels() || to.Kind.IsText() && c.isTooLong(v) && strings.HasSuffix(c.context.ToUTF8(v), " ")
 	default:
 		return false
@@ -75,6 +75,6 @@ func (c *Converter) adaptError(v sqlvalue.Value, value rowcodec.Value, err error
 	case terminatedNumberPattern.MatchString(c.context.ToUTF8(v)):
 		return sqlerror.New(sqlerror.IncorrectValue, "Truncated incorrect DECIMAL value: '%.128s'", c.context.ToUTF8(v))
 	default:
-		return c.newRefusal(value)
+		return c.newRejection(value)
 	}
 }

@@ -98,10 +98,10 @@ func TestConversionsMatchAlterTable(t *testing.T) {
 	pool := mysqltest.Start(t, "--skip-log-bin", "--innodb-flush-log-at-trx-commit=0").Connect(t, "")
 	_, err := pool.Exec("CREATE DATABASE d")
 	require.NoError(t, err)
-	var comparedCount, refusedCount atomic.Int64
+	var comparedCount, rejectedCount atomic.Int64
 	t.Cleanup(func() {
-		t.Logf("%d conversions equal MySQL's, %d are refused", comparedCount.Load(), refusedCount.Load())
-		require.Greater(t, comparedCount.Load(), 2*refusedCount.Load())
+		t.Logf("%d conversions equal MySQL's, %d are refused", comparedCount.Load(), rejectedCount.Load())
+		require.Greater(t, comparedCount.Load(), 2*rejectedCount.Load())
 	})
 	for from, literals := range literalsByType {
 		t.Run(from, func(t *testing.T) {
@@ -129,7 +129,7 @@ func TestConversionsMatchAlterTable(t *testing.T) {
 						session := ddl.Session{SQLMode: sqlMode, TimeZone: time.FixedZone("", 3*3600)}
 						actual, actualErr := convert.New(target, &source.Type, session.GetConversionMode()).AppendValue(nil, readValue(t, conn, &source.Type), 1)
 						if sqlerror.HasNumber(actualErr, sqlerror.NotSupportedYet) {
-							refusedCount.Add(1)
+							rejectedCount.Add(1)
 							continue
 						}
 						comparedCount.Add(1)

@@ -41,10 +41,10 @@ func (b *Builder) Build(dst []Span, condition *Conjunction, prefix ...rowcodec.V
 }
 
 // findOnlyCell returns the value of the column at position if its only term is an equality with a storable value, or else nil.
-func (b *Builder) findOnlyCell(condition *Conjunction, position int) rowcodec.Value {
+func (b *Builder) findOnlyCell(condition *Conjunction, columnIndex int) rowcodec.Value {
 	var only *Term
 	for i := range condition.Terms {
-		if term := &condition.Terms[i]; term.Position == position {
+		if term := &condition.Terms[i]; term.ColumnIndex == columnIndex {
 			if only != nil || !term.Comparison.IsEquality() || b.Operands[term.Operand] == nil {
 				return nil
 			}
@@ -52,7 +52,7 @@ func (b *Builder) findOnlyCell(condition *Conjunction, position int) rowcodec.Va
 		}
 	}
 	if only != nil {
-		if bound, ok := only.Comparator.FindBound(b.Context, nil, &b.Table.Columns[position].Type, b.Operands[only.Operand]); ok && bound.IsEqual() {
+		if bound, ok := only.Comparator.FindBound(b.Context, nil, &b.Table.Columns[columnIndex].Type, b.Operands[only.Operand]); ok && bound.IsEqual() {
 			return bound.Cell
 		}
 	}
@@ -97,7 +97,7 @@ func (b *Builder) buildExclusion(t *Term, parent Span) []Span {
 	if t.Comparison == IsNotNull || b.Operands[t.Operand] == nil || b.Index.Parts[len(parent.Values)].PrefixLength != 0 {
 		return spans
 	}
-	if bound, ok := t.Comparator.FindBound(b.Context, nil, &b.Table.Columns[t.Position].Type, b.Operands[t.Operand]); ok && bound.Order == 0 {
+	if bound, ok := t.Comparator.FindBound(b.Context, nil, &b.Table.Columns[t.ColumnIndex].Type, b.Operands[t.Operand]); ok && bound.Order == 0 {
 		return intersectSpans(spans, exclude(bound.Cell))
 	}
 	return spans
@@ -120,12 +120,12 @@ func (b *Builder) buildPart(condition *Conjunction, parent Span) (spans []Span) 
 	}
 	column := b.Index.Parts[len(parent.Values)].Column
 	for i := range condition.Terms {
-		if condition.Terms[i].Position == column {
+		if condition.Terms[i].ColumnIndex == column {
 			spans = b.intersectTerms(spans, parent, condition.Terms[i:i+1])
 		}
 	}
 	for _, list := range condition.Lists {
-		if list[0].Position == column {
+		if list[0].ColumnIndex == column {
 			spans = b.intersectTerms(spans, parent, list)
 		}
 	}
@@ -155,12 +155,12 @@ func (b *Builder) buildTerm(t *Term, value sqlvalue.Datum, parent Span) Span {
 	part := b.Index.Parts[len(parent.Values)]
 	newPoint := func(cell rowcodec.Value) Span { return b.newPointSpan(append(slices.Clip(parent.Values), cell)) }
 	if value == nil {
-		if t.Comparison == expression.NullSafeEqual && b.Table.Columns[t.Position].Nullable {
+		if t.Comparison == expression.NullSafeEqual && b.Table.Columns[t.ColumnIndex].Nullable {
 			return newPoint(nil)
 		}
 		return Span{}
 	}
-	columnType := &b.Table.Columns[t.Position].Type
+	columnType := &b.Table.Columns[t.ColumnIndex].Type
 	if t.Comparison == EqualBytes {
 		if text, _ := value.(string); text != "" && sqlvalue.GetValidLength(text, columnType.Collation) == len(text) && !b.Context.Mode.PadCharToFullLength {
 			return newPoint(sqlvalue.ViewBytes(text))

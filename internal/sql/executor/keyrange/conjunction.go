@@ -21,10 +21,10 @@ const (
 
 // Term compares a column with an operand that does not depend on the table's row.
 type Term struct {
-	// Position is the index of the column in its table, and Operand an index into Builder.Operands.
-	Position, Operand int
-	Comparison        expression.Comparison
-	Comparator        expression.Comparator
+	// ColumnIndex is the index of the column in its table, and Operand an index into Builder.Operands.
+	ColumnIndex, Operand int
+	Comparison           expression.Comparison
+	Comparator           expression.Comparator
 }
 
 // Conjunction is what an index can check of a condition. Every row that satisfies the condition satisfies all terms, one
@@ -41,8 +41,8 @@ func (c *Conjunction) IsEmpty() bool { return len(c.Terms)+len(c.Lists)+len(c.Di
 
 // Restricts reports whether the conjunction limits the values of column.
 func (c *Conjunction) Restricts(column int) bool {
-	return slices.ContainsFunc(c.Terms, func(t Term) bool { return t.Position == column }) ||
-		slices.ContainsFunc(c.Lists, func(list []Term) bool { return list[0].Position == column }) ||
+	return slices.ContainsFunc(c.Terms, func(t Term) bool { return t.ColumnIndex == column }) ||
+		slices.ContainsFunc(c.Lists, func(list []Term) bool { return list[0].ColumnIndex == column }) ||
 		slices.ContainsFunc(c.Disjunctions, func(branches []Conjunction) bool {
 			return !slices.ContainsFunc(branches, func(branch Conjunction) bool { return !branch.Restricts(column) })
 		})
@@ -51,7 +51,7 @@ func (c *Conjunction) Restricts(column int) bool {
 // FindEquality returns a term that gives column a single value, or nil.
 func (c *Conjunction) FindEquality(column int) *Term {
 	for i := range c.Terms {
-		if c.Terms[i].Position == column && c.Terms[i].Comparison.IsEquality() {
+		if c.Terms[i].ColumnIndex == column && c.Terms[i].Comparison.IsEquality() {
 			return &c.Terms[i]
 		}
 	}
@@ -61,7 +61,7 @@ func (c *Conjunction) FindEquality(column int) *Term {
 // CountValues returns the number of values that a list or an OR of equalities allows for column, or 0 if there is neither.
 func (c *Conjunction) CountValues(column int) int {
 	for _, list := range c.Lists {
-		if list[0].Position == column {
+		if list[0].ColumnIndex == column {
 			return len(list)
 		}
 	}
