@@ -229,7 +229,7 @@ func (s controlSession) drainXATransactions(ctx context.Context) error {
 			"trx_rows_modified > 0 OR (trx_mysql_thread_id = CONNECTION_ID() AND trx_query LIKE '%%%d%%')", time.Now().UnixNano()))
 		if source.IsAccessDenied(err) {
 			return fmt.Errorf("%w; the source runs XA transactions, so grant PROCESS and CONNECTION_ADMIN to the source account", err)
-		} else if err != nil && source.GetErrorNumber(err) != sqlerror.CannotConvertString {
+		} else if err != nil && source.GetErrorNumber(err) != sqlerror.CannotConvertString { // INNODB_TRX gives that while any statement has a supplementary character.
 			return err
 		}
 		if err == nil && len(rows) == 1 && rows[0][1] == "0" {

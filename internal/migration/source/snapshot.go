@@ -238,6 +238,7 @@ func (c *Conn) CountPreparedXA(ctx context.Context) (int, error) {
 		return 0, nil
 	}
 	rows, err := c.Query(ctx, "XA RECOVER")
+	// MySQL reports the missing privilege as XAER_RMERR.
 	if IsAccessDenied(err) || GetErrorNumber(err) == sqlerror.XAResourceManager {
 		return 0, ErrXARecoverDenied
 	}

@@ -21,7 +21,7 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-// leaderController is the manager during one term of leadership. Operations only change the record; the term
+// leaderController is the manager during one term of leadership. Operations only change the record; the controller
 // runs the tasks that the record calls for. A new leader therefore has no separate recovery path.
 type leaderController struct {
 	ctx     context.Context
