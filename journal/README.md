@@ -22,6 +22,12 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [Sessions that a failed leader leaves on the source](abandoned-sessions.md)
 - [Verification by digests](verify-digests.md)
 - [Settings and accounts: migrate or refuse](nothing-dropped-silently.md)
+- [The migration opens the source's tables in the global mode](source-table-cache.md)
+- [Indexed virtual columns get the values of the source's index](indexed-virtual-values.md)
+- [ENUM and SET labels that MySQL prints inexactly](enum-labels.md)
+- [The preflight checks every statement of a stored program](program-check.md)
+- [Definitions that differed, and nothing said so](comparing-definitions.md)
+- [utf8mb4 in an expression of MySQL 5.7](mysql-5.7-expression-collation.md)
 
 ## Migration: stream, cutover and rollback
 
@@ -37,6 +43,11 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [DDL that the old source can repeat](replayable-ddl.md)
 - [MySQL 5.7 as a source](mysql-5.7.md)
 - [The built-in upstream is a one-member node](upstream-is-a-node.md)
+- [Statements that the stream passed over](statements-that-the-stream-passed-over.md)
+- [The source's present state does not describe a past statement](present-state-for-past-statements.md)
+- [A promotion dropped known transactions silently](promotion-with-known-loss.md)
+- [A named lock had two holders after a cutover or rollback](named-locks-at-a-switch.md)
+- [What a rollback and `finish` left wrong on the old source](old-source-after-a-switch.md)
 
 ## Consensus
 
@@ -46,6 +57,10 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [Old and empty disks](old-disks.md)
 - [Snapshots and bulk files](snapshots.md)
 - [Where a commit waits](commit-latency.md)
+- [A cluster is founded on request](explicit-founding.md)
+- [A witness expires](witness-lifetime.md)
+- [Large entries and files on slow links](slow-links.md)
+- [A slow disk on the leader](slow-leader-disk.md)
 
 ## Storage and transactions
 
@@ -61,6 +76,8 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [Compressed rows and the row cache](row-compression.md)
 - [A full disk](full-disk.md)
 - [Serving a binlog](binlog-files.md)
+- [The stored-format plan](stored-format-plan.md)
+- [Outcomes and locking reads across a cutover or rollback](outcomes-across-a-switch.md)
 
 ## SQL
 
@@ -78,6 +95,11 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [Generated stored programs](generated-programs.md)
 - [Generated queries over mixed types](generated-types.md)
 - [Running an event once](events.md)
+- [Conditions that selected other rows than in MySQL](conditions-that-select-other-rows.md)
+- [The remaining parameter types, and conversions that depend on MySQL's version](parameter-types-and-mysql-version.md)
+- [Values that a write gets without naming them](implicit-values-in-writes.md)
+- [Joined writes and stateful calls: fix, reject or leave to the plan](joined-write-order.md)
+- [Collations that the collation library lacks](own-collations.md)
 
 ## Schema changes
 
@@ -86,6 +108,8 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [Virtual columns and the values that DDL computes](computed-values.md)
 - [Functional indexes](functional-indexes.md)
 - [Partitions](partitions.md)
+- [Keys and row changes that MySQL rejects](keys-that-mysql-rejects.md)
+- [Expression indexes during an upgrade](expression-indexes-in-upgrades.md)
 
 ## Clients
 
@@ -97,6 +121,7 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [Mixed traffic on separate machines](traffic-on-separate-machines.md)
 - [The cost of a statement, and why linearizable point reads miss their target](point-reads.md)
 - [Admission control](admission-control.md)
+- [session_track_gtids](gtid-tracking.md)
 
 ## Operations
 
@@ -116,6 +141,7 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [Independent check of the changes after 4e7f83e](check-after-4e7f83e.md)
 - [The check on separate machines, with data beyond the page cache](check-on-separate-machines.md)
 - [The cost of the correctness fixes](cost-of-the-correctness-fixes.md)
+- [A cheaper CI, with the race detector](ci-cost.md)
 
 ## Reviews
 
@@ -125,6 +151,13 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [Review of replication, commits and the read loop](review-replication.md)
 - [Review of the SQL layers](review-sql.md)
 - [Review of query execution](review-execution.md)
+- [Tree-wide renames, and names for MySQL's error numbers](renames.md)
+- [Independent check of histories after 637b8e9](check-histories.md)
+- [An independent check of the load and the preflight](check-load-and-preflight.md)
+- [Independent check of the SQL expression fixes](check-sql-expressions.md)
+- [Checking the fixes of the stream and of founding](check-stream-and-founding.md)
+- [An independent check of the cutover, rollback and upgrade fixes](check-switches-and-upgrades.md)
+- [Independent check of writes and DDL validation](check-writes-and-ddl.md)
 
 ## The former SQL engine, on go-mysql-server
 
