@@ -74,6 +74,8 @@ type Node struct {
 	// isApplyingFiles is true while the applier verifies or applies entries with bulk files.
 	isApplyingFiles atomic.Bool
 	diskProbe       diskProbe
+	// wakeFlusher follows each request to store a bulk file.
+	wakeFlusher chan struct{}
 	// slowDiskHandover is nil if there was none.
 	slowDiskHandover atomic.Pointer[slowDiskHandover]
 	// partialEntryTime is when bytes of a large append last arrived, or nil.
@@ -160,9 +162,10 @@ func (n *Node) openResources() (err error) {
 	index, _, _ := n.machine.Applied()
 	n.appliedIndex.Store(index)
 
+	n.wakeFlusher = make(chan struct{}, 1)
 	n.files, err = bulk.Open(bulk.Options{
 		FS: config.FS, Directory: n.formatPath(filesDirectoryName), Dial: n.dialService, ReportFault: n.cancel, ValidateFile: config.ValidateBulkFile,
-		DeriveFiles: config.DeriveBulkFiles,
+		DeriveFiles: config.DeriveBulkFiles, ReportStoreRequest: func() { notify(n.wakeFlusher) },
 	})
 	if err != nil {
 		return err

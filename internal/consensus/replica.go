@@ -100,6 +100,7 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.startWorker(running.applyEntries)
 	running.startWorker(running.fetchSnapshots)
 	running.startWorker(running.maintainStorage)
+	running.startWorker(running.flushBeforeIngestions)
 	running.startWorker(running.monitorMembership)
 	running.startWorker(running.monitorLeaderDisk)
 	running.startWorker(running.monitorUnexpectedPeers)

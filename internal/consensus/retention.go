@@ -64,10 +64,8 @@ func (r *replica) compactLog() error {
 		}
 	}
 	unflushedLimit := min(flushSegmentCount*node.config.segmentSize, cmp.Or(node.config.LogRetentionBytes, math.MaxInt64))
-	if log.MeasureBytesAfter(node.machine.DurableIndex())-log.MeasureBytesAfter(node.appliedIndex.Load()) > unflushedLimit {
-		if err := node.machine.Flush(); err != nil {
-			return fmt.Errorf("flush the state machine: %w", err)
-		}
+	if err := node.flushMachineAbove(unflushedLimit); err != nil {
+		return err
 	}
 	if len(node.Members()) > 1 && time.Since(node.startTime) < startupGracePeriod.scale(node.config.ElectionTimeout) {
 		return nil
@@ -137,3 +135,14 @@ func (r *replica) findIndexWithin(size int64) uint64 {
 
 // LimitCheckpointSpace deletes the checkpoints of snapshot transfers if they keep over limit bytes of obsolete files.
 func (n *Node) LimitCheckpointSpace(limit int64) error { return n.snapshotSender.LimitSpace(limit) }
+
+// flushMachineAbove flushes the state machine if its applied entries after DurableIndex exceed byteLimit.
+func (n *Node) flushMachineAbove(byteLimit int64) error {
+	if n.log.MeasureBytesAfter(n.machine.DurableIndex())-n.log.MeasureBytesAfter(n.appliedIndex.Load()) <= byteLimit {
+		return nil
+	}
+	if err := n.machine.Flush(); err != nil {
+		return fmt.Errorf("flush the state machine: %w", err)
+	}
+	return nil
+}

@@ -48,6 +48,8 @@ type Options struct {
 	Dial      transport.DialFunc
 	// ReportFault is told of a failed write to the local disk.
 	ReportFault func(error)
+	// ReportStoreRequest is called when a peer asks this node to store a file. It must not block, and may be nil.
+	ReportStoreRequest func()
 	// ValidateFile verifies the checksums inside a downloaded file.
 	ValidateFile func(filesystem vfs.FS, path string) error
 	// DeriveFiles is optional.
