@@ -99,10 +99,15 @@ The check does not apply `DROP TABLE` to a permanent table, because other branch
 | 6 | MySQL's prefix index in `latin1_german2_ci` misses rows. The cluster equals MySQL's table scan |
 | 3 | The documented rejection of naming a `KEY` partition |
 
+## A prefix of the virtual column
+
+If the only index has a prefix of the virtual column itself, SQL cannot read its entries. One outside the preflight's sample got the value in the global settings (`prefix_of_virtual_column_gets_global_settings.py`).
+Without a key, a lookup for each row would be quadratic in the rows that share a prefix.
+The preflight and the comparison of definitions therefore reject such a table (`TestPrefixOfVirtualColumn`). The cost is that they also reject one whose writers all had the global settings.
+If another index has the whole column, the comparison reads that one.
+
 ## What remains
 
-- If the only index has a prefix of the virtual column itself, SQL cannot read its entries. One outside the preflight's sample may get the value in the global settings (`prefix_of_virtual_column_gets_global_settings.py`).
-  Without a key, a lookup for each row would be quadratic in the rows that share a prefix.
 - A session's own `lc_time_names` still costs an index scan for each 4,096 rows. The values are right.
 - After over 2,000 zero results of a generated `STR_TO_DATE`, a rollback under writes compares that table in its freeze. Rollbacks with a million rows took 2.7 s, and 6.4 s with an index on the column.
   A much larger table would time out.

@@ -152,9 +152,14 @@ func (c *leaderController) compareDefinitions(ctx context.Context, current recor
 	failpoint.Trigger("check-before-definitions")
 	differences := map[uint32]verify.DefinitionComparison{}
 	for _, check := range checks {
-		if found, err := verify.CompareDefinition(ctx, conn, check.table); err != nil {
+		found, err := verify.CompareDefinition(ctx, conn, check.table)
+		if err != nil {
 			return nil, err
-		} else if len(found.Differences) > 0 {
+		}
+		if current.Reverse == nil {
+			found.AddUnreadableIndex(conn, check.table)
+		}
+		if len(found.Differences) > 0 {
 			differences[check.table.ID] = found
 		}
 	}

@@ -152,6 +152,10 @@ func (c *checker) checkTable(table *catalog.Table, summary source.TableSummary) 
 
 // checkIndexedValues finds the indexed virtual columns that the load would give other values than the source's index has.
 func (c *checker) checkIndexedValues(ctx context.Context, table *catalog.Table) error {
+	if index := scan.FindUnreadableIndex(c.conn, table); index != nil {
+		c.addError("TABLE "+table.QualifiedName(), "index "+catalog.QuoteIdentifier(index.Name)+" "+scan.UnreadableIndexProblem, scan.UnreadableIndexHint)
+		return nil
+	}
 	index, err := scan.FindUncopyableIndex(ctx, c.conn, table)
 	if index != nil {
 		c.addError("TABLE "+table.QualifiedName(), "index "+catalog.QuoteIdentifier(index.Name)+" has virtual values from a session whose "+

@@ -19,15 +19,50 @@ type InferredIndex struct {
 // ListInferredIndexes returns the indexes of table whose entries may differ from the cluster's although all rows compare equal.
 func ListInferredIndexes(table *catalog.Table) (indexes []InferredIndex) {
 	for _, v := range assignColumns(table) {
-		columnIndexes := slices.DeleteFunc(v.resolvedColumns, func(columnIndex int) bool {
-			return table.IsComputedOnRead(columnIndex) ||
-				slices.ContainsFunc(v.index.Parts, func(part catalog.IndexPart) bool { return part.Column == columnIndex && part.PrefixLength > 0 })
-		})
+		var columnIndexes []int
+		for _, columnIndex := range slices.DeleteFunc(v.resolvedColumns, table.IsComputedOnRead) {
+			if hasWholeColumn(v.index, columnIndex) {
+				columnIndexes = append(columnIndexes, columnIndex)
+			} else if other := findIndexWithWholeColumn(table, columnIndex); other != nil {
+				indexes = append(indexes, InferredIndex{other, []int{columnIndex}})
+			}
+		}
 		if len(columnIndexes) > 0 && (!isCovering(table, v.index) || indexSample{table, v.index, columnIndexes}.mayHaveUnidentifiedEntries()) {
 			indexes = append(indexes, InferredIndex{v.index, columnIndexes})
 		}
 	}
 	return indexes
+}
+
+func hasWholeColumn(index *catalog.Index, columnIndex int) bool {
+	return slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool { return part.Column == columnIndex && part.PrefixLength == 0 })
+}
+
+func findIndexWithWholeColumn(table *catalog.Table, columnIndex int) *catalog.Index {
+	for _, index := range listSettingDependentIndexes(table) {
+		if hasWholeColumn(index, columnIndex) {
+			return index
+		}
+	}
+	return nil
+}
+
+// UnreadableIndexProblem follows the name of the result of FindUnreadableIndex, and UnreadableIndexHint says how to resolve it.
+const (
+	UnreadableIndexProblem = "has only a prefix of a virtual column that depends on session settings, and SQL cannot read its entries"
+	UnreadableIndexHint    = "in a session with the application's settings, replace that index with one on the whole column, or recreate the column as STORED"
+)
+
+// FindUnreadableIndex returns an index with a prefix of a virtual column whose writers' values no index of table on conn has whole, or nil.
+func FindUnreadableIndex(conn *source.Conn, table *catalog.Table) *catalog.Index {
+	for _, v := range assignColumns(table) {
+		for _, columnIndex := range v.resolvedColumns {
+			if conn.Capabilities().ComputesIndexedColumns && !table.IsComputedOnRead(columnIndex) && findIndexWithWholeColumn(table, columnIndex) == nil {
+				return v.index
+			}
+		}
+	}
+	return nil
 }
 
 // ReadEntries passes each entry of the whole index to visit, as a row with only index.ColumnIndexes.

@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -70,6 +71,14 @@ func CompareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Ta
 	comparison := compareClauses(prefix, onSource, inCluster)
 	comparison.unmarkedColumns = unmarkedColumns
 	return comparison, nil
+}
+
+// AddUnreadableIndex adds a difference for the result of scan.FindUnreadableIndex. It applies only while the cluster follows the source.
+func (c *DefinitionComparison) AddUnreadableIndex(conn *source.Conn, table *catalog.Table) {
+	if index := scan.FindUnreadableIndex(conn, table); index != nil {
+		c.Differences = append(c.Differences,
+			fmt.Sprintf("%s: index %s %s: %s", table.QualifiedName(), catalog.QuoteIdentifier(index.Name), scan.UnreadableIndexProblem, scan.UnreadableIndexHint))
+	}
 }
 
 // collationOperations are the operators and functions whose value can differ between two collations of utf8mb4.
@@ -224,6 +233,9 @@ func (v *verifier) compareDefinitions(ctx context.Context, snapshot *source.Snap
 			continue
 		}
 		comparison, readError := CompareDefinition(ctx, conn, table)
+		if !v.options.IsReverse {
+			comparison.AddUnreadableIndex(conn, table)
+		}
 		if readError == nil && len(comparison.Differences) == 0 {
 			continue
 		}

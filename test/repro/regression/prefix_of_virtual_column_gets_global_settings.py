@@ -1,9 +1,8 @@
 """MIG-3, MIG-18: a search by an indexed virtual column finds the same rows on the source and on the cluster.
 
 Trigger: the only index on a virtual text column has a prefix of it, and a row after the first 10,000 was written with another div_precision_increment.
-Expected: the row is found under its writer's quotient, or the migration is rejected. Actual: it has the quotient of the global setting, and verify passes.
+Expected: the row is found under its writer's quotient, or the migration is rejected.
 Control: the row is written with the global setting.
-Cause: SQL cannot read a prefix from an index, so ListInferredIndexes in scan/index_entries.go omits that column.
 """
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
