@@ -56,7 +56,9 @@ func TestSmallTablesOutsideInnoDBAreCopiedUnderWrites(t *testing.T) {
 		k.requireRejection("`sessions`", "migrate", "cutover", "--source-restarts-read-only")
 		k.RunCLI("migrate", "recopy", "--tables", "shop.sessions")
 		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
-		expected := readExecutedSet(t, k.source).String()
+		// After the recopy the cutover logs a gap marker, which reaches the source through the reverse stream.
+		expected := readExecutedSet(t, k.connect(k.Leader())).String()
+		k.waitForCondition(k.source, "GTID_SUBSET('"+expected+"', @@global.gtid_executed)")
 		k.RunCLI("migrate", "verify")
 		k.requireSameData()
 		require.Equal(t, expected, readExecutedSet(t, k.source).String())
