@@ -43,7 +43,7 @@ func (f *fixture) createNumbers(bitCount int) {
 }
 
 func testLookupsSendEachValueOnce(f *fixture) {
-	const bitCount, maxBytesPerRow = 15, 30
+	const bitCount, maxBytesPerRow = 15, 15
 	readReceivedBytes := func() (byteCount int) {
 		require.NoError(f.t, f.pool.QueryRow("SHOW GLOBAL STATUS LIKE 'Bytes_received'").Scan(new(string), &byteCount))
 		return byteCount
@@ -52,7 +52,8 @@ func testLookupsSendEachValueOnce(f *fixture) {
 	f.execute("CREATE TABLE t (id INT PRIMARY KEY, input TIMESTAMP NULL, v DATE AS (DATE(input)), KEY v (v))",
 		"INSERT INTO t (id, input) SELECT n, FROM_UNIXTIME(1e9 + 77 * n) FROM numbers")
 	initialBytes := readReceivedBytes()
-	f.load(load.Options{})
+	// Each connection adds a fixed byte count, and the default ConnectionCount depends on GOMAXPROCS.
+	f.load(load.Options{ConnectionCount: 4})
 	require.Less(f.t, readReceivedBytes()-initialBytes, maxBytesPerRow<<bitCount)
 }
 
