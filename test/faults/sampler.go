@@ -43,7 +43,7 @@ func (s *sampler) run(ctx context.Context, endpoint sqlclient.Endpoint, consiste
 			s.violation = fmt.Errorf("%s showed a state that never existed, at %s: %w", sample.Address, sample.GTIDSet, err)
 		} else if err == nil {
 			s.samples = append(s.samples, sample)
-		} else if s.violation == nil && ctx.Err() == nil && (isLoaded || !isMissingObjectError(err)) {
+		} else if s.violation == nil && !errors.Is(ctx.Err(), context.DeadlineExceeded) && (isLoaded || !isMissingObjectError(err)) {
 			s.violation = checkErrorIsAllowed(sample.Address, err)
 		}
 		s.mutex.Unlock()
