@@ -41,6 +41,26 @@ It covers [the comparison of definitions](comparing-definitions.md), [the old so
 8. **Stale keys.** A rebuild now computes only the changed columns, so a column that depends on its writer no longer prevents it. Cascades wait for a stale unique index.
    The list of changes lacked `swe7`, and the collation mark, which a leader of 637b8e9 ignores when it computes a key. Tests: `upgrade_test.go`.
 
+## A second check of findings 3 and 4
+
+372 generated views were created on MySQL 8.4, on 637b8e9 and on this version. MySQL accepted 321, which were also streamed, verified, cut over, created again on the cluster and rolled back.
+They combine 56 select lists with four query forms, 72 chains of joins, and 76 cases of aliases, lateral tables, windows, other databases and SQL modes. No view returned other rows.
+
+| Defect | Views | Cause and fix |
+|---|---|---|
+| A false "differs" blocked the cutover for `WITH t AS (SELECT x FROM a, b) ...` | 48 | The rewritten names were the first suspect. In fact MySQL traces the stored, parenthesized join twice, which reordered the blocks. They now keep their first order |
+| Error 1060 for an expression whose text is a later item's alias | 2 | The restored alias ignored later items. It is now the generated name |
+| A false "differs" for `*` over a derived column with a name above 64 characters | 3 | The qualifier changed that name. Such a view now keeps its text, so it still resolves its names at each use |
+
+Tests: `view_names.txt` and `TestStreamedViewsWithNestedCommaJoinsVerifyAsEqual`.
+
+Six views with `NATURAL JOIN` in a union or common table expression are inconclusive: they are copied again before the cutover, and fail `verify` after it.
+A streamed join with `information_schema.schemata` in lower case is still a false "differs"; it was removed from the set before the cutover.
+As in 637b8e9, 11 views have other column names than in MySQL: the text has a version comment or an emoji, or spells a column of a view or derived table in another case.
+
+While 8.4 had one worker, `finish`, a leader kill before `finish`, and a leader kill before a rollback each restored the worker count and `sync_binlog`, in one run each.
+Three runs on 5.7 did not reach one worker within 30 s, on an overloaded host, so that case is untested.
+
 ## The changed tests
 
 All 11 tests that the switch fixes added to `test/migration` fail with 637b8e9.

@@ -96,3 +96,17 @@ func TestOrdinaryDefinitionsVerifyAsEqualInBothDirections(t *testing.T) {
 		k.requireRejection("`streamed1` differs in its query", "migrate", "verify")
 	})
 }
+
+func TestStreamedViewsWithNestedCommaJoinsVerifyAsEqual(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		k.execute("CREATE TABLE t (a INT PRIMARY KEY)", "CREATE TABLE u (c INT PRIMARY KEY)")
+		k.follow()
+		k.execute("CREATE VIEW derived_table AS SELECT * FROM (SELECT a + 1 FROM t, u) d")
+		if queryValue(t, k.source, "SELECT VERSION() LIKE '5.7%'") == "0" {
+			k.execute("CREATE VIEW common_table AS WITH d AS (SELECT a + 1 FROM t, u) SELECT * FROM d",
+				"CREATE VIEW long_name AS SELECT * FROM (SELECT CONCAT(a, 'the name of this expression is longer than 64 characters') FROM t, u) d")
+		}
+		k.RunCLI("migrate", "verify")
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+	})
+}

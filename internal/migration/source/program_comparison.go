@@ -57,6 +57,7 @@ func (c *Conn) ExpandQuery(ctx context.Context, database, sqlMode, query string)
 }
 
 // listFinalBlocks returns the last text of each query block in trace, or nil if that is not valid JSON.
+// The order is that of the first texts, because MySQL traces a block again only if it removes parentheses or transforms a join.
 func listFinalBlocks(trace string) (blocks []string) {
 	for _, match := range expandedQueryPattern.FindAllStringSubmatch(trace, -1) {
 		var block string
@@ -64,7 +65,11 @@ func listFinalBlocks(trace string) (blocks []string) {
 			return nil
 		}
 		label, _, _ := strings.Cut(block, "*/")
-		blocks = append(slices.DeleteFunc(blocks, func(earlier string) bool { return strings.HasPrefix(earlier, label) }), block)
+		if index := slices.IndexFunc(blocks, func(earlier string) bool { return strings.HasPrefix(earlier, label) }); index >= 0 {
+			blocks[index] = block
+		} else {
+			blocks = append(blocks, block)
+		}
 	}
 	return blocks
 }

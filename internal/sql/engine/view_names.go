@@ -61,11 +61,12 @@ func (b definitionBinder) qualifyNames(view *catalog.Object) string {
 	}
 	body := parser.RestoreItemNames(view.Body, lexer.ApplyEdits(view.Body, edits), mode)
 	qualified, _, err := b.resolveNames(view, body, mode)
-	// A view generates the name of a column with a long text.
-	hasSameName := func(a, b binder.Column) bool {
-		return a.Name == b.Name || utf8.RuneCountInString(a.Name) > maxNameLength
+	// A view generates the name of an expression with a repeated or long text. The name of a derived table's column must not change.
+	hasSameName := func(a, b *wire.Field) bool {
+		return a.Name == b.Name || a.Table == "" && (strings.HasPrefix(b.Name, "Name_exp_") || utf8.RuneCountInString(a.Name) > maxNameLength)
 	}
-	if err != nil || (qualified.DeferredError == nil) != (original.DeferredError == nil) || !slices.EqualFunc(original.Columns, qualified.Columns, hasSameName) {
+	if err != nil || (qualified.DeferredError == nil) != (original.DeferredError == nil) ||
+		!slices.EqualFunc(b.session.newResultColumns(original.Columns).fields, b.session.newResultColumns(qualified.Columns).fields, hasSameName) {
 		return view.Body
 	}
 	return body

@@ -1,6 +1,8 @@
 package parser
 
 import (
+	"slices"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -24,7 +26,12 @@ func RestoreItemNames(original, rewritten string, mode Mode) string {
 			if literal, isLiteral := item.Value.(*ast.Literal); isLiteral && originalLiteral != nil && TrimItemName(originalLiteral.Value) == item.Name {
 				item.Name = TrimItemName(decodeLiteralName(literal.Value, literal))
 			}
-			aliases = appendAlias(aliases, *item, lists[i][:j])
+			// An alias or a column keeps its name even if an earlier expression has the same one.
+			laterNamedItems := slices.DeleteFunc(slices.Clone(lists[i][j+1:]), func(later ast.SelectItem) bool {
+				_, isColumn := later.Value.(*ast.ColumnName)
+				return !later.HasAlias && !isColumn
+			})
+			aliases = appendAlias(aliases, *item, append(laterNamedItems, lists[i][:j]...))
 		}
 	}
 	return lexer.ApplyEdits(rewritten, aliases)
