@@ -41,18 +41,18 @@ var errNoLeader = fmt.Errorf("%w: %w",
 	sqlerror.New(sqlerror.OptionPrevents, "No leader with a quorum is reachable from this node; the statement was not executed"), consensus.ErrNotLeader)
 
 func newRolledBackError() *sqlerror.Error {
-	return sqlerror.New(sqlerror.Deadlock, "The leader changed or became unreachable and the transaction was rolled back; try restarting transaction")
+	return sqlerror.New(sqlerror.Deadlock, "The session on the leader was lost and the transaction was rolled back; try restarting transaction")
 }
 
 func newOutcomeUnknownError() *sqlerror.Error {
 	return &sqlerror.Error{
 		Number: sqlerror.ErrorDuringCommit, SQLState: "40003",
-		Message: "The leader changed or became unreachable during the commit; the transaction may or may not have been committed",
+		Message: "The session on the leader was lost during the commit; the transaction may or may not have been committed",
 	}
 }
 
 // newLocksLostError closes the connection, because that is the only way in which MySQL takes locks from a session,
 // and so the only one that applications handle.
 func newLocksLostError() error {
-	return fatalError{sqlerror.New(sqlerror.AbortedConnection, "The leader changed or became unreachable, or a migration moved the writes or could not wait any longer, and this session's locks and temporary tables were lost; the connection is closed")}
+	return fatalError{sqlerror.New(sqlerror.AbortedConnection, "The session on the leader ended, or a migration moved the writes or could not wait any longer, and this session's locks and temporary tables were lost; the connection is closed")}
 }

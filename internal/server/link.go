@@ -14,8 +14,6 @@ import (
 
 const (
 	heartbeatInterval = time.Second
-	// maxSilentIntervals bounds how long a paused or partitioned node keeps a statement waiting or a lock held.
-	maxSilentIntervals = 5
 	// maxMessageSize admits a statement together with its parameters and the session's state, or one large row.
 	maxMessageSize    = 1 << 30
 	maxQueuedMessages = 8
@@ -24,8 +22,8 @@ const (
 var errLinkClosed = errors.New("the link between follower and leader is closed")
 
 // link is a stream of messages between a follower's connection and its session on the leader. A goroutine reads it
-// at all times, so a closed link is known before a statement is sent. Both ends send heartbeats, and close the
-// link when the other is silent.
+// at all times, so a closed link is known before a statement is sent. Its transport.Multiplexer closes it when
+// the peer is silent, so a message may take any time while bytes arrive.
 type link struct {
 	socket net.Conn
 	// ctx ends when the link closes.
@@ -38,7 +36,7 @@ type link struct {
 	writeMutex sync.Mutex
 	writer     *wire.Writer
 
-	hasSent, hasReceived, isQueueFull atomic.Bool
+	hasSent atomic.Bool
 }
 
 // newLink starts reading. intercept, if not nil, sees each message on arrival and returns true to consume it.
@@ -46,7 +44,7 @@ func newLink(parent context.Context, socket net.Conn, intercept func(l *link, ki
 	l := &link{socket: socket, messages: make(chan []byte, maxQueuedMessages), writer: wire.NewWriter(socket)}
 	l.ctx, l.close = context.WithCancel(parent)
 	go l.readMessages(intercept)
-	go l.exchangeHeartbeats()
+	go l.sendHeartbeats()
 	return l
 }
 
@@ -59,40 +57,27 @@ func (l *link) readMessages(intercept func(*link, messageKind) bool) {
 		if err != nil {
 			return
 		}
-		l.hasReceived.Store(true)
 		if len(message) == 0 || intercept != nil && intercept(l, messageKind(message[0])) {
 			continue
 		}
-		message = bytes.Clone(message)
 		select {
-		case l.messages <- message:
-			continue
-		default:
-		}
-		l.isQueueFull.Store(true)
-		select {
-		case l.messages <- message:
-			l.isQueueFull.Store(false)
+		case l.messages <- bytes.Clone(message):
 		case <-l.ctx.Done():
 			return
 		}
 	}
 }
 
-// exchangeHeartbeats counts intervals instead of measuring time, so a pause of this process is not taken for silence.
-func (l *link) exchangeHeartbeats() {
+// sendHeartbeats closes the socket once ctx has ended. Release 637b8e9 closes a link that has no message for 5 s.
+func (l *link) sendHeartbeats() {
 	defer l.socket.Close()
-	defer l.close()
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
-	for silentCount := 0; silentCount < maxSilentIntervals; silentCount++ {
+	for {
 		select {
 		case <-l.ctx.Done():
 			return
 		case <-ticker.C:
-		}
-		if l.hasReceived.Swap(false) || l.isQueueFull.Load() {
-			silentCount = -1
 		}
 		if !l.hasSent.Swap(false) && l.writeMutex.TryLock() {
 			go l.sendHeartbeat()

@@ -13,9 +13,8 @@ const (
 	// A busy connection sends batchesPerRoundTrip batches in each round trip, within the following bounds on their interval.
 	batchesPerRoundTrip                        = 4
 	minimumBatchInterval, maximumBatchInterval = 200 * time.Microsecond, time.Millisecond
-	// A connection is busy if it had busyWriteCount calls of Write for each interval of the last rateWindow. A frame is two calls.
-	busyWriteCount = 2
-	rateWindow     = 50 * time.Millisecond
+	// A connection is busy if it had a call of Write, which is one frame, for each interval of the last rateWindow.
+	rateWindow = 50 * time.Millisecond
 )
 
 // batchingConn combines the writes to a stream of a Transport, because a packet costs both ends more than a short statement.
@@ -68,7 +67,7 @@ func (c *batchingConn) takeBatch(spare []byte) (batch []byte, writeCount int) {
 // computeBatchInterval returns zero where waiting would delay a message without collecting another.
 func computeBatchInterval(roundTripTime, timeBetweenWrites time.Duration) time.Duration {
 	interval := min(roundTripTime/batchesPerRoundTrip, maximumBatchInterval)
-	if interval < minimumBatchInterval || interval < busyWriteCount*timeBetweenWrites {
+	if interval < minimumBatchInterval || interval < timeBetweenWrites {
 		return 0
 	}
 	return interval
