@@ -99,7 +99,7 @@ func (t *Transaction) readRemotely(ctx context.Context, request RemoteRead) (res
 
 // loseRemoteLocks rolls the transaction back, and returns the error for the client.
 func (t *Transaction) loseRemoteLocks() error {
-	t.finish(sqlerror.New(sqlerror.Deadlock, "The leader that held the transaction's locks changed or became unreachable, and the transaction was rolled back; try restarting transaction"))
+	t.finish(sqlerror.New(sqlerror.Deadlock, "The session on the leader that held the transaction's locks was lost, and the transaction was rolled back; try restarting transaction"))
 	return t.err
 }
 
