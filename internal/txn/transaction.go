@@ -182,7 +182,7 @@ func (t *Transaction) BeginStatement() error {
 		return t.handleError(commit.ErrNotLeader)
 	}
 	if t.remoteLocks != nil && t.remoteLocks.IsLost() {
-		return t.handleError(ErrLeaderChanged)
+		return t.loseRemoteLocks()
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package clients
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,6 +65,10 @@ func TestProgramInAReadOnlyTransactionCombinesLocksAndItsSnapshot(t *testing.T) 
 	writer.execute("COMMIT")
 	reader.execute("CALL assign_both()")
 	reader.requireRows("0,"+snapshotValue, "SELECT @n, @old")
+	idleReader := connect(t, follower, database)
+	idleReader.execute("START TRANSACTION READ ONLY", plainRead, "CALL assign_both()")
 	cluster.RunCLI("member", "transfer-leader", cluster.Followers()[1].Address)
 	reader.requireError(sqlerror.Deadlock, "CALL assign_both()")
+	time.Sleep(time.Second) // The follower closes its link to the former leader meanwhile.
+	idleReader.requireError(sqlerror.Deadlock, "CALL assign_both()")
 }
