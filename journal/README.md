@@ -61,6 +61,7 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [A witness expires](witness-lifetime.md)
 - [Large entries and files on slow links](slow-links.md)
 - [A slow disk on the leader](slow-leader-disk.md)
+- [The multiplexer between follower and leader](multiplexer.md)
 
 ## Storage and transactions
 
@@ -158,6 +159,7 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [Checking the fixes of the stream and of founding](check-stream-and-founding.md)
 - [An independent check of the cutover, rollback and upgrade fixes](check-switches-and-upgrades.md)
 - [Independent check of writes and DDL validation](check-writes-and-ddl.md)
+- [Independent check of the changes for slow members](check-slow-members.md)
 
 ## The former SQL engine, on go-mysql-server
 

@@ -94,3 +94,10 @@ a functional index on such text.
 - An integer variable accepts `1.0`, as in 637b8e9. MySQL gives error 1232.
 - The undo bound ignores functional indexes without entries, and was measured only with 16 KiB pages.
 - A generated `TIMESTAMP NOT NULL` that computes NULL gets error 1048, as in 8.4, also after a takeover from 5.7.
+
+## A fix for dropped defaults that was not adopted
+
+A patch gave error 1364 for the `CREATE TABLE ... SELECT` copy of a column without a default, and the implicit default for a non-strict `SET column = DEFAULT`.
+It added two differences. A joined `UPDATE` stored the implicit default in every table, where MySQL does so only in its plan's first table.
+A point-in-time recovery gave the copy `DEFAULT NULL`, because the logged definition cannot express the missing default. The script therefore stays open.
+MySQL is inconsistent about the last IDs of a series: it rejected ID 124 as the second row of an `INSERT ... SELECT`, and accepted it as the first or third.
