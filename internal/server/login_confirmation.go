@@ -53,6 +53,9 @@ func (c *connection) confirmLogin(ctx context.Context, level confirmation) error
 	case confirmationRequired:
 		_, _, err := server.waitForLeader(ctx, getLeaderDeadline())
 		isCurrent = err == nil && server.config.Cluster.ReadIndex(ctx) == nil
+		if set, _ := server.getAccounts(); isCurrent && set == server.bootstrapAccounts {
+			isCurrent = server.refreshAccounts(ctx) // The first leader has yet to create root.
+		}
 	case confirmationAttempted:
 		if set, _ := server.getAccounts(); set == server.bootstrapAccounts {
 			_, _, _ = server.waitForLeader(ctx, time.Now().Add(leaderTimeout)) // Without a leader the accounts stay empty.
