@@ -39,3 +39,11 @@ Every table lock that blocked for 2 s belonged to the workload. The waits of the
 No loss or wrong answer is known from these checks once every node is upgraded. They did not cover seven nodes, slow disks, power loss or thousands of connections.
 A write to an unmigrated database across a rollback could not be set up, because the cluster rejects such a database while the old source follows.
 The tester wrote the two fixes above, and nobody else has tried to break them.
+
+## After the renames and the new multiplexer
+
+Two more strict runs on three nodes found no violation: one from MySQL 8.4 with the proxy, and one from 5.7. They had 75,447 committed transactions, 10 cutovers and 8 rollbacks,
+under kills, transfers and partitions.
+
+At a load average near 190, two regression scripts failed once each. `proxy_move_resets_row_count` exceeded the second for which a proxied session keeps its warnings;
+`open/answers/idle_proxied_session_loses_warnings.py` shows that without load, also on `637b8e9`. `planned_transfer_fails_function_writes` got error 1180 three times in 15 transfers. That is not traced.
