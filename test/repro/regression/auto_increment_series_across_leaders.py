@@ -1,5 +1,6 @@
-"""Concurrent sessions with different AUTO_INCREMENT series never get the same ID, despite rollbacks and leader changes.
+"""Concurrent sessions with different AUTO_INCREMENT series never get the ID of a committed row, despite rollbacks and leader changes.
 
+A new leader may repeat an ID that only an uncommitted transaction had; see docs/guarantees.md.
 The script has no control.
 """
 
@@ -14,7 +15,7 @@ import pymysql
 from harness import Cluster, expect, query, run_scenario, wait_until
 
 
-def insert_rows(cluster: Cluster, seed: int, issued_ids: list[int], stop_event: threading.Event) -> None:
+def insert_rows(cluster: Cluster, seed: int, committed_ids: list[int], stop_event: threading.Event) -> None:
     generator = random.Random(seed)
     while not stop_event.is_set():
         try:
@@ -23,35 +24,37 @@ def insert_rows(cluster: Cluster, seed: int, issued_ids: list[int], stop_event: 
                     increment, row_count = generator.choice([1, 1, 2, 7, 1000, 65535]), generator.randint(1, 4)
                     query(connection, f"SET auto_increment_increment = {increment}, auto_increment_offset = {generator.randint(1, increment)}",
                           "BEGIN", "INSERT d.t VALUES " + ", ".join(["()"] * row_count))
-                    issued_ids.extend([connection.insert_id() + i * increment for i in range(row_count)])
-                    query(connection, generator.choice(["COMMIT", "ROLLBACK"]))
+                    row_ids = [connection.insert_id() + i * increment for i in range(row_count)]
+                    query(connection, completion := generator.choice(["COMMIT", "ROLLBACK"]))
+                    if completion == "COMMIT":
+                        committed_ids.extend(row_ids)
         except pymysql.MySQLError as error:
             expect(error.args[0] != 1062, f"a generated ID is a duplicate: {error}")
             time.sleep(0.05)
 
 
-def wait_for_ids(issued_ids: list[int]) -> None:
-    expected_count = len(issued_ids) + 2000
-    wait_until(lambda: len(issued_ids) >= expected_count, f"{expected_count} IDs")
+def wait_for_ids(committed_ids: list[int]) -> None:
+    expected_count = len(committed_ids) + 2000
+    wait_until(lambda: len(committed_ids) >= expected_count, f"{expected_count} IDs")
 
 
 def check_scenario() -> None:
-    cluster, issued_ids, stop_event = Cluster(3), [], threading.Event()
+    cluster, committed_ids, stop_event = Cluster(3), [], threading.Event()
     cluster.nodes[0].query("CREATE DATABASE d", "CREATE TABLE d.t (id BIGINT AUTO_INCREMENT PRIMARY KEY)")
     with ThreadPoolExecutor(6) as executor:
-        writers = [executor.submit(insert_rows, cluster, seed, issued_ids, stop_event) for seed in range(6)]
+        writers = [executor.submit(insert_rows, cluster, seed, committed_ids, stop_event) for seed in range(6)]
         try:
             for _ in range(3):
-                wait_for_ids(issued_ids)
+                wait_for_ids(committed_ids)
                 cluster.get_leader().kill()
-                wait_for_ids(issued_ids)
+                wait_for_ids(committed_ids)
                 cluster.start()
         finally:
             stop_event.set()
     for writer in writers:
         writer.result()
-    repeated_ids = [value for value, count in Counter(issued_ids).items() if count > 1]
-    expect(not repeated_ids, f"of {len(issued_ids)} IDs, these were issued twice: {repeated_ids}")
+    repeated_ids = [value for value, count in Counter(committed_ids).items() if count > 1]
+    expect(not repeated_ids, f"of {len(committed_ids)} IDs, these were issued twice: {repeated_ids}")
 
 
 run_scenario(check_scenario)
