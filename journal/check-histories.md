@@ -48,5 +48,6 @@ under kills, transfers and partitions.
 At a load average near 190, two regression scripts failed once each. `proxy_move_resets_row_count` exceeded the second for which a proxied session keeps its warnings;
 `open/answers/idle_proxied_session_loses_warnings.py` shows that without load, also on `637b8e9`. `planned_transfer_fails_function_writes` got error 1180 three times in 15 transfers. That is not traced.
 
-At a load average near 60, `aborted_cutover_ends_unrelated_transaction` failed once. By the code, a lookup of the blockers that times out ends all old idle transactions. That is not fixed.
+`aborted_cutover_ends_unrelated_transaction` failed in three of four runs. Overload was a wrong guess: the loop's own deadline cut off its last lookup of the blockers,
+and a failed lookup ends all old idle transactions. The lookup now has only its own timeout of 250 ms.
 `auto_increment_series_across_leaders` failed once because it also counted the IDs of uncommitted rows, which a new leader may repeat. It now counts committed rows, as the promise does.

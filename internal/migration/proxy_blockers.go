@@ -24,11 +24,12 @@ SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE PROCESSLIST_ID IS NO
 // responses are those of the drain.
 func (c *leaderController) unblockProxiedWrites(ctx context.Context, current record, responses map[string]proxy.Response) {
 	const pollInterval = 20 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, proxy.UnblockTimeout)
+	unblockContext, cancel := context.WithTimeout(ctx, proxy.UnblockTimeout)
 	defer cancel()
 	hasRunningWrite := func(response proxy.Response) bool { return response.HasRunningWrite }
-	for delay := time.Duration(0); slices.ContainsFunc(slices.Collect(maps.Values(responses)), hasRunningWrite) && poll.Sleep(ctx, delay) == nil; delay = pollInterval {
-		responses, _ = c.manager.config.CallProxies(ctx, proxy.Request{UnblocksWrites: true, Blockers: c.listBlockers(ctx, current)})
+	for delay := time.Duration(0); slices.ContainsFunc(slices.Collect(maps.Values(responses)), hasRunningWrite) && poll.Sleep(unblockContext, delay) == nil; delay = pollInterval {
+		// The end of unblockContext must not fail listBlockers, because nil Blockers select every old transaction.
+		responses, _ = c.manager.config.CallProxies(unblockContext, proxy.Request{UnblocksWrites: true, Blockers: c.listBlockers(ctx, current)})
 	}
 }
 
