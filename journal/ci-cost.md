@@ -11,3 +11,6 @@ The gain of each change was not measured by itself.
 
 **What failed.** Nodes built with `-race` passed `test/migration` without a report. Both seeds of the fault suite failed after 368 s, which matches their 6-minute deadline, on a host with a load of 70.
 They reported no race either. That is too slow for CI, so only in-process tests use the detector.
+
+`TestEntryInTransitBeyondTheProgressTimeoutIsCommitted` sends 8 MiB under real election timers. With the detector it failed in 5 of 22 runs; the one log that was read shows an election and no race.
+Without it, 20 of 20 concurrent runs passed. The detector's overhead is the probable cause, but was not traced. `make test-race` skips that test, and `make test` runs it unchanged.
