@@ -6,33 +6,30 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/migration/rehearsal"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/server/proxy"
 )
 
-// Phase is the replicated state of the migration.
-type Phase string
+// These types of the replicated record are also part of the API.
+type (
+	Phase          = state.Phase
+	CutoverResult  = state.CutoverResult
+	PromoteRequest = state.PromoteRequest
+)
 
-// The phases. docs/migration.md lists the transitions.
+// The phases, which package state describes.
 const (
-	PhaseNone      Phase = "none"
-	PhaseLoading   Phase = "loading"
-	PhaseFollowing Phase = "following"
-	// PhaseCuttingOver: the source may be fenced, and client writes to the cluster wait.
-	PhaseCuttingOver Phase = "cutting_over"
-	// PhaseUnfencing: a cutover attempt was aborted, and the source is being made writable again.
-	PhaseUnfencing Phase = "unfencing"
-	// PhaseCompleted: the cluster accepts writes, and the source is fenced.
-	PhaseCompleted Phase = "completed"
-	// PhaseRollingBack: the cluster is fenced, and the source applies the rest of the reverse stream.
-	PhaseRollingBack Phase = "rolling_back"
-	// PhaseRestoringSource: the source has every transaction, and is being made writable. Only Promote reverses that.
-	PhaseRestoringSource Phase = "restoring_source"
-	// PhaseRolledBack: the source accepts writes. It is PhaseFollowing in all else if Status.IsFollowing.
-	PhaseRolledBack Phase = "rolled_back"
-	// PhaseAborted: nothing runs. The copied data and its position remain, and Start resumes from them.
-	PhaseAborted Phase = "aborted"
-	// PhaseUnknown is never recorded. A new leader reports it until it has applied the entries of its predecessor.
-	PhaseUnknown Phase = "unknown"
+	PhaseNone            = state.PhaseNone
+	PhaseLoading         = state.PhaseLoading
+	PhaseFollowing       = state.PhaseFollowing
+	PhaseCuttingOver     = state.PhaseCuttingOver
+	PhaseUnfencing       = state.PhaseUnfencing
+	PhaseCompleted       = state.PhaseCompleted
+	PhaseRollingBack     = state.PhaseRollingBack
+	PhaseRestoringSource = state.PhaseRestoringSource
+	PhaseRolledBack      = state.PhaseRolledBack
+	PhaseAborted         = state.PhaseAborted
+	PhaseUnknown         = state.PhaseUnknown
 )
 
 // StartRequest is the request of Check and Start.
@@ -103,38 +100,12 @@ type RepeatedCall struct {
 // SetElapsedTime precedes each repeated call.
 func (c *RepeatedCall) SetElapsedTime(elapsedTime time.Duration) { c.ElapsedTime = elapsedTime }
 
-// CutoverResult describes a completed cutover.
-type CutoverResult struct {
-	FinalGTIDSet string `json:"final_gtid_set"`
-	// LostGTIDSet has the transactions that a promotion is known to have dropped.
-	LostGTIDSet string `json:"lost_gtid_set,omitempty"`
-	// FreezeSeconds runs from the request to fence the source until the cluster accepts writes. It is
-	// zero if the leader that measured it has been replaced.
-	FreezeSeconds float64 `json:"freeze_seconds"`
-	// ReverseStream says whether the source follows the cluster, so that a rollback is possible.
-	ReverseStream bool `json:"reverse_stream"`
-	// Notes are sentences for the operator, such as why there is no reverse stream.
-	Notes []string `json:"notes,omitempty"`
-}
-
 // AbortRequest aborts the running cutover attempt if there is one, and otherwise the migration.
 type AbortRequest struct {
 	// Discard also drops the copied databases and the recorded position.
 	Discard bool `json:"discard,omitempty"`
 	// SourceIsStopped only ends an attempt that waits to unfence the source.
 	SourceIsStopped bool `json:"source_is_stopped,omitempty"`
-}
-
-// PromoteRequest enables writes on the cluster without the source. Its fields are confirmations by the operator.
-type PromoteRequest struct {
-	// SourceIsStopped says that the source's process has ended.
-	SourceIsStopped bool `json:"source_is_stopped,omitempty"`
-	// ExternalFence says that the source gets no write, even after a restart.
-	ExternalFence bool `json:"external_fence,omitempty"`
-	// AcceptsDifferences accepts tables that are invalid, unchecked or different.
-	AcceptsDifferences bool `json:"accepts_differences,omitempty"`
-	// AcceptsDataLoss accepts that the cluster lacks transactions which the source is known to have had, or that the leader has not seen the source.
-	AcceptsDataLoss bool `json:"accepts_data_loss,omitempty"`
 }
 
 // RollbackRequest moves writes back to the source.

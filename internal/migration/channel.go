@@ -108,12 +108,12 @@ func (c channel) readState(ctx context.Context) (channelState, error) {
 		return channelState{isReceiverStopped: true}, err
 	}
 	row := rows[0]
-	state := channelState{isReceiving: row[0] == "ON", receiverErrorNumber: row[1], receiverError: row[2], isApplying: row[3] == "ON", applierError: row[4]}
-	state.isConfigured, state.isReceiverStopped = row[6] == "1", row[0] == "OFF"
-	if state.applierError == "" {
-		state.applierError = row[5]
+	threads := channelState{isReceiving: row[0] == "ON", receiverErrorNumber: row[1], receiverError: row[2], isApplying: row[3] == "ON", applierError: row[4]}
+	threads.isConfigured, threads.isReceiverStopped = row[6] == "1", row[0] == "OFF"
+	if threads.applierError == "" {
+		threads.applierError = row[5]
 	}
-	return state, nil
+	return threads, nil
 }
 
 // isRejected reports whether the node has answered the request for its binlog with an error.

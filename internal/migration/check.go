@@ -15,8 +15,8 @@ import (
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
-	"github.com/transload/transload/internal/store/logentry"
 )
 
 const (
@@ -41,16 +41,7 @@ func (s *checkState) initializeChecks() {
 	s.checkLock, s.reverseViewRequests = semaphore.NewWeighted(1), make(chan func(context.Context, controlSession) error)
 }
 
-// reconcileCheckTask runs the background comparisons while a stream runs and no attempt does.
-func (c *leaderController) reconcileCheckTask(current record) {
-	var key taskKey
-	if c.ctx.Err() == nil && current.hasSecondCopy() && current.Attempt == nil && !current.Paused && current.Failure == "" {
-		key = taskKey{current.Phase, current.RunNumber}
-	}
-	c.checkTask.ensure(c, key, func(ctx context.Context) error { return c.runBackgroundChecks(ctx, current) })
-}
-
-func (c *leaderController) runBackgroundChecks(ctx context.Context, current record) error {
+func (c *leaderController) runBackgroundChecks(ctx context.Context, current state.Record) error {
 	var previousRevisions map[string]bool
 	for {
 		revisions := map[string]bool{}
@@ -73,7 +64,7 @@ func (c *leaderController) runBackgroundChecks(ctx context.Context, current reco
 }
 
 // checkTablesBeforeFreeze completes the pending comparisons while writes continue, and fails if the sides differ.
-func (c *leaderController) checkTablesBeforeFreeze(ctx context.Context, current record, timeout time.Duration) error {
+func (c *leaderController) checkTablesBeforeFreeze(ctx context.Context, current state.Record, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %s expired", timeout))
 	defer cancel()
 	deadline, _ := ctx.Deadline()
@@ -118,7 +109,7 @@ func needsAnotherRound(compared, pending []tableCheck, duration, remainingTime t
 
 // checkTablesInFreeze compares what has changed since checkTablesBeforeFreeze, which is usually nothing.
 // Both sides must have the same transactions, and accept no writes.
-func (c *leaderController) checkTablesInFreeze(ctx context.Context, current record) error {
+func (c *leaderController) checkTablesInFreeze(ctx context.Context, current state.Record) error {
 	options := c.newVerifyOptions(current)
 	options.Throttle, options.ViewAt = nil, c.openFrozenView
 	if _, err := c.runCheckRound(ctx, current, checkRound{options: options, isFrozen: true, isSelected: func(tableCheck) bool { return true }}); err != nil {
@@ -130,7 +121,7 @@ func (c *leaderController) checkTablesInFreeze(ctx context.Context, current reco
 	return cmp.Or(c.rejectDifferences(current), c.compareUncertainRows(ctx, current))
 }
 
-func (c *leaderController) describeUnfinishedChecks(current record, cause error) error {
+func (c *leaderController) describeUnfinishedChecks(current state.Record, cause error) error {
 	status := getCheckStatus(c.machine.State(), &current)
 	if len(status.UncheckedTables) == 0 {
 		return cause
@@ -139,13 +130,13 @@ func (c *leaderController) describeUnfinishedChecks(current record, cause error)
 		"`transload migrate status` lists no unchecked tables: %w", maxDifferenceLength, strings.Join(status.UncheckedTables, ", "), status.ComparedRows, cause)
 }
 
-func (c *leaderController) rejectDifferences(current record) error {
-	state := c.machine.State()
-	summary, err := summarizeChecks(state, &current)
+func (c *leaderController) rejectDifferences(current state.Record) error {
+	applied := c.machine.State()
+	summary, err := summarizeChecks(applied, &current)
 	if err != nil {
 		return err
 	}
-	if err := c.manager.rejectBlockedTables(state); err != nil {
+	if err := c.manager.rejectBlockedTables(applied); err != nil {
 		return err
 	}
 	hint := "Repair the source, and repeat `transload migrate verify`"
@@ -166,15 +157,5 @@ func (c *leaderController) detectSourceFailover(ctx context.Context, config sour
 		return err
 	}
 	c.streamProgress.SetSourceUUID(uuid)
-	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		previousUUID := cmp.Or(current.ComparedServerUUID, current.SourceUUID)
-		if uuid == previousUUID {
-			return errNoChange
-		}
-		if current.Phase != PhaseLoading && (previousUUID != "" || config.Address != current.Source.Address) {
-			c.requestComparison(transaction, "the source is another server")
-		}
-		current.ComparedServerUUID = uuid
-		return nil
-	})
+	return c.commitEvent(nil, state.SourceIdentified{Address: config.Address, ServerUUID: uuid})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
@@ -30,7 +31,7 @@ type checkRound struct {
 }
 
 // runCheckRound records the results of round, and returns what it has compared.
-func (c *leaderController) runCheckRound(ctx context.Context, current record, round checkRound) ([]tableCheck, error) {
+func (c *leaderController) runCheckRound(ctx context.Context, current state.Record, round checkRound) ([]tableCheck, error) {
 	if err := c.checkLock.Acquire(ctx, 1); err != nil {
 		return nil, context.Cause(ctx)
 	}
@@ -60,25 +61,25 @@ func (c *leaderController) runCheckRound(ctx context.Context, current record, ro
 		}
 		maps.DeleteFunc(rowDifferences, func(id uint32, _ []string) bool { return slices.Contains(unversionedIDs, id) })
 	}
-	return checks, c.updateRecord(func(updated *record, transaction *logentry.Transaction) error {
-		if !updated.hasSecondCopy() {
-			return errSuperseded
+	return checks, c.commitWrites(nil, func(recorded state.Record, transaction *logentry.Transaction) error {
+		if !recorded.HasSecondCopy() {
+			return state.ErrSuperseded
 		}
-		state := c.machine.State()
-		verification, err := readCheckRecord(state, verifyRecordName)
+		applied := c.machine.State()
+		verification, err := readCheckRecord(applied, verifyRecordName)
 		if err != nil {
 			return err
 		}
-		transaction.Records = listObsoleteCheckRecords(state)
+		transaction.Records = listObsoleteCheckRecords(applied)
 		if len(scanned) > 0 {
 			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: checkProgressRecordName})
 		}
 		for _, check := range checks {
-			latest := readLatestCheck(state, check, &current)
+			latest := readLatestCheck(applied, check, &current)
 			if latest.table == nil {
 				continue
 			}
-			last, err := readCheckRecord(state, getCheckRecordName(check.table))
+			last, err := readCheckRecord(applied, getCheckRecordName(check.table))
 			if err != nil {
 				return err
 			}
@@ -96,7 +97,7 @@ func (c *leaderController) runCheckRound(ctx context.Context, current record, ro
 				if len(inRows) > 0 || definitionDifferences[check.table.ID].AffectsReads {
 					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, true))
 				}
-			} else if len(result.Differences) == 0 && !verification.Tables.Contains(ddl.GetTableName(check.table)) && txn.IsDifferingTable(state, check.table) {
+			} else if len(result.Differences) == 0 && !verification.Tables.Contains(ddl.GetTableName(check.table)) && txn.IsDifferingTable(applied, check.table) {
 				transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, false))
 			}
 			transaction.Records = append(transaction.Records, result.encode(getCheckRecordName(check.table)))
@@ -106,7 +107,7 @@ func (c *leaderController) runCheckRound(ctx context.Context, current record, ro
 }
 
 // listUnversionedTables returns the IDs of the tables whose rowDifferences may be concurrent writes, because their engine on the source has no snapshots.
-func listUnversionedTables(ctx context.Context, current record, scanned []tableCheck, rowDifferences map[uint32][]string) (ids []uint32, err error) {
+func listUnversionedTables(ctx context.Context, current state.Record, scanned []tableCheck, rowDifferences map[uint32][]string) (ids []uint32, err error) {
 	differing := slices.DeleteFunc(slices.Clone(scanned), func(check tableCheck) bool { return len(rowDifferences[check.table.ID]) == 0 })
 	if len(differing) == 0 {
 		return nil, nil
@@ -130,17 +131,17 @@ func listUnversionedTables(ctx context.Context, current record, scanned []tableC
 }
 
 // readLatestCheck returns the zero value if the table of check is dropped or invalid.
-func readLatestCheck(state *statemachine.State, check tableCheck, current *record) tableCheck {
-	table := state.Catalog.TableByID(check.table.ID)
+func readLatestCheck(applied *statemachine.State, check tableCheck, current *state.Record) tableCheck {
+	table := applied.Catalog.TableByID(check.table.ID)
 	if table == nil || table.Recopy != nil {
 		return tableCheck{}
 	}
-	return readTableCheck(state, table, current)
+	return readTableCheck(applied, table, current)
 }
 
 // compareDefinitions returns differences by table ID. It needs no snapshot: the source has all DDL of the checked
 // revisions before it is read, and any later DDL that it had then has outdated those revisions when the call returns.
-func (c *leaderController) compareDefinitions(ctx context.Context, current record, checks []tableCheck) (map[uint32]verify.DefinitionComparison, error) {
+func (c *leaderController) compareDefinitions(ctx context.Context, current state.Record, checks []tableCheck) (map[uint32]verify.DefinitionComparison, error) {
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
 		return nil, err
@@ -171,7 +172,7 @@ func (c *leaderController) compareDefinitions(ctx context.Context, current recor
 }
 
 // applyLatestDDL returns when the applied state has all DDL that either side had committed before the call.
-func (c *leaderController) applyLatestDDL(ctx context.Context, current record) error {
+func (c *leaderController) applyLatestDDL(ctx context.Context, current state.Record) error {
 	if current.Reverse != nil {
 		return c.epoch.Barrier(ctx)
 	}
@@ -183,7 +184,7 @@ func (c *leaderController) applyLatestDDL(ctx context.Context, current record) e
 }
 
 // compareRows returns differences by table ID, with an entry for each table that it has scanned.
-func (c *leaderController) compareRows(ctx context.Context, current record, round checkRound, checks []tableCheck) (map[uint32][]string, error) {
+func (c *leaderController) compareRows(ctx context.Context, current state.Record, round checkRound, checks []tableCheck) (map[uint32][]string, error) {
 	if len(checks) == 0 {
 		return nil, nil
 	}

@@ -9,9 +9,11 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -30,7 +32,7 @@ func getSchemaTimeout(schema *catalog.Catalog) time.Duration {
 }
 
 // validateSchema rejects a cutover if a definition differs. It omits events, which the freeze copies.
-func (c *leaderController) validateSchema(ctx context.Context, current record) error {
+func (c *leaderController) validateSchema(ctx context.Context, current state.Record) error {
 	startTime := time.Now()
 	mismatches, _, err := c.reconcileSchema(ctx, current, func(definition source.Definition) bool { return definition.Kind != string(catalog.ObjectEvent) })
 	if err != nil {
@@ -51,15 +53,15 @@ func (c *leaderController) validateSchema(ctx context.Context, current record) e
 
 // recordMismatches marks the differing objects of report. It makes the differing tables pending, so that the next round records their differences.
 func (c *leaderController) recordMismatches(report *verify.Report) error {
-	return c.updateRecord(func(_ *record, transaction *logentry.Transaction) error {
-		state := c.machine.State()
-		transaction.Records = txn.MarkDifferingObjects(state, report.DifferingObjects)
+	return c.commitWrites(nil, func(_ state.Record, transaction *logentry.Transaction) error {
+		applied := c.machine.State()
+		transaction.Records = txn.MarkDifferingObjects(applied, report.DifferingObjects)
 		for _, name := range report.DifferingTables {
-			table := state.Catalog.Table(name.Database, name.Name)
+			table := applied.Catalog.Table(name.Database, name.Name)
 			if table == nil {
 				continue
 			}
-			last, err := readCheckRecord(state, getCheckRecordName(table))
+			last, err := readCheckRecord(applied, getCheckRecordName(table))
 			if err != nil {
 				return err
 			}
@@ -69,14 +71,14 @@ func (c *leaderController) recordMismatches(report *verify.Report) error {
 			}
 		}
 		if len(transaction.Records) == 0 {
-			return errNoChange
+			return state.ErrNoChange
 		}
 		return nil
 	})
 }
 
 // resolveInconclusiveObjects removes from report the inconclusive objects that a second comparison finds equal, or that it can replace.
-func (c *leaderController) resolveInconclusiveObjects(ctx context.Context, current record, report *verify.Report) error {
+func (c *leaderController) resolveInconclusiveObjects(ctx context.Context, current state.Record, report *verify.Report) error {
 	if len(report.InconclusiveNames) == 0 {
 		return nil
 	}
@@ -88,7 +90,7 @@ func (c *leaderController) resolveInconclusiveObjects(ctx context.Context, curre
 
 // reconcileSchema compares the definitions that isSelected accepts. While the cluster follows the source, an inconclusive
 // view or stored program gets the source's text, which makes it equal. replaced describes those objects.
-func (c *leaderController) reconcileSchema(ctx context.Context, current record, isSelected func(source.Definition) bool) (mismatches []verify.Mismatch, replaced []string, err error) {
+func (c *leaderController) reconcileSchema(ctx context.Context, current state.Record, isSelected func(source.Definition) bool) (mismatches []verify.Mismatch, replaced []string, err error) {
 	const maxTryCount = 10
 	tryCount := 0
 	err = retry(ctx, func(err error) bool { return stream.IsTransient(err) && tryCount < maxTryCount }, func(ctx context.Context) (err error) {
@@ -98,10 +100,10 @@ func (c *leaderController) reconcileSchema(ctx context.Context, current record, 
 		if err != nil || current.Reverse != nil || !slices.ContainsFunc(mismatches, func(mismatch verify.Mismatch) bool { return mismatch.IsInconclusive }) {
 			return err
 		}
-		return c.changeCatalog(ctx, current, func(_ *record, transaction *logentry.Transaction) error {
-			latest := c.machine.State().Catalog
+		return c.changeCatalog(ctx, current, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+			latest := applied.Catalog
 			if slices.ContainsFunc(mismatches, func(mismatch verify.Mismatch) bool { return hasChanged(mismatch.Definition, compared, latest) }) {
-				return source.ErrDefinitionChanged
+				return nil, source.ErrDefinitionChanged
 			}
 			planned := latest
 			replaced = nil
@@ -116,14 +118,14 @@ func (c *leaderController) reconcileSchema(ctx context.Context, current record, 
 				return err == nil
 			})
 			transaction.Catalog = catalog.Diff(latest, planned)
-			return nil
+			return state.RecordKept{}, nil
 		})
 	})
 	return mismatches, replaced, err
 }
 
 // compareSchema returns the mismatches that no logged DDL has caused, and the catalog that has them.
-func (c *leaderController) compareSchema(ctx context.Context, current record, isSelected func(source.Definition) bool) ([]verify.Mismatch, *catalog.Catalog, error) {
+func (c *leaderController) compareSchema(ctx context.Context, current state.Record, isSelected func(source.Definition) bool) ([]verify.Mismatch, *catalog.Catalog, error) {
 	for roundCount := 1; ; roundCount++ {
 		before := c.machine.State()
 		if err := waitUntilSourceHasState(ctx, current, before); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/sql/replicarules"
@@ -24,11 +25,11 @@ import (
 
 const (
 	// checkRecordPrefix is followed by a catalog.Table.ID.
-	checkRecordPrefix = recordPrefix + "check/"
+	checkRecordPrefix = state.RecordPrefix + "check/"
 	// checkProgressRecordName has the verify.Options.Progress of an unfinished round.
-	checkProgressRecordName = recordPrefix + "check_progress"
+	checkProgressRecordName = state.RecordPrefix + "check_progress"
 	// verifyRecordName exists from a verification that found differences until one that finds none.
-	verifyRecordName   = recordPrefix + "verify"
+	verifyRecordName   = state.RecordPrefix + "verify"
 	checkRecordVersion = 1
 	// maxRecordedDifferenceCount and maxDifferenceLength bound a record, which every member keeps in memory.
 	maxRecordedDifferenceCount = 5
@@ -79,8 +80,8 @@ func (r checkRecord) encode(name string) logentry.RecordWrite {
 }
 
 // readCheckRecord returns the zero value if the record does not exist.
-func readCheckRecord(state *statemachine.State, name string) (decoded checkRecord, err error) {
-	if encoded := state.Record(name); encoded != nil && (json.Unmarshal(encoded, &decoded) != nil || decoded.Version != checkRecordVersion) {
+func readCheckRecord(applied *statemachine.State, name string) (decoded checkRecord, err error) {
+	if encoded := applied.Record(name); encoded != nil && (json.Unmarshal(encoded, &decoded) != nil || decoded.Version != checkRecordVersion) {
 		return checkRecord{}, fmt.Errorf("record %s is not of version %d", name, checkRecordVersion)
 	}
 	return decoded, nil
@@ -114,26 +115,26 @@ func (c tableCheck) subtract(last checkRecord) (remaining tableCheck, isPending 
 }
 
 // listRowsRevisions returns verify.Options.Revisions.
-func listRowsRevisions(state *statemachine.State, current *record) map[uint32]string {
+func listRowsRevisions(applied *statemachine.State, current *state.Record) map[uint32]string {
 	revisions := map[uint32]string{}
-	for _, table := range state.Catalog.AllTables() {
-		revisions[table.ID] = readTableCheck(state, table, current).rowsRevision
+	for _, table := range applied.Catalog.AllTables() {
+		revisions[table.ID] = readTableCheck(applied, table, current).rowsRevision
 	}
 	return revisions
 }
 
-func readTableCheck(state *statemachine.State, table *catalog.Table, current *record) tableCheck {
-	skippedStatement := state.Record(stream.SkippedStatementRecordPrefix + table.Database)
-	if request := state.Record(comparisonRequestRecordName); request != nil { // The source may have lost any statement.
+func readTableCheck(applied *statemachine.State, table *catalog.Table, current *state.Record) tableCheck {
+	skippedStatement := applied.Record(stream.SkippedStatementRecordPrefix + table.Database)
+	if request := applied.Record(comparisonRequestRecordName); request != nil { // The source may have lost any statement.
 		skippedStatement = slices.Concat(skippedStatement, request)
 	}
-	if revision := stream.GetCascadeRevision(state.Record, table); revision != nil {
+	if revision := stream.GetCascadeRevision(applied.Record, table); revision != nil {
 		skippedStatement = slices.Concat(skippedStatement, revision)
 	}
-	if revision := state.Record(replicarules.GetUncertainTableRecordName(table)); revision != nil {
+	if revision := applied.Record(replicarules.GetUncertainTableRecordName(table)); revision != nil {
 		skippedStatement = slices.Concat(skippedStatement, revision)
 	}
-	return newTableCheck(state.Catalog, table, skippedStatement, current.Reverse != nil)
+	return newTableCheck(applied.Catalog, table, skippedStatement, current.Reverse != nil)
 }
 
 // newTableCheck returns revisions of two parts. The second covers the tables whose referential actions reach table:
@@ -190,23 +191,23 @@ type checkSummary struct {
 	verifiedTables source.TableNames
 }
 
-func summarizeChecks(state *statemachine.State, current *record) (summary checkSummary, err error) {
-	for _, table := range state.Catalog.AllTables() {
+func summarizeChecks(applied *statemachine.State, current *state.Record) (summary checkSummary, err error) {
+	for _, table := range applied.Catalog.AllTables() {
 		if !current.IncludesDatabase(table.Database) || table.Recopy != nil {
 			continue
 		}
-		last, err := readCheckRecord(state, getCheckRecordName(table))
+		last, err := readCheckRecord(applied, getCheckRecordName(table))
 		if err != nil {
 			return summary, err
 		}
-		if check, isPending := readTableCheck(state, table, current).subtract(last); isPending {
+		if check, isPending := readTableCheck(applied, table, current).subtract(last); isPending {
 			summary.pending = append(summary.pending, check)
 		} else if len(last.Differences) > 0 {
 			summary.differingTables = append(summary.differingTables, table)
 			summary.tableDifferences = append(summary.tableDifferences, last.Differences...)
 		}
 	}
-	verification, err := readCheckRecord(state, verifyRecordName)
+	verification, err := readCheckRecord(applied, verifyRecordName)
 	summary.verifyDifferences, summary.verifiedTables = verification.Differences, verification.Tables
 	return summary, err
 }
@@ -228,8 +229,8 @@ func (s *checkSummary) rejectDifferences(hint string) error {
 }
 
 // removeVerifiedDifferences makes transaction forget the differences that the last verification found in the tables names.
-func removeVerifiedDifferences(transaction *logentry.Transaction, state *statemachine.State, names source.TableNames) error {
-	last, err := readCheckRecord(state, verifyRecordName)
+func removeVerifiedDifferences(transaction *logentry.Transaction, applied *statemachine.State, names source.TableNames) error {
+	last, err := readCheckRecord(applied, verifyRecordName)
 	if err != nil || len(last.Tables) == 0 {
 		return err
 	}
@@ -263,16 +264,11 @@ func (r checkRecord) removeTables(names source.TableNames) checkRecord {
 	return r
 }
 
-// hasSecondCopy reports whether a stream keeps the source and the cluster equal.
-func (r *record) hasSecondCopy() bool {
-	return r.isFollowing() || r.isCuttingOver() || (r.Reverse != nil && (r.Phase == PhaseCompleted || r.Phase == PhaseRollingBack))
-}
-
-func getCheckStatus(state *statemachine.State, current *record) (status CheckStatus) {
-	if !current.hasSecondCopy() {
+func getCheckStatus(applied *statemachine.State, current *state.Record) (status CheckStatus) {
+	if !current.HasSecondCopy() {
 		return status
 	}
-	summary, err := summarizeChecks(state, current)
+	summary, err := summarizeChecks(applied, current)
 	if err != nil {
 		return CheckStatus{Differences: []string{err.Error()}}
 	}
@@ -280,7 +276,7 @@ func getCheckStatus(state *statemachine.State, current *record) (status CheckSta
 		status.UncheckedTables = append(status.UncheckedTables, check.table.QualifiedName())
 	}
 	if len(summary.pending) > 0 {
-		status.ComparedRows = verify.CountComparedRows(state.Record(checkProgressRecordName))
+		status.ComparedRows = verify.CountComparedRows(applied.Record(checkProgressRecordName))
 	}
 	status.differingTables = summary.listDifferingNames()
 	status.Differences = slices.Compact(slices.Sorted(slices.Values(append(summary.tableDifferences, summary.verifyDifferences...))))
@@ -288,9 +284,9 @@ func getCheckStatus(state *statemachine.State, current *record) (status CheckSta
 }
 
 // listObsoleteCheckRecords returns the deletions of the records of dropped tables.
-func listObsoleteCheckRecords(state *statemachine.State) (deletions []logentry.RecordWrite) {
-	for name := range state.ScanRecords(checkRecordPrefix) {
-		if id, err := strconv.ParseUint(strings.TrimPrefix(name, checkRecordPrefix), 10, 32); err == nil && state.Catalog.TableByID(uint32(id)) == nil {
+func listObsoleteCheckRecords(applied *statemachine.State) (deletions []logentry.RecordWrite) {
+	for name := range applied.ScanRecords(checkRecordPrefix) {
+		if id, err := strconv.ParseUint(strings.TrimPrefix(name, checkRecordPrefix), 10, 32); err == nil && applied.Catalog.TableByID(uint32(id)) == nil {
 			deletions = append(deletions, logentry.RecordWrite{Name: name})
 		}
 	}

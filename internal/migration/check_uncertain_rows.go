@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/replicarules"
@@ -12,7 +13,7 @@ import (
 
 // compareUncertainRows returns an error if the old source has computed other values for a row that replicarules has recorded.
 // Both sides must have the same transactions, and accept no writes. It sends one query for each table with such rows.
-func (c *leaderController) compareUncertainRows(ctx context.Context, current record) (err error) {
+func (c *leaderController) compareUncertainRows(ctx context.Context, current state.Record) (err error) {
 	view := c.machine.View()
 	defer view.Close()
 	if current.Reverse == nil || !replicarules.HasUncertainRows(view.State) {

@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
 // readUnversionedEngines returns the engine of each migrated table that the source keeps outside InnoDB. The catalog
 // may name another, because the binlog omits default_storage_engine.
-func readUnversionedEngines(ctx context.Context, conn *source.Conn, current record) (map[ddl.Name]string, error) {
+func readUnversionedEngines(ctx context.Context, conn *source.Conn, current state.Record) (map[ddl.Name]string, error) {
 	if !conn.Capabilities().HasStorageEngines {
 		return nil, nil
 	}
@@ -32,7 +33,7 @@ func readUnversionedEngines(ctx context.Context, conn *source.Conn, current reco
 }
 
 // openMemoryTables makes a source that has restarted log the loss of their rows, which the stream then applies.
-func openMemoryTables(ctx context.Context, conn *source.Conn, current record) error {
+func openMemoryTables(ctx context.Context, conn *source.Conn, current state.Record) error {
 	engines, err := readUnversionedEngines(ctx, conn, current)
 	if err != nil {
 		return err
@@ -43,25 +44,25 @@ func openMemoryTables(ctx context.Context, conn *source.Conn, current record) er
 
 // requestUnversionedChecks makes the freeze of a cutover compare the tables outside InnoDB. No earlier comparison
 // counts, because a restart of the source changes them without a binlog event.
-func (c *leaderController) requestUnversionedChecks(ctx context.Context, conn *source.Conn, current record) error {
+func (c *leaderController) requestUnversionedChecks(ctx context.Context, conn *source.Conn, current state.Record) error {
 	engines, err := readUnversionedEngines(ctx, conn, current)
 	if err != nil || len(engines) == 0 {
 		return err
 	}
-	return c.advancePhase(current, func(_ *record, transaction *logentry.Transaction) error {
-		state := c.machine.State()
+	return c.commitWrites(&current, func(_ state.Record, transaction *logentry.Transaction) error {
+		applied := c.machine.State()
 		for name := range engines {
-			table := state.Catalog.Table(name.Database, name.Name)
+			table := applied.Catalog.Table(name.Database, name.Name)
 			if table == nil {
 				continue
 			}
-			request := checkRecord{Revision: readTableCheck(state, table, &current).revision, IsUnversioned: true}
-			if state.Record(getCheckRecordName(table)) != nil {
+			request := checkRecord{Revision: readTableCheck(applied, table, &current).revision, IsUnversioned: true}
+			if applied.Record(getCheckRecordName(table)) != nil {
 				transaction.Records = append(transaction.Records, request.encode(getCheckRecordName(table)))
 			}
 		}
 		if len(transaction.Records) == 0 {
-			return errNoChange
+			return state.ErrNoChange
 		}
 		return nil
 	})

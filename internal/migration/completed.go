@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/gtid"
-	"github.com/transload/transload/internal/store/logentry"
 )
 
 // runCompletedPhase ends the cutover's attempt with its result, and then watches the old source and
 // its reverse stream until Finish. It returns only with an error.
-func (c *leaderController) runCompletedPhase(ctx context.Context, current record) error {
+func (c *leaderController) runCompletedPhase(ctx context.Context, current state.Record) error {
 	if current.Reverse == nil {
 		if err := c.recordCutoverResult(current, nil); err != nil {
 			return err
@@ -90,7 +90,7 @@ func (c *leaderController) runCompletedPhase(ctx context.Context, current record
 
 // restoreFence runs on each new session, because an administrator can lift super_read_only, and so can
 // a restart with --no-defaults. A source that needs the schema fence and lacks it gets it now.
-func (c *leaderController) restoreFence(ctx context.Context, session controlSession, current record) error {
+func (c *leaderController) restoreFence(ctx context.Context, session controlSession, current state.Record) error {
 	if current.Fence.IsExternal {
 		return nil
 	}
@@ -113,7 +113,7 @@ func (c *leaderController) restoreFence(ctx context.Context, session controlSess
 
 // extendSchemaFence covers the databases that the reverse stream has created. After a transient error, the next call tries again.
 func (c *leaderController) extendSchemaFence(ctx context.Context, session controlSession) error {
-	current, err := readRecord(c.machine.State())
+	current, err := state.Read(c.machine.State())
 	if err != nil {
 		return err
 	}
@@ -122,17 +122,14 @@ func (c *leaderController) extendSchemaFence(ctx context.Context, session contro
 	return session.addToSchemaFence(ctx, current)
 }
 
-func (c *leaderController) restoreSchemaFence(ctx context.Context, session controlSession, expected record) error {
+func (c *leaderController) restoreSchemaFence(ctx context.Context, session controlSession, expected state.Record) error {
 	// An earlier session of this task may have added the plan.
-	current, err := readRecord(c.machine.State())
+	current, err := state.Read(c.machine.State())
 	if err == nil && current.Fence.Schemas == nil {
 		if current.Fence.Schemas, err = planSchemaFence(ctx, session.Conn, current); err != nil || current.Fence.Schemas == nil {
 			return err
 		}
-		err = c.advancePhase(expected, func(updated *record, _ *logentry.Transaction) error {
-			updated.Fence.Schemas = current.Fence.Schemas
-			return nil
-		})
+		err = c.commitEvent(&expected, state.SchemaFencePlanned{Schemas: current.Fence.Schemas})
 	}
 	if err != nil {
 		return err
@@ -141,10 +138,10 @@ func (c *leaderController) restoreSchemaFence(ctx context.Context, session contr
 }
 
 // detectSourceWrites records the transactions that the old source has committed by itself since the cutover.
-func (c *leaderController) detectSourceWrites(ctx context.Context, resync *memoryResync, expected record) error {
+func (c *leaderController) detectSourceWrites(ctx context.Context, resync *memoryResync, expected state.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
-	latest, err := readRecord(c.machine.State())
+	latest, err := state.Read(c.machine.State())
 	if err != nil {
 		return err
 	}
@@ -162,15 +159,7 @@ func (c *leaderController) detectSourceWrites(ctx context.Context, resync *memor
 			return err
 		}
 	}
-	return c.advancePhase(expected, func(current *record, _ *logentry.Transaction) error {
-		sourceOnly = executed.Subtract(current.ImplicitTruncations).Subtract(c.machine.State().ExecutedGTIDSet()).String()
-		if sourceOnly == "" || sourceOnly == current.SourceOnlyGTIDSet {
-			return errNoChange
-		}
-		c.logger.Error("the old source has committed transactions after the cutover, which the cluster lacks", "gtid_set", sourceOnly)
-		current.SourceOnlyGTIDSet = sourceOnly
-		return nil
-	})
+	return c.commitEvent(&expected, state.SourceWritesDetected{ExecutedGTIDSet: executed})
 }
 
 // subtractCommittedGTIDs returns the text of the GTIDs of executed that the cluster has not committed.
@@ -185,16 +174,6 @@ func (c *leaderController) subtractCommittedGTIDs(ctx context.Context, executed 
 	return executed.Subtract(c.machine.State().ExecutedGTIDSet()).String(), nil
 }
 
-func (c *leaderController) recordCutoverResult(expected record, reverseError error) error {
-	return c.advancePhase(expected, func(current *record, _ *logentry.Transaction) error {
-		if current.Attempt == nil {
-			return errNoChange
-		}
-		current.Attempt = nil
-		current.Cutover.FreezeSeconds = time.Duration(c.freezeDuration.Load()).Seconds()
-		if current.Cutover.ReverseStream = current.Reverse != nil; reverseError != nil {
-			current.Cutover.Notes = append(current.Cutover.Notes, "The reverse stream has not started yet, and the leader keeps trying: "+describeError(reverseError))
-		}
-		return nil
-	})
+func (c *leaderController) recordCutoverResult(expected state.Record, reverseError error) error {
+	return c.commitEvent(&expected, state.CutoverReported{FreezeDuration: time.Duration(c.freezeDuration.Load()), ReverseFailure: describeError(reverseError)})
 }

@@ -7,20 +7,15 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
-	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // Pause returns once nothing more is read from the source. The source keeps purging meanwhile.
 func (m *Manager) Pause(ctx context.Context) (Status, error) {
 	return m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) error {
-		err := c.updateRecord(func(current *record, _ *logentry.Transaction) error {
-			if current.Phase != PhaseLoading && !current.isFollowing() {
-				return newPhaseError("pause", current.Phase)
-			}
-			current.Paused = true
-			return nil
-		})
+		err := c.commitEvent(nil, state.Paused{})
 		if err != nil {
 			return err
 		}
@@ -47,13 +42,7 @@ func (m *Manager) SetThrottle(ctx context.Context, request ThrottleRequest) (Sta
 		return m.Status(), err
 	}
 	return m.runAndGetStatus(ctx, func(_ context.Context, c *leaderController) error {
-		return c.updateRecord(func(current *record, _ *logentry.Transaction) error {
-			if !current.isMigrating() {
-				return newPhaseError("throttle", current.Phase)
-			}
-			current.MaxBytesPerSecond = request.MaxBytesPerSecond
-			return nil
-		})
+		return c.commitEvent(nil, state.ThrottleChanged(request))
 	})
 }
 
@@ -78,14 +67,12 @@ func (m *Manager) Abort(ctx context.Context, request AbortRequest) (Status, erro
 				return err
 			}
 		}
-		return c.updateRecord(c.discardMigration)
+		return c.commitRecord(nil, discardMigration)
 	})
 }
 
 func (c *leaderController) abort(ctx context.Context, discards bool) error {
-	err := c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		return applyAbortRequest(current, transaction, discards)
-	})
+	err := c.commitEvent(nil, state.Aborted{WillDiscard: discards})
 	if err != nil {
 		return err
 	}
@@ -96,41 +83,30 @@ func (c *leaderController) abort(ctx context.Context, discards bool) error {
 }
 
 // discardMigration drops the migrated databases, all of whose data the source has, and opens the cluster.
-func (c *leaderController) discardMigration(current *record, transaction *logentry.Transaction) error {
-	if current.Phase == PhaseNone {
-		return errNoChange
-	}
-	if current.Phase != PhaseAborted && current.Phase != PhaseRolledBack {
-		return newPhaseError("discard", current.Phase)
-	}
-	if current.HasUnfinishedRollback {
-		return fmt.Errorf("cannot discard: %w", errUnfinishedRollback)
-	}
-	state := c.machine.State()
-	change := &catalog.Change{BaseVersion: state.Catalog.Version}
-	for _, database := range state.Catalog.Databases() {
+func discardMigration(current state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+	change := &catalog.Change{BaseVersion: applied.Catalog.Version}
+	for _, database := range applied.Catalog.Databases() {
 		if current.IncludesDatabase(database.Name) {
 			change.DropDatabases = append(change.DropDatabases, database.Name)
 		}
 	}
-	for _, table := range state.Catalog.AllTables() {
+	for _, table := range applied.Catalog.AllTables() {
 		if current.IncludesDatabase(table.Database) {
 			change.DropTables = append(change.DropTables, table.ID)
 		}
 	}
-	for _, object := range state.Catalog.AllObjects() {
+	for _, object := range applied.Catalog.AllObjects() {
 		if current.IncludesDatabase(object.Database) {
 			change.DropObjects = append(change.DropObjects, object.Key())
 		}
 	}
-	if state.Catalog.NameCase != catalog.NameCaseSensitive && len(change.DropDatabases) == len(state.Catalog.Databases()) {
+	if applied.Catalog.NameCase != catalog.NameCaseSensitive && len(change.DropDatabases) == len(applied.Catalog.Databases()) {
 		change.NameCase = new(catalog.NameCaseSensitive)
 	}
-	transaction.Records = load.DeleteRecords(state)
-	for name := range state.ScanRecords(recordPrefix) {
+	transaction.Records = load.DeleteRecords(applied)
+	for name := range applied.ScanRecords(state.RecordPrefix) {
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name})
 	}
-	transaction.Catalog, transaction.ResetGTIDs, transaction.AccessPolicy = change, &gtid.Set{}, &logentry.AccessPolicy{Mode: logentry.AccessOpen}
-	*current = record{Version: recordVersion, Phase: PhaseNone, RunNumber: current.RunNumber, AttemptNumber: current.AttemptNumber}
-	return nil
+	transaction.Catalog = change
+	return state.Discarded{}, nil
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
-	"github.com/transload/transload/internal/store/logentry"
 )
 
 var errStreamNotRunning = fmt.Errorf("the stream is not running: %w", source.ErrRetry)
@@ -42,7 +42,7 @@ func (c *copyState) setThrottle(bytesPerSecond int64) {
 }
 
 // runCopy loads and follows. An error that a retry cannot repair stops the migration on every leader.
-func (c *leaderController) runCopy(ctx context.Context, current record) error {
+func (c *leaderController) runCopy(ctx context.Context, current state.Record) error {
 	var cause error
 	for cause == nil {
 		cause = c.loadAndFollow(ctx, current)
@@ -54,13 +54,7 @@ func (c *leaderController) runCopy(ctx context.Context, current record) error {
 	if diskfile.IsDeviceFault(cause, c.manager.config.DataDirectory) {
 		return c.machine.ReportDiskFault(cause)
 	}
-	err := c.updateRecord(func(updated *record, _ *logentry.Transaction) error {
-		if updated.RunNumber != current.RunNumber || !updated.isMigrating() {
-			return errSuperseded
-		}
-		updated.Failure = describeError(cause)
-		return nil
-	})
+	err := c.commitEvent(nil, state.CopyFailed{RunNumber: current.RunNumber, Cause: describeError(cause)})
 	// The end of the epoch can cancel the load before ctx. Nothing is recorded then, and the next leader continues.
 	if err == nil {
 		c.logger.Error("migration stopped", "error", cause)
@@ -69,7 +63,7 @@ func (c *leaderController) runCopy(ctx context.Context, current record) error {
 }
 
 // loadAndFollow returns nil when tables must be copied again.
-func (c *leaderController) loadAndFollow(ctx context.Context, current record) error {
+func (c *leaderController) loadAndFollow(ctx context.Context, current state.Record) error {
 	options := stream.Options{
 		Source: current.Source, Selection: current.Selection, Evaluator: c.manager.config.Evaluator, StoresUnencrypted: current.StoresUnencrypted,
 		MemoryBudget: c.manager.config.MemoryBudget, Progress: &c.streamProgress, Logger: c.logger, Received: &source.TransactionCache{},
@@ -101,13 +95,7 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current record) er
 	follower := stream.New(c.epoch, options)
 	c.follower.Store(follower)
 	defer c.follower.Store(nil)
-	err = c.updateRecord(func(updated *record, _ *logentry.Transaction) error {
-		if updated.Phase != PhaseLoading || updated.RunNumber != current.RunNumber {
-			return errNoChange
-		}
-		updated.Phase = PhaseFollowing
-		return nil
-	})
+	err = c.commitEvent(nil, state.LoadCompleted{RunNumber: current.RunNumber})
 	if err != nil {
 		return err
 	}

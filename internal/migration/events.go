@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/engine"
@@ -28,7 +29,7 @@ import (
 
 // planEventSchedulerStop reports whether the cutover must stop the source's scheduler. That does not depend on the present
 // events, because one can be created until the fence. It waits for those that are running now, which would otherwise prolong the attempt.
-func planEventSchedulerStop(ctx context.Context, conn *source.Conn, current record, method fence) (bool, error) {
+func planEventSchedulerStop(ctx context.Context, conn *source.Conn, current state.Record, method state.Fence) (bool, error) {
 	if !conn.Capabilities().HasServerOptions { // The fence of a Transload server stops its events.
 		return false, nil
 	}
@@ -60,7 +61,7 @@ func isEventSchedulerOn(ctx context.Context, conn *source.Conn) (bool, error) {
 
 func listEnabledEvents(ctx context.Context, conn *source.Conn, databases []string) ([]source.EventState, error) {
 	states, err := conn.ListEvents(ctx, databases)
-	return slices.DeleteFunc(states, func(state source.EventState) bool { return state.Status != catalog.EventEnabled }), err
+	return slices.DeleteFunc(states, func(event source.EventState) bool { return event.Status != catalog.EventEnabled }), err
 }
 
 // listEventSessions returns the connection IDs of the running events.
@@ -99,11 +100,11 @@ func waitForRunningEvents(ctx context.Context, conn *source.Conn) error {
 }
 
 // stopEventScheduler is idempotent.
-func (s controlSession) stopEventScheduler(ctx context.Context, current record) error {
+func (s controlSession) stopEventScheduler(ctx context.Context, current state.Record) error {
 	return s.setEventScheduler(ctx, current, "OFF")
 }
 
-func (s controlSession) setEventScheduler(ctx context.Context, current record, value string) error {
+func (s controlSession) setEventScheduler(ctx context.Context, current state.Record, value string) error {
 	if !current.Fence.StopsEventScheduler {
 		return nil
 	}
@@ -115,7 +116,7 @@ func (s controlSession) setEventScheduler(ctx context.Context, current record, v
 }
 
 // drainEvents precedes the fence, which would fail the writes of an event that counts as started.
-func (s controlSession) drainEvents(ctx context.Context, current record) error {
+func (s controlSession) drainEvents(ctx context.Context, current state.Record) error {
 	// A thread that the scheduler has just created registers itself within this time.
 	const threadStartTime = 50 * time.Millisecond
 	if err := s.stopEventScheduler(ctx, current); err != nil || current.Fence.IsExternal || !s.Capabilities().HasServerOptions {
@@ -141,15 +142,14 @@ func readUnloggedEventState(ctx context.Context, conn *source.Conn, databases []
 	return taken, err
 }
 
-// addToTransaction replaces the events of the migrated databases in state. isSchedulerOn is event_scheduler there.
-func (h unloggedEventState) addToTransaction(transaction *logentry.Transaction, state *statemachine.State, current *record, isSchedulerOn bool) error {
-	current.HasEvents = true
-	followsLostCluster := slices.ContainsFunc(h.states, func(event source.EventState) bool { return isDisabledByLostCluster(state, current, event) })
+// addToTransaction replaces the events of the migrated databases in applied. isSchedulerOn is event_scheduler there.
+func (h unloggedEventState) addToTransaction(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record, isSchedulerOn bool) error {
+	followsLostCluster := slices.ContainsFunc(h.states, func(event source.EventState) bool { return isDisabledByLostCluster(applied, current, event) })
 	if current.Fence.StopsEventScheduler || followsLostCluster && isSchedulerOn {
 		transaction.Records = append(transaction.Records, engine.ImportSettings(map[string]string{"event_scheduler": "ON"}).Records...)
 	}
-	removal := &catalog.Change{BaseVersion: state.Catalog.Version}
-	for _, event := range state.Catalog.ListEvents() {
+	removal := &catalog.Change{BaseVersion: applied.Catalog.Version}
+	for _, event := range applied.Catalog.ListEvents() {
 		if current.IncludesDatabase(event.Database) {
 			removal.DropObjects = append(removal.DropObjects, event.Key())
 		}
@@ -157,7 +157,7 @@ func (h unloggedEventState) addToTransaction(transaction *logentry.Transaction, 
 	if len(removal.DropObjects)+len(h.states) == 0 {
 		return nil
 	}
-	base, err := state.Catalog.Apply(removal)
+	base, err := applied.Catalog.Apply(removal)
 	if err != nil {
 		return err
 	}
@@ -171,10 +171,10 @@ func (h unloggedEventState) addToTransaction(transaction *logentry.Transaction, 
 		if event == nil {
 			return fmt.Errorf("the definition of event %s has another name; create the event again from a utf8mb4 client", onSource.QualifiedName())
 		}
-		if current.Fence.hasDisabled(onSource) {
+		if current.Fence.HasDisabled(onSource) {
 			event, onSource.AlteredAt = ddl.ChangeEventStatus(event, catalog.EventEnabled), cmp.Or(current.Fence.DisabledEvents[onSource.QualifiedName()], onSource.AlteredAt)
 		}
-		if isDisabledByLostCluster(state, current, onSource) {
+		if isDisabledByLostCluster(applied, current, onSource) {
 			event = ddl.ChangeEventStatus(event, catalog.EventEnabled)
 			onSource.AlteredAt = time.Now().Unix() // That cluster may have run any earlier time.
 		}
@@ -182,11 +182,11 @@ func (h unloggedEventState) addToTransaction(transaction *logentry.Transaction, 
 		event.Schedule.CreatedAt, event.Schedule.AlteredAt, event.Schedule.ActiveSince = onSource.CreatedAt, onSource.AlteredAt, onSource.AlteredAt
 		var progress events.Progress
 		// The source knows nothing of the runs between an earlier cutover and its rollback.
-		if previous := state.Catalog.Object(event.Kind, event.Database, event.Name); previous != nil {
-			if progress, err = events.ReadProgress(state, previous); err != nil {
+		if previous := applied.Catalog.Object(event.Kind, event.Database, event.Name); previous != nil {
+			if progress, err = events.ReadProgress(applied, previous); err != nil {
 				return err
 			}
-			if !previous.Schedule.IsRecurring() && events.HasRemainingRuns(state, previous, progress) {
+			if !previous.Schedule.IsRecurring() && events.HasRemainingRuns(applied, previous, progress) {
 				progress = events.Progress{} // A run that the rollback interrupted has committed nothing.
 			}
 		}
@@ -201,14 +201,14 @@ func (h unloggedEventState) addToTransaction(transaction *logentry.Transaction, 
 
 // isDisabledByLostCluster reports whether the original of this cluster's backup has disabled event in a cutover. Then the source was
 // fenced already, and the status has changed without a binlog event or a failover.
-func isDisabledByLostCluster(state *statemachine.State, current *record, event source.EventState) bool {
-	copied := state.Catalog.Object(catalog.ObjectEvent, event.Database, event.Name)
-	return current.Fence.WasSuperReadOnly && !current.Fence.hasDisabled(event) && isDisabledOnReplica(event) &&
+func isDisabledByLostCluster(applied *statemachine.State, current *state.Record, event source.EventState) bool {
+	copied := applied.Catalog.Object(catalog.ObjectEvent, event.Database, event.Name)
+	return current.Fence.WasSuperReadOnly && !current.Fence.HasDisabled(event) && state.IsDisabledOnReplica(event) &&
 		cmp.Or(current.ComparedServerUUID, current.SourceUUID) == current.SourceUUID && copied != nil && copied.Schedule.Status == catalog.EventEnabled
 }
 
 // applyExclusion returns event itself unless it is enabled and excluded.
-func applyExclusion(event *catalog.Object, current *record) *catalog.Object {
+func applyExclusion(event *catalog.Object, current *state.Record) *catalog.Object {
 	if event.Schedule.Status == catalog.EventEnabled && preflight.IsEventExcluded(current.Exclusions, event.Database, event.Name) {
 		return ddl.ChangeEventStatus(event, catalog.EventDisabledOnReplica)
 	}
@@ -216,23 +216,23 @@ func applyExclusion(event *catalog.Object, current *record) *catalog.Object {
 }
 
 // promoteEvents replaces the handover if the source is lost. That server may have started any time until now.
-func promoteEvents(transaction *logentry.Transaction, state *statemachine.State, current *record) error {
-	change := &catalog.Change{BaseVersion: state.Catalog.Version}
-	for _, event := range state.Catalog.ListEvents() {
+func promoteEvents(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record) error {
+	change := &catalog.Change{BaseVersion: applied.Catalog.Version}
+	for _, event := range applied.Catalog.ListEvents() {
 		if disabled := applyExclusion(event, current); disabled != event {
 			change.PutObjects, transaction.Catalog = append(change.PutObjects, disabled), change
 		}
 	}
-	writes, err := events.SkipUntil(state, time.Now().Unix(), current.IncludesDatabase)
+	writes, err := events.SkipUntil(applied, time.Now().Unix(), current.IncludesDatabase)
 	transaction.Records = append(transaction.Records, writes...)
 	return err
 }
 
-// listEventRestorations returns, by event, the statements that give the source's events the status that they have in state, and the latest time
+// listEventRestorations returns, by event, the statements that give the source's events the status that they have in applied, and the latest time
 // that the cluster has dispatched. A replica disables every event that it creates or alters.
-func listEventRestorations(ctx context.Context, conn *source.Conn, state *statemachine.State, current record) (statements [][]string, lastTime int64, err error) {
+func listEventRestorations(ctx context.Context, conn *source.Conn, applied *statemachine.State, current state.Record) (statements [][]string, lastTime int64, err error) {
 	var databases []string
-	for _, event := range state.Catalog.ListEvents() {
+	for _, event := range applied.Catalog.ListEvents() {
 		if current.IncludesDatabase(event.Database) {
 			databases = append(databases, event.Database)
 		}
@@ -244,24 +244,24 @@ func listEventRestorations(ctx context.Context, conn *source.Conn, state *statem
 	}
 	states, err := conn.ListEvents(ctx, slices.Compact(databases))
 	for _, onSource := range states {
-		event := state.Catalog.Object(catalog.ObjectEvent, onSource.Database, onSource.Name)
+		event := applied.Catalog.Object(catalog.ObjectEvent, onSource.Database, onSource.Name)
 		if event == nil && current.HasEvents {
 			continue
 		}
 		if event == nil || event.Schedule.Status == catalog.EventDisabledOnReplica {
-			if current.Fence.hasDisabled(onSource) && (event == nil || preflight.IsEventExcluded(current.Exclusions, event.Database, event.Name)) {
+			if current.Fence.HasDisabled(onSource) && (event == nil || preflight.IsEventExcluded(current.Exclusions, event.Database, event.Name)) {
 				statements = append(statements, listStatusStatements(conn, onSource, catalog.EventEnabled))
 			}
 			continue
 		}
-		progress, err := events.ReadProgress(state, event)
+		progress, err := events.ReadProgress(applied, event)
 		if err != nil {
 			return nil, 0, err
 		}
 		status := event.Schedule.Status
 		// A restart of the source may have run the event since an interrupted call enabled it.
 		hasEndedOnSource := onSource.LastExecuted != 0 && !events.HasLaterTime(event.Schedule, onSource.LastExecuted)
-		if lastTime = max(lastTime, progress.Cursor); hasEndedOnSource || !events.HasRemainingRuns(state, event, progress) {
+		if lastTime = max(lastTime, progress.Cursor); hasEndedOnSource || !events.HasRemainingRuns(applied, event, progress) {
 			status = catalog.EventDisabled
 		}
 		if status != onSource.Status {
@@ -286,8 +286,8 @@ func (s controlSession) waitForClock(ctx context.Context, lastTime int64) error 
 }
 
 // restoreEvents gives the source's events their status after a rollback, and returns the lastTime of listEventRestorations. It is idempotent.
-func (s controlSession) restoreEvents(ctx context.Context, state *statemachine.State, current record) (warnings []string, lastTime int64, err error) {
-	statements, lastTime, err := listEventRestorations(ctx, s.Conn, state, current)
+func (s controlSession) restoreEvents(ctx context.Context, applied *statemachine.State, current state.Record) (warnings []string, lastTime int64, err error) {
+	statements, lastTime, err := listEventRestorations(ctx, s.Conn, applied, current)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -330,7 +330,7 @@ func isRejection(err error) bool {
 
 // skipUnrecordedEventRuns returns the writes that keep a later cutover from running a time before the end of an abort or rollback.
 // Under super_read_only, MySQL 5.7 starts events without setting LAST_EXECUTED, and they can commit once the fence is lifted.
-func (s controlSession) skipUnrecordedEventRuns(ctx context.Context, state *statemachine.State, current record) ([]logentry.RecordWrite, error) {
+func (s controlSession) skipUnrecordedEventRuns(ctx context.Context, applied *statemachine.State, current state.Record) ([]logentry.RecordWrite, error) {
 	if s.Dialect() != source.MySQL57 {
 		return nil, nil
 	}
@@ -342,5 +342,5 @@ func (s controlSession) skipUnrecordedEventRuns(ctx context.Context, state *stat
 	if err != nil {
 		return nil, err
 	}
-	return events.SkipUntil(state, sourceTime, current.IncludesDatabase)
+	return events.SkipUntil(applied, sourceTime, current.IncludesDatabase)
 }

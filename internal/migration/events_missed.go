@@ -15,9 +15,9 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/events"
-	"github.com/transload/transload/internal/store/logentry"
 )
 
 // MySQL never runs the times of a recurring event that pass while its scheduler is off. When writes stay on the source or return to
@@ -44,7 +44,7 @@ type recurringEvent struct {
 }
 
 // resumeSourceEvents starts the source's scheduler, and returns a sentence for each missed time that cannot run.
-func (c *leaderController) resumeSourceEvents(ctx context.Context, session controlSession, current record) (warnings []string, err error) {
+func (c *leaderController) resumeSourceEvents(ctx context.Context, session controlSession, current state.Record) (warnings []string, err error) {
 	recurring, warnings, err := c.listRecurringEvents(ctx, session, current)
 	// More times may pass during the creation of a late run.
 	for hasCreated := current.Fence.StopsEventScheduler; err == nil && hasCreated; {
@@ -83,7 +83,7 @@ func isFrequent(schedule *catalog.Schedule) bool {
 }
 
 // hasSchedulerStayedOff reports whether the source has started no event since the attempt stopped its scheduler. A restart starts that.
-func (s controlSession) hasSchedulerStayedOff(ctx context.Context, current record) (bool, error) {
+func (s controlSession) hasSchedulerStayedOff(ctx context.Context, current state.Record) (bool, error) {
 	if isOn, err := isEventSchedulerOn(ctx, s.Conn); err != nil || isOn {
 		return false, err
 	}
@@ -93,8 +93,8 @@ func (s controlSession) hasSchedulerStayedOff(ctx context.Context, current recor
 }
 
 // listRecurringEvents returns the events that can get a late run, in any database.
-func (c *leaderController) listRecurringEvents(ctx context.Context, session controlSession, current record) (recurring []recurringEvent, warnings []string, err error) {
-	latest, err := readRecord(c.machine.State())
+func (c *leaderController) listRecurringEvents(ctx context.Context, session controlSession, current state.Record) (recurring []recurringEvent, warnings []string, err error) {
+	latest, err := state.Read(c.machine.State())
 	if err != nil || !current.Fence.StopsEventScheduler || current.Fence.WasSuperReadOnly {
 		return nil, nil, err
 	}
@@ -106,7 +106,7 @@ func (c *leaderController) listRecurringEvents(ctx context.Context, session cont
 		return nil, nil, err
 	}
 	isSystemZoneUTC, err := session.IsSystemTimeZoneUTC(ctx)
-	state, earliestTime := c.machine.State(), current.Attempt.getStartTime().Unix()
+	applied, earliestTime := c.machine.State(), current.Attempt.GetStartTime().Unix()
 	if current.Phase == PhaseRolledBack {
 		earliestTime -= interruptedRunSeconds
 	}
@@ -121,8 +121,8 @@ func (c *leaderController) listRecurringEvents(ctx context.Context, session cont
 		}
 		cursor := onSource.AlteredAt - 1
 		// A rollback alters the source's event, so the cluster's says since when it is active.
-		if inCluster := state.Catalog.Object(event.Kind, event.Database, event.Name); inCluster != nil {
-			committedCursor, err := events.FindCommittedCursor(state, inCluster)
+		if inCluster := applied.Catalog.Object(event.Kind, event.Database, event.Name); inCluster != nil {
+			committedCursor, err := events.FindCommittedCursor(applied, inCluster)
 			if err != nil {
 				return nil, nil, err
 			}
@@ -180,12 +180,12 @@ func (s controlSession) readStableTime(ctx context.Context, recurring []recurrin
 }
 
 // formatLateRunPrefix returns the start of the names of the attempt's late runs. Their missed time and an underscore follow it.
-func formatLateRunPrefix(current record) string {
+func formatLateRunPrefix(current state.Record) string {
 	return fmt.Sprint(lateRunPrefix, current.AttemptNumber, "_")
 }
 
 // enableLateRuns returns a sentence for each refusal.
-func (c *leaderController) enableLateRuns(ctx context.Context, session controlSession, current record) (warnings []string, err error) {
+func (c *leaderController) enableLateRuns(ctx context.Context, session controlSession, current state.Record) (warnings []string, err error) {
 	databases, err := session.ListDatabases(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -193,20 +193,17 @@ func (c *leaderController) enableLateRuns(ctx context.Context, session controlSe
 	states, err := session.ListEvents(ctx, databases)
 	var statements [][]string
 	var lastTime int64
-	for _, state := range states {
-		suffix, isLateRun := strings.CutPrefix(state.Name, formatLateRunPrefix(current))
+	for _, event := range states {
+		suffix, isLateRun := strings.CutPrefix(event.Name, formatLateRunPrefix(current))
 		digits, _, _ := strings.Cut(suffix, "_")
-		if missedTime, err := strconv.ParseInt(digits, 10, 64); isLateRun && err == nil && state.Status == catalog.EventDisabled && state.LastExecuted == 0 {
-			statements, lastTime = append(statements, listStatusStatements(session.Conn, state, catalog.EventEnabled)), max(lastTime, missedTime)
+		if missedTime, err := strconv.ParseInt(digits, 10, 64); isLateRun && err == nil && event.Status == catalog.EventDisabled && event.LastExecuted == 0 {
+			statements, lastTime = append(statements, listStatusStatements(session.Conn, event, catalog.EventEnabled)), max(lastTime, missedTime)
 		}
 	}
 	if err != nil || len(statements) == 0 {
 		return nil, err
 	}
-	err = c.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
-		updated.LastLateRunTime = max(updated.LastLateRunTime, lastTime)
-		return nil
-	})
+	err = c.commitEvent(&current, state.LateRunsCreated{LastTime: lastTime})
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +211,7 @@ func (c *leaderController) enableLateRuns(ctx context.Context, session controlSe
 	return session.runEventRestorations(ctx, statements)
 }
 
-func (s controlSession) createLateRun(ctx context.Context, current record, event recurringEvent, missedTime int64) error {
+func (s controlSession) createLateRun(ctx context.Context, current state.Record, event recurringEvent, missedTime int64) error {
 	if !events.HasLaterTime(event.Schedule, missedTime) {
 		if err := s.completeEvent(ctx, event); err != nil {
 			return err

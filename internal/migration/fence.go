@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
@@ -26,7 +27,7 @@ const transactionCacheIdleTime = 120 * time.Millisecond
 // kills it before it acts, so a leader that was paused at any point finds its connection closed.
 type controlSession struct{ *source.Conn }
 
-func (c *leaderController) openControlSession(ctx context.Context, expected record) (controlSession, error) {
+func (c *leaderController) openControlSession(ctx context.Context, expected state.Record) (controlSession, error) {
 	conn, err := source.Connect(ctx, expected.Source)
 	if err != nil {
 		return controlSession{}, err
@@ -48,7 +49,7 @@ func (c *leaderController) openControlSession(ctx context.Context, expected reco
 	return controlSession{conn}, nil
 }
 
-func (c *leaderController) takeControlLock(ctx context.Context, conn *source.Conn, expected record) error {
+func (c *leaderController) takeControlLock(ctx context.Context, conn *source.Conn, expected state.Record) error {
 	for waitSeconds := 0; ; waitSeconds = 1 {
 		row, err := conn.QueryRow(ctx, fmt.Sprintf("SELECT GET_LOCK(%s, %d), IS_USED_LOCK(%[1]s)", controlLock, waitSeconds), 2)
 		if err != nil {
@@ -74,23 +75,20 @@ func killSession(ctx context.Context, conn *source.Conn, id uint64) error {
 }
 
 // confirmPhase succeeds only if a quorum has confirmed, during the call, that expected is current.
-func (c *leaderController) confirmPhase(ctx context.Context, expected record) error {
+func (c *leaderController) confirmPhase(ctx context.Context, expected state.Record) error {
 	if err := c.epoch.Barrier(ctx); err != nil {
 		return err
 	}
-	current, err := readRecord(c.machine.State())
-	if err == nil && (current.Phase != expected.Phase || current.AttemptNumber != expected.AttemptNumber) {
-		return errSuperseded
-	}
-	return err
+	current, err := state.Read(c.machine.State())
+	return cmp.Or(err, current.CheckPhase(&expected))
 }
 
-func readFence(ctx context.Context, conn *source.Conn) (fence, error) {
+func readFence(ctx context.Context, conn *source.Conn) (state.Fence, error) {
 	row, err := conn.QueryRow(ctx, "SELECT @@global.read_only, @@global.super_read_only", 2)
 	if err != nil {
-		return fence{}, err
+		return state.Fence{}, err
 	}
-	return fence{WasReadOnly: row[0] == "1", WasSuperReadOnly: row[1] == "1"}, nil
+	return state.Fence{WasReadOnly: row[0] == "1", WasSuperReadOnly: row[1] == "1"}, nil
 }
 
 // runInBackground repeats step on a session of its own, until it fails or stop is called.
@@ -141,7 +139,7 @@ func (s controlSession) ensureSuperReadOnly(ctx context.Context, config source.C
 
 // fenceSource returns when no transaction can commit on the source any more, even after a restart,
 // and every committed one is in its gtid_executed.
-func (s controlSession) fenceSource(ctx context.Context, current record) error {
+func (s controlSession) fenceSource(ctx context.Context, current state.Record) error {
 	server := newSourceServer(s.Conn)
 	if current.Fence.IsExternal {
 		if err := s.confirmExternalFence(ctx); err != nil {
@@ -271,7 +269,7 @@ func (s controlSession) waitForRecoveredXATransactions(ctx context.Context) erro
 }
 
 // planFence returns how to fence the source and how to undo that.
-func planFence(ctx context.Context, conn *source.Conn, current record, isExternal bool) (fence, error) {
+func planFence(ctx context.Context, conn *source.Conn, current state.Record, isExternal bool) (state.Fence, error) {
 	method, err := readFence(ctx, conn)
 	if current.HasLeftoverFence {
 		method.DisabledEvents, method.DisabledCreationTimes = current.Fence.DisabledEvents, current.Fence.DisabledCreationTimes
@@ -297,7 +295,7 @@ const (
 )
 
 // liftFence is idempotent.
-func (s controlSession) liftFence(ctx context.Context, current record, scope unfenceScope) error {
+func (s controlSession) liftFence(ctx context.Context, current state.Record, scope unfenceScope) error {
 	method := current.Fence
 	if method.IsExternal || (method.WasSuperReadOnly && method.Schemas == nil) {
 		return nil

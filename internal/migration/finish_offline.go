@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/server/proxy"
 )
@@ -21,7 +22,7 @@ import (
 const proxiedReadTimeout = time.Minute
 
 // takeSourceOffline returns a sentence about the outcome, for the result of Finish.
-func (c *leaderController) takeSourceOffline(ctx context.Context, current record) string {
+func (c *leaderController) takeSourceOffline(ctx context.Context, current state.Record) string {
 	if current.HasUsedProxy {
 		waitForProxiedReads(ctx, current.Source)
 	}

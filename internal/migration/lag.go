@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -51,7 +52,7 @@ type lagMonitor struct {
 	hasLostAccess atomic.Bool
 }
 
-func (c *leaderController) monitorLag(ctx context.Context, current record) error {
+func (c *leaderController) monitorLag(ctx context.Context, current state.Record) error {
 	if c.machine.State().AccessPolicy.Mode == logentry.AccessLoading {
 		c.streamProgress.ResetKnownGTIDSet()
 	}
@@ -91,14 +92,14 @@ func (c *leaderController) monitorLag(ctx context.Context, current record) error
 }
 
 // readBacklogStart returns the commit time of the oldest transaction that is not applied, or zero if that is unknown.
-func (c *leaderController) readBacklogStart(ctx context.Context, current record) time.Time {
+func (c *leaderController) readBacklogStart(ctx context.Context, current state.Record) time.Time {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
-	state := c.machine.State()
-	if state.AccessPolicy.Mode == logentry.AccessLoading && state.SourceGTIDSet().IsEmpty() {
+	applied := c.machine.State()
+	if applied.AccessPolicy.Mode == logentry.AccessLoading && applied.SourceGTIDSet().IsEmpty() {
 		return time.Time{} // The load has no position yet.
 	}
-	backlog, err := source.OpenBinlogStream(ctx, current.Source, state.SourceGTIDSet())
+	backlog, err := source.OpenBinlogStream(ctx, current.Source, applied.SourceGTIDSet())
 	if err != nil {
 		return time.Time{}
 	}

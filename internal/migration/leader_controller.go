@@ -15,9 +15,9 @@ import (
 	"github.com/transload/transload/internal/migration/dump"
 	"github.com/transload/transload/internal/migration/rehearsal"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/store/commit"
-	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
@@ -92,30 +92,26 @@ func (c *leaderController) run() {
 func (c *leaderController) reconcileTasks() {
 	c.tasksMutex.Lock()
 	defer c.tasksMutex.Unlock()
-	current, _ := readRecord(c.machine.State()) // run has decoded it once, and only this term writes it.
-	var copyKey, monitorKey, switchKey taskKey
-	if c.ctx.Err() == nil && current.isMigrating() && !current.IsDetached {
-		if monitorKey.number = current.RunNumber; !current.Paused && current.Failure == "" {
-			copyKey.number = current.RunNumber
-		}
+	current, _ := state.Read(c.machine.State()) // run has decoded it once, and only this term writes it.
+	var keys state.Tasks
+	if c.ctx.Err() == nil {
+		keys = current.ListTasks()
 	}
-	if c.ctx.Err() == nil && (current.Attempt != nil || (current.Phase == PhaseCompleted && !current.IsFinished)) {
-		switchKey = taskKey{current.Phase, current.AttemptNumber}
-	}
-	if c.ctx.Err() == nil && current.isCleanupDue() {
-		switchKey = taskKey{PhaseNone, current.AttemptNumber}
+	if keys.ShadowValidation != (state.TaskKey{}) { // Enabling the proxy again starts a new validation.
+		keys.ShadowValidation.Number = c.shadowValidation.Load().ID ^ keys.ShadowValidation.Number<<1
 	}
 	c.setThrottle(current.MaxBytesPerSecond)
-	c.switchTask.ensure(c, switchKey, func(ctx context.Context) error { return c.runSwitchPhase(ctx, current) })
-	c.copyTask.ensure(c, copyKey, func(ctx context.Context) error { return c.runCopy(ctx, current) })
-	c.monitorTask.ensure(c, monitorKey, func(ctx context.Context) error { return c.monitorLag(ctx, current) })
-	c.reconcileProxyTasks(current)
-	c.reconcileCheckTask(current)
+	c.switchTask.ensure(c, keys.Switch, func(ctx context.Context) error { return c.runSwitchPhase(ctx, current) })
+	c.copyTask.ensure(c, keys.Copy, func(ctx context.Context) error { return c.runCopy(ctx, current) })
+	c.monitorTask.ensure(c, keys.LagMonitor, func(ctx context.Context) error { return c.monitorLag(ctx, current) })
+	c.proxyTask.ensure(c, keys.ProxyMonitor, c.monitorProxies)
+	c.shadowValidationTask.ensure(c, keys.ShadowValidation, func(ctx context.Context) error { return c.runShadowValidation(ctx, current) })
+	c.checkTask.ensure(c, keys.Comparison, func(ctx context.Context) error { return c.runBackgroundChecks(ctx, current) })
 }
 
 // runSwitchPhase does the work of one phase of a cutover or rollback.
-func (c *leaderController) runSwitchPhase(ctx context.Context, current record) error {
-	if current.isCleanupDue() {
+func (c *leaderController) runSwitchPhase(ctx context.Context, current state.Record) error {
+	if current.IsCleanupDue() {
 		return c.runCleanup(ctx, current)
 	}
 	switch current.Phase {
@@ -136,64 +132,14 @@ func (c *leaderController) runSwitchPhase(ctx context.Context, current record) e
 	}
 }
 
-// errNoChange makes updateRecord succeed without a commit.
-var errNoChange = errors.New("the record needs no change")
-
-// errSuperseded means that the record has moved past the phase that a task works on.
-var errSuperseded = errors.New("the migration has moved to another phase or attempt")
-
-// updateRecord commits the record as modify leaves it, together with what modify adds to the
-// transaction. The wait ends only with the term, so the applied record is current when it returns.
-func (c *leaderController) updateRecord(modify func(*record, *logentry.Transaction) error) error {
-	c.updateMutex.Lock()
-	defer c.updateMutex.Unlock()
-	state := c.machine.State()
-	updated, err := readRecord(state)
-	if err != nil {
-		return err
-	}
-	previousPhase := updated.Phase
-	var transaction logentry.Transaction
-	if err := modify(&updated, &transaction); errors.Is(err, errNoChange) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := updated.addToTransaction(&transaction, state); err != nil {
-		return err
-	}
-	if err := c.epoch.Commit(c.ctx, &transaction); err != nil {
-		return err
-	}
-	if updated.Phase != previousPhase {
-		c.logger.Info("migration phase changed", "from", previousPhase, "to", updated.Phase)
-	}
-	select {
-	case c.recordChanged <- struct{}{}:
-	default:
-	}
-	return nil
-}
-
-// advancePhase is updateRecord on the condition that phase and attempt are still those of expected.
-// It is why an attempt is either aborted or completed, never both.
-func (c *leaderController) advancePhase(expected record, modify func(*record, *logentry.Transaction) error) error {
-	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		if current.Phase != expected.Phase || current.AttemptNumber != expected.AttemptNumber {
-			return errSuperseded
-		}
-		return modify(current, transaction)
-	})
-}
-
 // waitForState returns when check reports true, or fails, for an applied state.
 func (c *leaderController) waitForState(ctx context.Context, check func(*statemachine.State) (bool, error)) error {
-	for state := c.machine.State(); ; {
-		isMet, err := check(state)
+	for applied := c.machine.State(); ; {
+		isMet, err := check(applied)
 		if isMet || err != nil {
 			return err
 		}
-		if state, err = c.machine.WaitForChange(ctx, state.AppliedIndex); err != nil {
+		if applied, err = c.machine.WaitForChange(ctx, applied.AppliedIndex); err != nil {
 			return err
 		}
 	}
@@ -201,22 +147,22 @@ func (c *leaderController) waitForState(ctx context.Context, check func(*statema
 
 // waitForAttemptEnd returns the record once no cutover or rollback attempt is running. The leader retries the
 // unfencing of the source without limit, so the wait for it fails after another timeout of the attempt.
-func (c *leaderController) waitForAttemptEnd(ctx context.Context) (current record, err error) {
+func (c *leaderController) waitForAttemptEnd(ctx context.Context) (current state.Record, err error) {
 	const minimumUnfenceTimeout = 5 * time.Second
 	waitForRecord := func(ctx context.Context, isExpected func() bool) error {
-		return c.waitForState(ctx, func(state *statemachine.State) (bool, error) {
-			current, err = readRecord(state)
+		return c.waitForState(ctx, func(applied *statemachine.State) (bool, error) {
+			current, err = state.Read(applied)
 			return isExpected(), err
 		})
 	}
-	err = waitForRecord(ctx, func() bool { return current.Attempt == nil || current.isUnfencingSource() })
+	err = waitForRecord(ctx, func() bool { return current.Attempt == nil || current.IsUnfencingSource() })
 	if err == nil && current.Attempt != nil {
 		timeout := max(current.Attempt.Timeout, minimumUnfenceTimeout)
 		unfenceContext, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		if err = waitForRecord(unfenceContext, func() bool { return current.Attempt == nil }); err != nil && unfenceContext.Err() != nil && ctx.Err() == nil {
 			err = fmt.Errorf("the source was not unfenced within %s, and the migration stays in phase %s; %s",
-				timeout, current.Phase, describeLostSourceHint(current.Phase))
+				timeout, current.Phase, state.DescribeLostSourceHint(current.Phase))
 		}
 	}
 	if retryError := c.switchTask.getRetryError(); err != nil && retryError != "" {
@@ -225,9 +171,9 @@ func (c *leaderController) waitForAttemptEnd(ctx context.Context) (current recor
 	return current, err
 }
 
-func (c *leaderController) addMeasurements(status *Status, current *record, state *statemachine.State) {
+func (c *leaderController) addMeasurements(status *Status, current *state.Record, applied *statemachine.State) {
 	if status.RecopyCount = c.recopyCount.Load(); current.Phase == PhaseLoading || status.IsRecopying {
-		status.Load = c.getLoadStatus(state)
+		status.Load = c.getLoadStatus(applied)
 	}
 	if status.WaitingFor = source.DescribeLongestWait(current.Source); status.WaitingFor == "" && current.Replica != nil {
 		status.WaitingFor = source.DescribeLongestWait(*current.Replica)
@@ -236,8 +182,8 @@ func (c *leaderController) addMeasurements(status *Status, current *record, stat
 		status.WaitingFor = dump.DescribeLongestWait(source.MinimumReportedWait)
 	}
 	measurement := c.streamProgress.Measure()
-	if monitor := c.lagMonitor.Load(); monitor != nil && current.isMigrating() {
-		status.Stream = monitor.getStatus(state.SourceGTIDSet(), measurement, time.Now())
+	if monitor := c.lagMonitor.Load(); monitor != nil && current.IsMigrating() {
+		status.Stream = monitor.getStatus(applied.SourceGTIDSet(), measurement, time.Now())
 		status.Stream.IsLagUnknown = !c.sourceAddress.Load().IsConfirmed()
 		status.Stream.BlockingConnectionIDs = c.manager.config.Engine.GetTransactionManager().ListStreamBlockers()
 	}
@@ -247,7 +193,7 @@ func (c *leaderController) addMeasurements(status *Status, current *record, stat
 	if current.Reverse != nil {
 		status.ReverseStream = c.reverseStatus.Load()
 	}
-	if status.RetryError = c.switchTask.getRetryError(); status.RetryError == "" && current.isMigrating() && !current.Paused && current.Failure == "" {
+	if status.RetryError = c.switchTask.getRetryError(); status.RetryError == "" && current.IsMigrating() && !current.Paused && current.Failure == "" {
 		if status.RetryError = measurement.RetryError; status.RetryError == "" {
 			status.RetryError = c.copyTask.getRetryError()
 		}

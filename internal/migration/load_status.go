@@ -17,8 +17,8 @@ const (
 	minimumRateDuration = 2 * time.Second
 )
 
-func (c *leaderController) getLoadStatus(state *statemachine.State) *LoadStatus {
-	tables, err := load.ReadProgress(state, &c.readCounts)
+func (c *leaderController) getLoadStatus(applied *statemachine.State) *LoadStatus {
+	tables, err := load.ReadProgress(applied, &c.readCounts)
 	if err != nil {
 		return nil // The load fails on the same record and reports it.
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/sql/engine"
@@ -100,20 +101,20 @@ func (m *Manager) runAndGetStatus(ctx context.Context, operation func(context.Co
 
 // Status returns the migration's state as this node has applied it, and on the leader its measurements.
 func (m *Manager) Status() Status {
-	state := m.config.Machine.State()
-	current, err := readRecord(state)
+	applied := m.config.Machine.State()
+	current, err := state.Read(applied)
 	if err != nil {
 		return Status{Phase: PhaseNone, Failure: err.Error()}
 	}
 	status := Status{
-		Phase: current.Phase, AppliedGTIDSet: state.AppliedGTIDSet().String(), Databases: current.Databases,
+		Phase: current.Phase, AppliedGTIDSet: applied.AppliedGTIDSet().String(), Databases: current.Databases,
 		Paused: current.Paused, Failure: current.Failure, CutoverFailure: current.AttemptFailure,
 		MaxBytesPerSecond: current.MaxBytesPerSecond, StartedAt: current.StartedAt, Cutover: current.Cutover,
-		SourceOnlyGTIDSet: current.SourceOnlyGTIDSet, AttemptNumber: current.getPendingAttemptNumber(),
-		ExcludedTables: current.ExcludedTables.Format(), IsFollowing: current.isFollowing(),
+		SourceOnlyGTIDSet: current.SourceOnlyGTIDSet, AttemptNumber: current.GetPendingAttemptNumber(),
+		ExcludedTables: current.ExcludedTables.Format(), IsFollowing: current.IsFollowing(),
 	}
-	status.CheckStatus = getCheckStatus(state, &current)
-	m.addRecopyStatus(&status, &current, state)
+	status.CheckStatus = getCheckStatus(applied, &current)
+	m.addRecopyStatus(&status, &current, applied)
 	if current.Phase != PhaseNone {
 		status.Source = current.Source.String()
 	}
@@ -124,7 +125,7 @@ func (m *Manager) Status() Status {
 		status.LoadFrom = current.Replica.String()
 	}
 	if leading := m.controller.Load(); leading != nil {
-		leading.addMeasurements(&status, &current, state)
+		leading.addMeasurements(&status, &current, applied)
 	}
 	return status
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -17,23 +18,23 @@ import (
 
 const (
 	// missingRecordName has GTIDs that the source had executed and the cluster had not applied, so that a later leader knows them too.
-	missingRecordName     = recordPrefix + "missing_gtids"
+	missingRecordName     = state.RecordPrefix + "missing_gtids"
 	missingRecordInterval = time.Second
 )
 
-// readMissingGTIDs returns the transactions that state lacks and that the source is known to have had. recorded is the set of missingRecordName.
-func (c *leaderController) readMissingGTIDs(state *statemachine.State) (missing, recorded gtid.Set, err error) {
-	if recorded, err = gtid.Parse(string(state.Record(missingRecordName))); err != nil {
+// readMissingGTIDs returns the transactions that applied lacks and that the source is known to have had. recorded is the set of missingRecordName.
+func (c *leaderController) readMissingGTIDs(applied *statemachine.State) (missing, recorded gtid.Set, err error) {
+	if recorded, err = gtid.Parse(string(applied.Record(missingRecordName))); err != nil {
 		return missing, recorded, fmt.Errorf("decode record %s: %w", missingRecordName, err)
 	}
-	return recorded.Union(c.streamProgress.GetKnownGTIDSet()).Subtract(state.ExecutedGTIDSet()), recorded, nil
+	return recorded.Union(c.streamProgress.GetKnownGTIDSet()).Subtract(applied.ExecutedGTIDSet()), recorded, nil
 }
 
 // recordMissingGTIDs brings missingRecordName up to date. A failure leaves that to the next call.
 func (c *leaderController) recordMissingGTIDs(ctx context.Context) {
-	state := c.machine.State()
-	missing, recorded, err := c.readMissingGTIDs(state)
-	if err != nil || state.AccessPolicy.Mode != logentry.AccessFollowing || recorded.ContainsSet(missing) {
+	applied := c.machine.State()
+	missing, recorded, err := c.readMissingGTIDs(applied)
+	if err != nil || applied.AccessPolicy.Mode != logentry.AccessFollowing || recorded.ContainsSet(missing) {
 		return
 	}
 	_ = c.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: missingRecordName, Value: []byte(missing.String())}}})
@@ -64,17 +65,17 @@ func (c *leaderController) recordLoginFailure(err error) {
 }
 
 // validateNoKnownLoss fails if a promotion would drop missing, a prepared XA transaction, or transactions that the leader could not have seen.
-func (c *leaderController) validateNoKnownLoss(current *record, missing gtid.Set) error {
+func (c *leaderController) validateNoKnownLoss(current *state.Record, missing gtid.Set) error {
 	const hint = "If a replica of the source has them, run `transload migrate resume --source URL` with its address; otherwise pass --accept-data-loss"
-	state := c.machine.State()
+	applied := c.machine.State()
 	var findings []string
 	if !missing.IsEmpty() {
 		findings = append(findings, fmt.Sprintf("the cluster lacks at least %d transactions of the source: %.*s", missing.Count(), maxDifferenceLength, missing))
 	}
-	if xids := stream.ListPreparedXIDs(state); len(xids) > 0 {
+	if xids := stream.ListPreparedXIDs(applied); len(xids) > 0 {
 		findings = append(findings, "the source has prepared XA transactions that the cluster would discard: "+strings.Join(xids, " and "))
 	}
-	if monitor := c.lagMonitor.Load(); state.AccessPolicy.Mode.AcceptsSource() && (monitor == nil || monitor.hasLostAccess.Load() || !current.isMigrating()) {
+	if monitor := c.lagMonitor.Load(); applied.AccessPolicy.Mode.AcceptsSource() && (monitor == nil || monitor.hasLostAccess.Load() || !current.IsMigrating()) {
 		findings = append(findings, "this leader was not following the source when it was lost, so the cluster may lack any number of its transactions")
 	}
 	if len(findings) == 0 {
@@ -83,8 +84,8 @@ func (c *leaderController) validateNoKnownLoss(current *record, missing gtid.Set
 	return fmt.Errorf("cannot promote: %s. %s", strings.Join(findings, "; "), hint)
 }
 
-// listPromotionNotes describes what a cluster that is promoted in state may lack.
-func (c *leaderController) listPromotionNotes(state *statemachine.State) []string {
+// listPromotionNotes describes what a cluster that is promoted in applied may lack.
+func (c *leaderController) listPromotionNotes(applied *statemachine.State) []string {
 	notes := []string{"The cluster was promoted without the source, so it may lack the source's last writes, and rollback is not possible."}
 	if monitor := c.lagMonitor.Load(); monitor == nil {
 		notes = append(notes, "This leader has never read the source's GTID set. Every transaction beyond the applied GTID set is missing, and their number is unknown.")
@@ -93,7 +94,7 @@ func (c *leaderController) listPromotionNotes(state *statemachine.State) []strin
 		notes = append(notes, fmt.Sprintf("The leader last read the source's GTID set at %s, %s before the promotion. Any later write may be missing.",
 			sampleTime.UTC().Format(time.RFC3339), time.Since(sampleTime).Round(sampleInterval)))
 	}
-	if xids := stream.ListPreparedXIDs(state); len(xids) > 0 {
+	if xids := stream.ListPreparedXIDs(applied); len(xids) > 0 {
 		notes = append(notes, "The cluster lacks these prepared XA transactions: "+strings.Join(xids, " and ")+".")
 	}
 	return notes

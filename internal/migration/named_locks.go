@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/server/proxy"
 )
 
@@ -93,7 +94,7 @@ func findProxiedSessions(ctx context.Context, conn *source.Conn, ownUser string)
 
 // endNamedLockHolders ends the direct sessions of the source that hold or wait for a named lock, and returns the names.
 // If the source does not show its locks, it ends all direct sessions.
-func (c *leaderController) endNamedLockHolders(ctx context.Context, session controlSession, current record) (names []string, err error) {
+func (c *leaderController) endNamedLockHolders(ctx context.Context, session controlSession, current state.Record) (names []string, err error) {
 	if names, err = c.endVisibleNamedLockHolders(ctx, session, current); !errors.Is(err, errNamedLocksHidden) {
 		return names, err
 	}
@@ -117,7 +118,7 @@ func (c *leaderController) endNamedLockHolders(ctx context.Context, session cont
 
 var errKillDenied = errors.New("end it with KILL, or grant CONNECTION_ADMIN and SYSTEM_USER (SUPER on MySQL 5.7) to the source account")
 
-func (c *leaderController) endVisibleNamedLockHolders(ctx context.Context, session controlSession, current record) (names []string, err error) {
+func (c *leaderController) endVisibleNamedLockHolders(ctx context.Context, session controlSession, current state.Record) (names []string, err error) {
 	requests, err := listDirectNamedLocks(ctx, session.Conn, current.Source.User)
 	if err != nil || len(requests) == 0 {
 		return nil, err
@@ -142,7 +143,7 @@ type lockReserver struct {
 }
 
 // reserveLocks ends the current holders, and acquires their locks and those that the freeze has released.
-func (r *lockReserver) reserveLocks(ctx context.Context, current record) error {
+func (r *lockReserver) reserveLocks(ctx context.Context, current state.Record) error {
 	c, session := r.controller, r.session
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/server/proxy"
 )
 
@@ -22,7 +23,7 @@ SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE PROCESSLIST_ID IS NO
 
 // unblockProxiedWrites ends the idle transactions that block a lock wait, until no node has a running write or proxy.UnblockTimeout has passed.
 // responses are those of the drain.
-func (c *leaderController) unblockProxiedWrites(ctx context.Context, current record, responses map[string]proxy.Response) {
+func (c *leaderController) unblockProxiedWrites(ctx context.Context, current state.Record, responses map[string]proxy.Response) {
 	const pollInterval = 20 * time.Millisecond
 	unblockContext, cancel := context.WithTimeout(ctx, proxy.UnblockTimeout)
 	defer cancel()
@@ -34,7 +35,7 @@ func (c *leaderController) unblockProxiedWrites(ctx context.Context, current rec
 }
 
 // listBlockers inspects the side that accepts writes. It returns nil if that fails.
-func (c *leaderController) listBlockers(ctx context.Context, current record) *proxy.Blockers {
+func (c *leaderController) listBlockers(ctx context.Context, current state.Record) *proxy.Blockers {
 	var blockers proxy.Blockers
 	if current.Phase == PhaseCompleted || current.Phase == PhaseRollingBack {
 		waits, err := c.manager.config.Transactions.ListLockWaits()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/rehearsal"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/server/proxy"
@@ -22,24 +23,17 @@ type proxyState struct {
 	shadowValidation atomic.Pointer[rehearsal.Validator]
 }
 
-func (c *leaderController) reconcileProxyTasks(current record) {
-	var proxyKey, shadowValidationKey taskKey
-	if c.ctx.Err() == nil && current.Proxy != nil {
-		if proxyKey.number = current.RunNumber; checkStreamIsRunning("rehearse", &current) == nil {
-			shadowValidationKey = taskKey{current.Phase, c.shadowValidation.Load().ID ^ current.RunNumber<<1}
-		}
+func (c *leaderController) monitorProxies(ctx context.Context) (err error) {
+	for ; err == nil; err = poll.Sleep(ctx, proxyStatusInterval) {
+		c.pollProxies(ctx)
 	}
-	c.proxyTask.ensure(c, proxyKey, func(ctx context.Context) (err error) {
-		for ; err == nil; err = poll.Sleep(ctx, proxyStatusInterval) {
-			c.pollProxies(ctx)
-		}
-		c.proxyStatus.Store(nil)
-		return err
-	})
-	c.shadowValidationTask.ensure(c, shadowValidationKey, func(ctx context.Context) error {
-		return c.shadowValidation.Load().Run(ctx, rehearsal.Options{
-			Source: current.Source, Engine: c.manager.config.Engine, Machine: c.machine, OpenViews: c.openViewsBetween,
-		})
+	c.proxyStatus.Store(nil)
+	return err
+}
+
+func (c *leaderController) runShadowValidation(ctx context.Context, current state.Record) error {
+	return c.shadowValidation.Load().Run(ctx, rehearsal.Options{
+		Source: current.Source, Engine: c.manager.config.Engine, Machine: c.machine, OpenViews: c.openViewsBetween,
 	})
 }
 

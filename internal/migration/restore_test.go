@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/commit/committest"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -18,19 +20,19 @@ func TestRestoredClusterLeavesTheSourceAlone(t *testing.T) {
 	} {
 		node := committest.Start(t)
 		epoch := node.WaitForEpoch(t)
-		original := record{Version: recordVersion, Phase: phase, RunNumber: 1, AttemptNumber: 1, Attempt: &attempt{}, Reverse: &reverseStream{}}
+		original := state.Record{Version: state.RecordVersion, Phase: phase, RunNumber: 1, AttemptNumber: 1, Attempt: &state.Attempt{}, Reverse: &state.ReverseStream{}}
 		var transaction logentry.Transaction
 		var originalState statemachine.State
-		originalState.ServerUUID = [16]byte{1}
-		require.NoError(t, original.addToTransaction(&transaction, &originalState))
+		original.ServerUUID = gtid.FormatUUID([16]byte{1})
+		require.NoError(t, addRecordToTransaction(&original, &transaction, &originalState))
 		require.NoError(t, epoch.Commit(t.Context(), &transaction))
 
 		manager := NewManager(Config{Pipeline: node.Pipeline, Machine: node.Machine, Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(t, newLeaderController(t.Context(), manager, epoch).detachRestoredRecord())
-		actual, err := readRecord(node.Machine.State())
+		actual, err := state.Read(node.Machine.State())
 		require.NoError(t, err)
 		require.Equal(t, expected, actual.Phase)
-		require.Equal(t, actual.isMigrating(), actual.Paused, phase)
+		require.Equal(t, actual.IsMigrating(), actual.Paused, phase)
 		require.Nil(t, actual.Attempt, phase)
 		require.Nil(t, actual.Reverse, phase)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/server/binlogserver"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -61,8 +62,8 @@ func listCreateUserStatements(user, password string, dialect source.Dialect) []s
 func formatDropUser(user string) string { return "DROP USER IF EXISTS " + catalog.QuoteString(user) }
 
 // changeAccounts adds the effect of statements to transaction. They do not reach the binlog.
-func changeAccounts(transaction *logentry.Transaction, state *statemachine.State, statements ...string) error {
-	previous := state.Record(accounts.RecordName)
+func changeAccounts(transaction *logentry.Transaction, applied *statemachine.State, statements ...string) error {
+	previous := applied.Record(accounts.RecordName)
 	set, err := accounts.Decode(previous)
 	if err != nil {
 		return err
@@ -87,7 +88,7 @@ func (c *leaderController) commitAccountChange(statements ...string) error {
 
 // checkReverseStream has the source really connect to this node as a replica. The probe asks for a
 // binlog file that does not exist, so it can never receive a transaction, even if it is left behind.
-func (c *leaderController) checkReverseStream(ctx context.Context, current record, authorityPath string) (err error) {
+func (c *leaderController) checkReverseStream(ctx context.Context, current state.Record, authorityPath string) (err error) {
 	// Concurrent requests would end each other's session.
 	if err := c.probeLock.Acquire(ctx, 1); err != nil {
 		return context.Cause(ctx)
@@ -135,16 +136,16 @@ func (c *leaderController) checkReverseStream(ctx context.Context, current recor
 		return err
 	}
 	for deadline := time.Now().Add(reverseStepTimeout); ; {
-		state, err := probe.readState(ctx)
+		threads, err := probe.readState(ctx)
 		switch {
-		case err != nil || state.isRejected():
+		case err != nil || threads.isRejected():
 			return err
-		case state.receiverErrorNumber == errorTLSConnection && conn.VersionNumber() < firstVersionWithOpenSSL:
-			return fmt.Errorf("its TLS connection failed (%s); the cluster needs TLS 1.2, which most builds before MySQL 5.7.28 lack", state.receiverError)
-		case state.receiverErrorNumber == errorTLSConnection && authorityPath != "":
-			return fmt.Errorf("it cannot verify the cluster with %s (%s); %s", authorityPath, state.receiverError, reverseTLSHint)
-		case state.receiverError != "":
-			return errors.New(state.receiverError)
+		case threads.receiverErrorNumber == errorTLSConnection && conn.VersionNumber() < firstVersionWithOpenSSL:
+			return fmt.Errorf("its TLS connection failed (%s); the cluster needs TLS 1.2, which most builds before MySQL 5.7.28 lack", threads.receiverError)
+		case threads.receiverErrorNumber == errorTLSConnection && authorityPath != "":
+			return fmt.Errorf("it cannot verify the cluster with %s (%s); %s", authorityPath, threads.receiverError, reverseTLSHint)
+		case threads.receiverError != "":
+			return errors.New(threads.receiverError)
 		case time.Now().After(deadline):
 			return fmt.Errorf("it did not reach %s within %s", c.manager.config.SQLAddress, reverseStepTimeout)
 		}
@@ -164,33 +165,28 @@ func listSkipRules(ctx context.Context, conn *source.Conn, isResyncing bool) (st
 // detectSkippedWrites returns why the source may lack writes whose GTIDs it has, or "". The finding is
 // recorded, because removing the rule does not bring the writes back.
 func (c *leaderController) detectSkippedWrites(ctx context.Context, session controlSession) (cause string, err error) {
-	latest, err := readRecord(c.machine.State())
+	latest, err := state.Read(c.machine.State())
 	if err != nil {
 		return "", err
 	}
-	rules, err := listSkipRules(ctx, session.Conn, latest.needsResync())
-	if err != nil {
-		return "", err
+	rules, err := listSkipRules(ctx, session.Conn, latest.NeedsResync())
+	if err == nil && rules != "" {
+		err = c.commitEvent(nil, state.SkipRulesDetected{Rules: rules})
 	}
-	err = c.updateRecord(func(current *record, _ *logentry.Transaction) error {
-		if current.Reverse == nil {
-			return errSuperseded
-		}
-		if cause = current.Reverse.Failure; cause != "" || rules == "" {
-			return errNoChange
-		}
-		cause = "the source has run with " + rules + ", so it may have skipped some of the cluster's writes"
-		current.Reverse.Failure = cause
-		return nil
-	})
-	return cause, err
+	if err == nil {
+		latest, err = state.Read(c.machine.State())
+	}
+	if err != nil || latest.Reverse == nil {
+		return "", cmp.Or(err, state.ErrSuperseded)
+	}
+	return latest.Reverse.Failure, nil
 }
 
 // rejectClusterOnlyTables refuses tables that were created on the cluster during the migration: the
 // source would apply later writes to them to a table of its own, or stop.
-func rejectClusterOnlyTables(state *statemachine.State) error {
-	for _, table := range state.Catalog.AllTables() {
-		if state.AccessPolicy.GetMode(table.Database) == logentry.AccessOpen {
+func rejectClusterOnlyTables(applied *statemachine.State) error {
+	for _, table := range applied.Catalog.AllTables() {
+		if applied.AccessPolicy.GetMode(table.Database) == logentry.AccessOpen {
 			return fmt.Errorf("table %s was created on the cluster, outside the migrated databases", table.QualifiedName())
 		}
 	}
@@ -199,17 +195,17 @@ func rejectClusterOnlyTables(state *statemachine.State) error {
 
 // startReverseStream points the source at the node of selectReverseSource. Each leader does so, which moves the channel
 // away from a node that has failed.
-func (c *leaderController) startReverseStream(ctx context.Context, session controlSession, current record) error {
+func (c *leaderController) startReverseStream(ctx context.Context, session controlSession, current state.Record) error {
 	if err := c.detectUnsyncedCommits(ctx, session, current); err != nil {
 		return err
 	}
 	reverse, stream := current.Reverse, channel{session.Conn, reverseChannel}
-	state, err := c.readReverseChannel(ctx, stream)
+	threads, err := c.readReverseChannel(ctx, stream)
 	if err != nil {
 		return err
 	}
 	var options []string
-	if state.isConfigured {
+	if threads.isConfigured {
 		// Stopping the applier too would wait a minute for the rest of a transaction that the failed node sent in part.
 		err = errors.Join(stream.execute(ctx, "STOP REPLICA IO_THREAD"), stream.disablePrimaryKeyCheck(ctx))
 	} else {
@@ -229,13 +225,9 @@ func (c *leaderController) startReverseStream(ctx context.Context, session contr
 	if err != nil {
 		return err
 	}
-	err = c.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
-		if updated.Reverse == nil {
-			return errSuperseded
-		}
-		restrictions.MaxHeapTableSize = cmp.Or(updated.Reverse.OriginalHeapLimit, restrictions.MaxHeapTableSize)
-		updated.Reverse.Restrictions, updated.Reverse.IsUnlogged = restrictions, logsUpdates != "1"
-		return changeAccounts(transaction, c.machine.State(), listCreateUserStatements(reverseUser, reverse.Password, session.Dialect())...)
+	err = c.commitRecord(&current, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+		return state.ReverseStreamConfigured{Restrictions: restrictions, IsUnlogged: logsUpdates != "1"},
+			changeAccounts(transaction, applied, listCreateUserStatements(reverseUser, reverse.Password, session.Dialect())...)
 	})
 	if err != nil {
 		return err
@@ -265,12 +257,12 @@ func (c *leaderController) startReverseStream(ctx context.Context, session contr
 		return err
 	}
 	for {
-		state, err := stream.readState(ctx)
-		if err != nil || state.getError() == nil {
+		threads, err := stream.readState(ctx)
+		if err != nil || threads.getError() == nil {
 			return err
 		}
-		if state.applierError != "" || poll.Sleep(ctx, minimumRetryDelay) != nil {
-			return state.getError()
+		if threads.applierError != "" || poll.Sleep(ctx, minimumRetryDelay) != nil {
+			return threads.getError()
 		}
 	}
 }
@@ -283,7 +275,7 @@ func (c *leaderController) measureReverseStream(ctx context.Context, session con
 	if err != nil {
 		return nil, err
 	}
-	state, err := c.readReverseChannel(ctx, channel{session.Conn, reverseChannel})
+	threads, err := c.readReverseChannel(ctx, channel{session.Conn, reverseChannel})
 	if err != nil {
 		return nil, err
 	}
@@ -291,12 +283,12 @@ func (c *leaderController) measureReverseStream(ctx context.Context, session con
 	if err != nil {
 		return nil, err
 	}
-	current, err := readRecord(c.machine.State())
+	current, err := state.Read(c.machine.State())
 	if err != nil {
 		return nil, err
 	}
-	status := &ReverseStreamStatus{LagTransactions: required.Subtract(executed).Count(), IsRelaxed: current.isSourceRelaxed(), Error: skipCause}
-	if err := state.getError(); err != nil && skipCause == "" {
+	status := &ReverseStreamStatus{LagTransactions: required.Subtract(executed).Count(), IsRelaxed: current.IsSourceRelaxed(), Error: skipCause}
+	if err := threads.getError(); err != nil && skipCause == "" {
 		status.Error = err.Error()
 	}
 	status.Running = status.Error == ""

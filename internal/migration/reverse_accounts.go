@@ -1,13 +1,13 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -20,34 +20,34 @@ import (
 // the old source gets a statement without effect.
 
 // formatLocalMarker derives the marker from a secret, so that no client's statement starts with it by accident.
-func (r *reverseStream) formatLocalMarker() string {
+func formatLocalMarker(r *state.ReverseStream) string {
 	digest := sha256.Sum256([]byte(r.Password))
 	return fmt.Sprintf("/* local account, not for the old source %x */ ", digest[:8])
 }
 
 // PrepareReplica returns the function, or nil, that changes each binlog event in place for the replica that logs in as user.
 // It refuses an old source whose reverse stream belongs to the original of this cluster's backup.
-func PrepareReplica(state *statemachine.State, user string) (convertEvent func([]byte) error, err error) {
+func PrepareReplica(applied *statemachine.State, user string) (convertEvent func([]byte) error, err error) {
 	if user != reverseUser {
 		return nil, nil
 	}
-	switch current, err := readRecord(state); {
+	switch current, err := state.Read(applied); {
 	case err != nil:
 		return nil, err
-	case current.Reverse == nil || current.isFromBackup(state):
+	case current.Reverse == nil || current.IsFromBackup(applied.ServerUUID):
 		return nil, sqlerror.New(sqlerror.BinlogReadFailed, "This cluster has no reverse stream")
 	case current.SourceIsMySQL57:
 		return binlog.ConvertForMySQL57, nil
 	default:
-		marker, replacement := current.Reverse.formatLocalMarker(), formatDropUser(probeUser)
+		marker, replacement := formatLocalMarker(current.Reverse), formatDropUser(probeUser)
 		return func(event []byte) error { return binlog.ReplaceStatement(event, marker, replacement) }, nil
 	}
 }
 
 // routeAccountChange changes the transaction of a client's account statement, and reports whether the source will execute it.
-func (r *reverseStream) routeAccountChange(state *statemachine.State, session accounts.Session, transaction *logentry.Transaction) (reachesSource bool, err error) {
+func routeAccountChange(r *state.ReverseStream, applied *statemachine.State, session accounts.Session, transaction *logentry.Transaction) (reachesSource bool, err error) {
 	write := &transaction.Records[slices.IndexFunc(transaction.Records, func(write logentry.RecordWrite) bool { return write.Name == accounts.RecordName })]
-	before, err := accounts.Decode(state.Record(accounts.RecordName))
+	before, err := accounts.Decode(applied.Record(accounts.RecordName))
 	if err != nil {
 		return false, err
 	}
@@ -70,14 +70,14 @@ func (r *reverseStream) routeAccountChange(state *statemachine.State, session ac
 	if localName := named[index].Name; len(slices.DeleteFunc(named, isLocal)) > 0 || len(after.List()) > len(before.List()) {
 		return false, sqlerror.NewUnsupported("one statement on both %s, which the old source lacks, and another account before `transload migrate finish`", localName)
 	}
-	transaction.Statement.SQL = r.formatLocalMarker() + transaction.Statement.SQL
+	transaction.Statement.SQL = formatLocalMarker(r) + transaction.Statement.SQL
 	return false, nil
 }
 
 // unmarkReplicatedAccounts establishes HasExactLocalAccounts, because an earlier release also marked the accounts that
 // the reverse stream carried. The source must have every transaction from before this term.
 func (c *leaderController) unmarkReplicatedAccounts(ctx context.Context, session controlSession) error {
-	if current, err := readRecord(c.machine.State()); err != nil || current.Reverse == nil || current.Reverse.HasExactLocalAccounts {
+	if current, err := state.Read(c.machine.State()); err != nil || current.Reverse == nil || current.Reverse.HasExactLocalAccounts {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
@@ -88,14 +88,13 @@ func (c *leaderController) unmarkReplicatedAccounts(ctx context.Context, session
 	} else if err != nil {
 		return err
 	}
-	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		previous := c.machine.State().Record(accounts.RecordName)
+	return c.commitRecord(nil, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+		previous := applied.Record(accounts.RecordName)
 		set, err := accounts.Decode(previous)
-		if err != nil || current.Reverse == nil {
-			return cmp.Or(err, errSuperseded)
+		if err != nil {
+			return nil, err
 		}
-		current.Reverse.HasExactLocalAccounts = true
-		return set.MarkLocal(false, func(account *accounts.Account) bool {
+		return state.LocalAccountsCorrected{}, set.MarkLocal(false, func(account *accounts.Account) bool {
 			return slices.ContainsFunc(rows, func(row []string) bool { return account.Name == accounts.Name{User: row[0], Host: row[1]} })
 		}).AddToTransaction(transaction, previous)
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -23,7 +24,7 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// A restart empties the old source's MEMORY tables, and a crash can damage its MyISAM tables. While reverseStream.NeedsResync is set,
+// A restart empties the old source's MEMORY tables, and a crash can damage its MyISAM tables. While ReverseStream.NeedsResync is set,
 // each leader repeats these steps:
 //
 //  1. The applier becomes idempotent, since the backlog may change rows that the source has lost.
@@ -32,9 +33,6 @@ import (
 
 const (
 	memoryEngine = "MEMORY"
-	// applierModeVariable is STRICT on each source that a cutover accepts.
-	applierModeVariable = "slave_exec_mode"
-	heapLimitVariable   = "max_heap_table_size"
 	// A table that exceeds maxHeapLimit is limited by its MAX_ROWS.
 	maxHeapLimit = 1 << 50
 )
@@ -44,21 +42,10 @@ var errResyncing = errors.New("the source's MEMORY or MyISAM tables are being re
 // errResyncIsDue ends the session, so that the next one begins the refill.
 var errResyncIsDue = fmt.Errorf("%w: %w", errResyncing, source.ErrRetry)
 
-func (r *record) needsResync() bool { return r.Reverse != nil && r.Reverse.NeedsResync }
-
-// getValuesBeforeResync returns the source's own values of the global variables that a refill changes.
-func (r *reverseStream) getValuesBeforeResync() map[string]string {
-	values := map[string]string{applierModeVariable: "STRICT"}
-	if r.OriginalHeapLimit != 0 {
-		values[heapLimitVariable] = strconv.FormatUint(r.OriginalHeapLimit, 10)
-	}
-	return values
-}
-
 // checkResyncHasEnded returns errResyncing until the source has the rows of its MEMORY tables again.
 func (c *leaderController) checkResyncHasEnded() error {
-	current, err := readRecord(c.machine.State())
-	if err == nil && (current.needsResync() || current.Reverse != nil && current.Reverse.IsResyncDeferred) {
+	current, err := state.Read(c.machine.State())
+	if err == nil && (current.NeedsResync() || current.Reverse != nil && current.Reverse.IsResyncDeferred) {
 		if c.machine.State().AccessPolicy.Mode == logentry.AccessReadOnly && current.Phase == PhaseCompleted {
 			return fmt.Errorf("%w, which needs read_only = OFF on the cluster", errResyncing)
 		}
@@ -68,7 +55,7 @@ func (c *leaderController) checkResyncHasEnded() error {
 }
 
 // listMemoryTables returns the migrated MEMORY tables by their names on the source, which may lag, and in the cluster.
-func (c *leaderController) listMemoryTables(ctx context.Context, conn *source.Conn, current record) (onSource source.TableNames, inCluster []*catalog.Table, err error) {
+func (c *leaderController) listMemoryTables(ctx context.Context, conn *source.Conn, current state.Record) (onSource source.TableNames, inCluster []*catalog.Table, err error) {
 	engines, err := readUnversionedEngines(ctx, conn, current)
 	for name, engine := range engines {
 		if engine == memoryEngine {
@@ -98,14 +85,14 @@ type memoryResync struct {
 }
 
 // begin follows detectSourceRestart, and precedes startReverseStream, which restarts an applier that has missed a row.
-func (r *memoryResync) begin(ctx context.Context, expected record) error {
+func (r *memoryResync) begin(ctx context.Context, expected state.Record) error {
 	current, err := r.repairTables(ctx, expected)
 	if err == nil && current.Reverse != nil {
 		err = r.resumeDeferred(expected, current.Reverse)
 	}
 	if err != nil {
 		return err
-	} else if !current.needsResync() {
+	} else if !current.NeedsResync() {
 		// The applier may have opened a MEMORY table, and then dropped it.
 		return r.recordImplicitTruncations(ctx, expected, nil)
 	}
@@ -124,13 +111,13 @@ func (r *memoryResync) begin(ctx context.Context, expected record) error {
 		return err
 	}
 	r.pendingTableIDs = append(r.pendingTableIDs, current.Reverse.CrashedTableIDs...)
-	return r.setVariables(ctx, map[string]string{applierModeVariable: "IDEMPOTENT"})
+	return r.setVariables(ctx, map[string]string{state.ApplierModeVariable: "IDEMPOTENT"})
 }
 
 // raiseHeapLimit makes room for tables that were created under a session's larger max_heap_table_size, which a restart forgets.
 // It may stop the applier, which reads that variable when it starts.
-func (r *memoryResync) raiseHeapLimit(ctx context.Context, expected record, tables []*catalog.Table) error {
-	text, err := r.session.ReadVariable(ctx, heapLimitVariable)
+func (r *memoryResync) raiseHeapLimit(ctx context.Context, expected state.Record, tables []*catalog.Table) error {
+	text, err := r.session.ReadVariable(ctx, state.HeapLimitVariable)
 	if err == nil {
 		r.heapLimit, err = strconv.ParseUint(text, 10, 64)
 	}
@@ -150,14 +137,12 @@ func (r *memoryResync) raiseHeapLimit(ctx context.Context, expected record, tabl
 	if requiredLimit == r.heapLimit {
 		return nil
 	}
-	err = r.controller.updateReverseStream(expected, func(reverse *reverseStream, _ *logentry.Transaction) {
-		reverse.OriginalHeapLimit = cmp.Or(reverse.OriginalHeapLimit, r.heapLimit)
-	})
+	err = r.controller.commitEvent(&expected, state.HeapLimitIncreasePlanned{OriginalLimit: r.heapLimit})
 	if err == nil {
 		err = ignoreMissingChannel(r.controller.stopApplier(ctx, channel{r.session.Conn, reverseChannel}))
 	}
 	if err == nil {
-		err = r.session.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = %d", heapLimitVariable, requiredLimit))
+		err = r.session.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = %d", state.HeapLimitVariable, requiredLimit))
 	}
 	if source.IsAccessDenied(err) {
 		return nil
@@ -167,13 +152,11 @@ func (r *memoryResync) raiseHeapLimit(ctx context.Context, expected record, tabl
 }
 
 // resumeDeferred returns errResyncIsDue if it has set NeedsResync.
-func (r *memoryResync) resumeDeferred(expected record, reverse *reverseStream) error {
+func (r *memoryResync) resumeDeferred(expected state.Record, reverse *state.ReverseStream) error {
 	if !reverse.IsResyncDeferred {
 		return nil
 	}
-	err := r.controller.updateReverseStream(expected, func(reverse *reverseStream, _ *logentry.Transaction) {
-		reverse.NeedsResync, reverse.IsResyncDeferred = true, false
-	})
+	err := r.controller.commitEvent(&expected, state.ResyncResumed{})
 	return cmp.Or(err, errResyncIsDue)
 }
 
@@ -187,7 +170,7 @@ func (r *memoryResync) setVariables(ctx context.Context, values map[string]strin
 
 // recordImplicitTruncations finds the transactions that MySQL logs when it first opens a MEMORY table. The refill undoes
 // them, so the cluster must not apply them after a rollback.
-func (r *memoryResync) recordImplicitTruncations(ctx context.Context, expected record, names source.TableNames) error {
+func (r *memoryResync) recordImplicitTruncations(ctx context.Context, expected state.Record, names source.TableNames) error {
 	before, err := r.session.ReadExecutedGTIDSet(ctx)
 	if err := errors.Join(err, openTables(ctx, r.session.Conn, names)); err != nil {
 		return err
@@ -196,7 +179,7 @@ func (r *memoryResync) recordImplicitTruncations(ctx context.Context, expected r
 	if err := errors.Join(err, r.controller.epoch.Barrier(ctx)); err != nil {
 		return err
 	}
-	current, err := readRecord(r.controller.machine.State())
+	current, err := state.Read(r.controller.machine.State())
 	unread := executed.Subtract(r.controller.machine.State().ExecutedGTIDSet()).Subtract(current.ImplicitTruncations)
 	if err != nil || unread.IsEmpty() || unread.String() == current.SourceOnlyGTIDSet {
 		return err
@@ -212,26 +195,19 @@ func (r *memoryResync) recordImplicitTruncations(ctx context.Context, expected r
 	} else if err != nil {
 		return err
 	}
-	return r.controller.advancePhase(expected, func(updated *record, _ *logentry.Transaction) error {
-		updated.ImplicitTruncations = updated.ImplicitTruncations.Union(found)
-		r.requestResyncOfConvertedTables(updated, statements)
-		return nil
-	})
+	return r.controller.commitEvent(&expected, state.ImplicitTruncationsFound{GTIDSet: found, ConvertedTableIDs: r.listConvertedTableIDs(current, statements)})
 }
 
-// requestResyncOfConvertedTables covers the tables of the implicit truncations in statements that are no longer in MEMORY on either side.
-func (r *memoryResync) requestResyncOfConvertedTables(current *record, statements []string) {
-	if current.Reverse == nil {
-		return
-	}
+// listConvertedTableIDs returns the tables of the implicit truncations in statements that are no longer in MEMORY on either side.
+func (r *memoryResync) listConvertedTableIDs(current state.Record, statements []string) (ids []uint32) {
 	for _, table := range r.controller.machine.State().Catalog.AllTables() {
 		name := ddl.GetTableName(table)
 		if table.Engine != memoryEngine && current.IncludesDatabase(table.Database) && !r.tableNames.Contains(name) &&
 			slices.ContainsFunc(statements, func(text string) bool { return isTruncationOf(text, name) }) {
-			current.Reverse.addCrashedTables([]uint32{table.ID})
-			current.Reverse.IsResyncDeferred = true
+			ids = append(ids, table.ID)
 		}
 	}
+	return ids
 }
 
 // findImplicitTruncations reads candidates, a subset of executed, from the source's binlog.
@@ -276,8 +252,8 @@ func isTruncationOf(text string, name ddl.Name) bool {
 }
 
 // advance follows each measurement of the reverse stream.
-func (r *memoryResync) advance(ctx context.Context, expected record) error {
-	current, err := readRecord(r.controller.machine.State())
+func (r *memoryResync) advance(ctx context.Context, expected state.Record) error {
+	current, err := state.Read(r.controller.machine.State())
 	if err != nil || current.Reverse == nil {
 		return err
 	}
@@ -301,7 +277,7 @@ func (r *memoryResync) advance(ctx context.Context, expected record) error {
 	if err := r.controller.detectSourceWrites(ctx, r, expected); err != nil {
 		return err
 	}
-	if err := r.setVariables(ctx, current.Reverse.getValuesBeforeResync()); err != nil {
+	if err := r.setVariables(ctx, current.Reverse.GetValuesBeforeResync()); err != nil {
 		return err
 	}
 	// The applier of an early MySQL 5.7 logs its first write to such a table without a GTID, and no stream could pass that.
@@ -309,10 +285,7 @@ func (r *memoryResync) advance(ctx context.Context, expected record) error {
 		return err
 	}
 	r.isRunning = false
-	return r.controller.updateReverseStream(expected, func(reverse *reverseStream, transaction *logentry.Transaction) {
-		reverse.NeedsResync = false
-		r.controller.requestComparison(transaction, "the old source's MEMORY tables were refilled")
-	})
+	return r.controller.commitEvent(&expected, state.ResyncCompleted{})
 }
 
 // logTableAgain commits a transaction that replaces the rows of a table on a replica. The table's writers wait meanwhile.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
@@ -46,7 +47,7 @@ func (c *leaderController) selectReverseSource(executed gtid.Set) string {
 }
 
 // redirectReverseStream restarts the channel if it is missing, stopped or has failed at a lock, if its node has refused it, or if it should leave a node other than the leader.
-func (c *leaderController) redirectReverseStream(ctx context.Context, session controlSession, current record) error {
+func (c *leaderController) redirectReverseStream(ctx context.Context, session controlSession, current state.Record) error {
 	if time.Since(c.reverseSource.selectionTime) < reverseRedirectInterval {
 		return nil
 	}
@@ -59,20 +60,20 @@ func (c *leaderController) redirectReverseStream(ctx context.Context, session co
 }
 
 func (c *leaderController) isRedirectDue(ctx context.Context, conn *source.Conn) (bool, error) {
-	state, err := channel{conn, reverseChannel}.readState(ctx)
-	isStopped := state.isReceiverStopped || !state.isApplying
+	threads, err := channel{conn, reverseChannel}.readState(ctx)
+	isStopped := threads.isReceiverStopped || !threads.isApplying
 	if !isStopped {
 		c.reverseSource.runningTime = time.Now()
 	}
 	switch {
 	case err != nil:
 		return false, err
-	case state.applierError != "":
+	case threads.applierError != "":
 		return hasLockError(ctx, conn)
-	case !state.isConfigured, isStopped && (c.rollbackWaiterCount.Load() > 0 || time.Since(c.reverseSource.runningTime) > stoppedChannelTimeout):
+	case !threads.isConfigured, isStopped && (c.rollbackWaiterCount.Load() > 0 || time.Since(c.reverseSource.runningTime) > stoppedChannelTimeout):
 		return true, nil
-	case !state.isReceiving:
-		return c.reverseSource.isOtherNode || state.isRejected(), nil
+	case !threads.isReceiving:
+		return c.reverseSource.isOtherNode || threads.isRejected(), nil
 	case !c.reverseSource.isOtherNode:
 		return false, nil
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/transload/transload/internal/migration/state"
 )
 
 // A transaction that reuses a unique key takes gap locks, which the binlog's dependencies omit. With the commit order, parallel
@@ -35,15 +37,15 @@ func (s *workerStalls) addMeasurement(retryCount string, now time.Time) bool {
 }
 
 // adaptWorkerCount alternates between the parallel workers of a relaxed source and a single one.
-func (r *reverseTuner) adaptWorkerCount(ctx context.Context, current record) error {
+func (r *reverseTuner) adaptWorkerCount(ctx context.Context, current state.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, reverseStepTimeout)
 	defer cancel()
-	settings := getRelaxedSettings(r.session.Conn, current.getOriginalValues())
+	settings := getRelaxedSettings(r.session.Conn, current.GetOriginalValues())
 	var next workerStalls
 	if r.stalls.singleWorkerEnd.IsZero() {
 		variable, singleValue := replicaWorkerCountVariable, "1"
-		if current.hasAddedWorkers() {
-			variable, singleValue = workerCountVariable, "0"
+		if current.HasAddedWorkers() {
+			variable, singleValue = state.WorkerCountVariable, "0"
 		}
 		if slices.Contains([]string{"", "0", "1"}, settings[variable]) {
 			return nil

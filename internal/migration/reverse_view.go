@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -60,7 +61,7 @@ func (c *leaderController) waitForReverseBacklog(ctx context.Context) {
 		return status != nil && !status.Running
 	})
 	defer cancel()
-	if current, err := readRecord(c.machine.State()); err == nil {
+	if current, err := state.Read(c.machine.State()); err == nil {
 		_ = waitUntilSourceHasState(ctx, current, c.machine.State())
 	}
 }
@@ -134,10 +135,10 @@ func waitUntilSourceHas(ctx context.Context, conn *source.Conn, required gtid.Se
 		if executed, err := conn.ReadExecutedGTIDSet(ctx); err != nil || executed.ContainsSet(required) {
 			return err
 		}
-		if state, err := (channel{conn, reverseChannel}).readState(ctx); err != nil {
+		if threads, err := (channel{conn, reverseChannel}).readState(ctx); err != nil {
 			return err
-		} else if state.applierError != "" {
-			return fmt.Errorf("%w: %s", errApplierFailed, state.applierError)
+		} else if threads.applierError != "" {
+			return fmt.Errorf("%w: %s", errApplierFailed, threads.applierError)
 		}
 		if backoff.Wait(ctx) != nil {
 			return context.Cause(ctx)
@@ -145,8 +146,8 @@ func waitUntilSourceHas(ctx context.Context, conn *source.Conn, required gtid.Se
 	}
 }
 
-// waitUntilSourceHasState returns when the source has the transactions of state, which it has at once unless it follows the cluster.
-func waitUntilSourceHasState(ctx context.Context, current record, state *statemachine.State) error {
+// waitUntilSourceHasState returns when the source has the transactions of applied, which it has at once unless it follows the cluster.
+func waitUntilSourceHasState(ctx context.Context, current state.Record, applied *statemachine.State) error {
 	if current.Reverse == nil {
 		return nil
 	}
@@ -155,5 +156,5 @@ func waitUntilSourceHasState(ctx context.Context, current record, state *statema
 		return err
 	}
 	defer conn.Close()
-	return waitUntilSourceHas(ctx, conn, state.ExecutedGTIDSet())
+	return waitUntilSourceHas(ctx, conn, applied.ExecutedGTIDSet())
 }

@@ -11,8 +11,10 @@ import (
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // A rollback mirrors a cutover:
@@ -49,11 +51,11 @@ func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status
 }
 
 func (c *leaderController) beginRollback(ctx, checkContext context.Context, timeout time.Duration, attemptNumber uint64) error {
-	checked, err := readRecord(c.machine.State())
+	checked, err := state.Read(c.machine.State())
 	if err != nil {
 		return err
 	}
-	if needsAttempt, err := checked.needsRollbackAttempt(attemptNumber); errors.Is(err, errLeftoverFence) {
+	if needsAttempt, err := checked.NeedsRollbackAttempt(attemptNumber); errors.Is(err, state.ErrLeftoverFence) {
 		return c.addEventHint(checkContext, checked, err)
 	} else if !needsAttempt {
 		return err
@@ -64,14 +66,14 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 	defer throttle.stop()
 	for isRepeated := true; isRepeated; {
 		err = c.waitForReverseStream(checkContext, checked, timeout, throttle)
-		if errors.Is(err, errSuperseded) {
+		if errors.Is(err, state.ErrSuperseded) {
 			return nil // A concurrent request began an attempt, and this one joins it.
 		} else if err == nil {
 			err = c.checkTablesBeforeFreeze(checkContext, checked, timeout)
 		}
 		// recoverWorkers restarts such an applier.
-		current, readError := readRecord(c.machine.State())
-		isRepeated = errors.Is(err, errApplierFailed) && readError == nil && current.hasAddedWorkers() && poll.Sleep(checkContext, minimumRetryDelay) == nil
+		current, readError := state.Read(c.machine.State())
+		isRepeated = errors.Is(err, errApplierFailed) && readError == nil && current.HasAddedWorkers() && poll.Sleep(checkContext, minimumRetryDelay) == nil
 	}
 	if err == nil {
 		err = c.validateSettingsForSource(checkContext, checked)
@@ -89,8 +91,8 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 	}
 	throttle.stop() // The drain waits for commits.
 	c.drainProxies(ctx, checked, proxy.DrainRequest{AttemptNumber: checked.AttemptNumber + 1})
-	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		return beginRollbackAttempt(current, transaction, checked.AttemptNumber, timeout, c.epoch.State().AccessPolicy.Mode)
+	return c.commitEvent(nil, state.RollbackBegan{
+		CheckedAttemptNumber: checked.AttemptNumber, Time: time.Now(), Timeout: timeout, ClusterIsReadOnly: c.epoch.State().AccessPolicy.Mode == logentry.AccessReadOnly,
 	})
 }
 
@@ -112,10 +114,10 @@ func (c *leaderController) pauseEvents(ctx, checkContext context.Context) (resum
 
 // waitForReverseStream keeps a broken or lagging stream from causing a useless freeze.
 // It measures the stream once more, so that the comparison after a recent restart or error of the source precedes the freeze.
-func (c *leaderController) waitForReverseStream(ctx context.Context, checked record, timeout time.Duration, throttle *commitThrottle) error {
+func (c *leaderController) waitForReverseStream(ctx context.Context, checked state.Record, timeout time.Duration, throttle *commitThrottle) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %s expired", timeout))
 	defer cancel()
-	ctx, cancelOnAttempt := cancelWhen(ctx, errSuperseded, func() bool { return c.hasAttemptAfter(checked) })
+	ctx, cancelOnAttempt := cancelWhen(ctx, state.ErrSuperseded, func() bool { return c.hasAttemptAfter(checked) })
 	defer cancelOnAttempt()
 	err := poll.WaitUntil(ctx, func() error {
 		if err := checkReverseStatus(c.reverseStatus.Load()); err != nil {
@@ -135,14 +137,14 @@ func (c *leaderController) waitForReverseStream(ctx context.Context, checked rec
 		_ = poll.Sleep(ctx, minimumRetryDelay)
 	}
 	if c.hasAttemptAfter(checked) {
-		return errSuperseded
+		return state.ErrSuperseded
 	}
 	return err
 }
 
 // hasAttemptAfter reports whether an attempt has begun since the record was checked.
-func (c *leaderController) hasAttemptAfter(checked record) bool {
-	current, err := readRecord(c.machine.State())
+func (c *leaderController) hasAttemptAfter(checked state.Record) bool {
+	current, err := state.Read(c.machine.State())
 	return err == nil && current.AttemptNumber != checked.AttemptNumber
 }
 
@@ -159,7 +161,7 @@ func checkReverseStatus(status *ReverseStreamStatus) error {
 	}
 }
 
-func (c *leaderController) runRollbackAttempt(ctx context.Context, current record) error {
+func (c *leaderController) runRollbackAttempt(ctx context.Context, current state.Record) error {
 	err := c.runAttempt(ctx, current.Attempt, func(ctx context.Context) error {
 		if err := c.drainReverseStream(ctx, current); err != nil {
 			return err
@@ -170,17 +172,14 @@ func (c *leaderController) runRollbackAttempt(ctx context.Context, current recor
 		return context.Cause(ctx)
 	}
 	failpoint.Trigger("rollback-after-drain")
-	return c.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
-		endRollbackDrain(updated, transaction, err)
-		state := c.machine.State()
-		if _, hasChanged := updated.Reverse.listChangedSettings(state)[eventSchedulerVariable]; hasChanged && updated.Phase == PhaseRestoringSource && !updated.Fence.IsExternal {
-			updated.Fence.StopsEventScheduler = c.manager.config.Engine.IsEventSchedulerOn(state)
-		}
-		return nil
-	})
+	ended, applied := state.RollbackDrainEnded{Failure: describeError(err)}, c.machine.State()
+	if _, hasChanged := listChangedSettings(current.Reverse, applied)[eventSchedulerVariable]; hasChanged {
+		ended.IsEventSchedulerOn = new(c.manager.config.Engine.IsEventSchedulerOn(applied))
+	}
+	return c.commitEvent(&current, ended)
 }
 
-func (c *leaderController) drainReverseStream(ctx context.Context, current record) error {
+func (c *leaderController) drainReverseStream(ctx context.Context, current state.Record) error {
 	const pollInterval = 2 * time.Millisecond
 	session, err := c.openControlSession(ctx, current)
 	if err != nil {
@@ -230,23 +229,17 @@ func (c *leaderController) drainReverseStream(ctx context.Context, current recor
 
 // restoreSource makes the source writable but keeps the persisted super_read_only, so that a source that dies in this
 // phase restarts fenced, and Promote is safe.
-func (c *leaderController) restoreSource(ctx context.Context, current record) error {
+func (c *leaderController) restoreSource(ctx context.Context, current state.Record) error {
 	session, err := c.openControlSession(ctx, current)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	err = c.advancePhase(current, func(updated *record, _ *logentry.Transaction) error {
-		if updated.Attempt.UnfenceStep != unfenceNotSent {
-			return errNoChange
-		}
-		updated.Attempt.UnfenceStep = unfenceUntilRestart
-		return nil
-	})
+	err = c.commitEvent(&current, state.UnfencingBegan{})
 	if err != nil {
 		return err
 	}
-	warnings, err := session.copyChangedSettings(ctx, current.Reverse.listChangedSettings(c.machine.State()))
+	warnings, err := session.copyChangedSettings(ctx, listChangedSettings(current.Reverse, c.machine.State()))
 	if err != nil {
 		return err
 	}
@@ -254,15 +247,11 @@ func (c *leaderController) restoreSource(ctx context.Context, current record) er
 		return err
 	}
 	failpoint.Trigger("after-unfence")
-	return c.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
-		updated.Attempt.OriginalValues, updated.Attempt.Notes = updated.getOriginalValues(), warnings
-		updated.Phase, updated.Reverse = PhaseRolledBack, nil
-		return changeAccounts(transaction, c.machine.State(), formatDropUser(reverseUser))
-	})
+	return c.commitEvent(&current, state.SourceRestored{Warnings: warnings})
 }
 
 // liftFenceWithoutEvents makes the source writable until its next restart, which would also have started its scheduler.
-func (s controlSession) liftFenceWithoutEvents(ctx context.Context, current record) error {
+func (s controlSession) liftFenceWithoutEvents(ctx context.Context, current state.Record) error {
 	// MySQL 5.7 has started such events under the fence already, which hasSchedulerStayedOff must see.
 	if s.Dialect() != source.MySQL57 {
 		if err := s.stopEventScheduler(ctx, current); err != nil {
@@ -274,7 +263,7 @@ func (s controlSession) liftFenceWithoutEvents(ctx context.Context, current reco
 
 // finishRollback follows the freeze, and starts the stream again. The persisted fence outlasts the events that
 // the cluster has completed, which a restart of the source would otherwise run again.
-func (c *leaderController) finishRollback(ctx context.Context, current record) error {
+func (c *leaderController) finishRollback(ctx context.Context, current state.Record) error {
 	session, err := c.openControlSession(ctx, current)
 	if err != nil {
 		return err
@@ -306,13 +295,8 @@ func (c *leaderController) finishRollback(ctx context.Context, current record) e
 	if err != nil {
 		return err
 	}
-	if warnings = slices.Concat(current.Attempt.Notes, warnings, skipWarnings); current.Fence.WasReadOnly && !current.Fence.IsExternal {
-		warnings = append(warnings, "The source keeps read_only = ON, which it had before the cutover.")
-	}
-	return c.advancePhase(current, func(updated *record, transaction *logentry.Transaction) error {
-		updated.Attempt, updated.RollbackWarnings = nil, warnings
-		transaction.Records = append(transaction.Records, skips...)
-		followAfterRollback(updated, transaction, c.machine.State())
-		return nil
+	return c.commitRecord(&current, func(_ state.Record, _ *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+		transaction.Records = skips
+		return state.RollbackCompleted{Warnings: slices.Concat(warnings, skipWarnings)}, nil
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/go-mysql-org/go-mysql/mysql"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -19,8 +20,8 @@ import (
 const eventSchedulerVariable = "event_scheduler"
 
 // listChangedSettings returns, by name, the cluster's global values that differ from those at the cutover.
-func (r *reverseStream) listChangedSettings(state *statemachine.State) map[string]string {
-	settings := engine.ExportSettings(state)
+func listChangedSettings(r *state.ReverseStream, applied *statemachine.State) map[string]string {
+	settings := engine.ExportSettings(applied)
 	maps.DeleteFunc(settings, func(name, value string) bool {
 		original, exists := r.CutoverSettings[name]
 		return exists && original == value
@@ -51,8 +52,8 @@ func planSettingsForSource(ctx context.Context, conn *source.Conn, changed map[s
 }
 
 // validateSettingsForSource rejects a rollback to a source that cannot have a changed value. It assigns only session variables.
-func (c *leaderController) validateSettingsForSource(ctx context.Context, current record) error {
-	changed := current.Reverse.listChangedSettings(c.machine.State())
+func (c *leaderController) validateSettingsForSource(ctx context.Context, current state.Record) error {
+	changed := listChangedSettings(current.Reverse, c.machine.State())
 	if len(changed) == 0 {
 		return nil
 	}

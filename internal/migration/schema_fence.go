@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 )
 
 // A server that was started with --no-defaults ignores SET PERSIST, so a restart would lift
@@ -21,19 +22,13 @@ import (
 // dictionary and binds every session but replication appliers. The statement needs exclusive metadata
 // locks, and super_read_only refuses it, so it runs inside the freeze, before the final GTID set is read.
 
-// schemaFence is recorded before any database is changed.
-type schemaFence struct {
-	// AlreadyReadOnly are the databases that stay read-only when the fence is lifted.
-	AlreadyReadOnly []string `json:"already_read_only,omitempty"`
-}
-
 const (
 	schemaFenceNote   = "The source reads no option file, so a restart may lift super_read_only, and " + schemaFenceEffect
 	schemaFenceEffect = "its migrated databases were also made read-only. A rollback undoes that; by hand, run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
 )
 
 // planSchemaFence returns nil if super_read_only survives a restart of the source.
-func planSchemaFence(ctx context.Context, conn *source.Conn, current record) (*schemaFence, error) {
+func planSchemaFence(ctx context.Context, conn *source.Conn, current state.Record) (*state.SchemaFence, error) {
 	if conn.Dialect() == source.MySQL57 {
 		return nil, nil // checkFencePersistence covers it.
 	}
@@ -43,10 +38,10 @@ func planSchemaFence(ctx context.Context, conn *source.Conn, current record) (*s
 	return prepareSchemaFence(ctx, conn, current)
 }
 
-// errNoSchemaFence means that the source's version or the account's privileges rule out a schemaFence.
+// errNoSchemaFence means that the source's version or the account's privileges rule out a SchemaFence.
 var errNoSchemaFence = errors.New("the source's databases cannot be made read-only")
 
-func prepareSchemaFence(ctx context.Context, conn *source.Conn, current record) (*schemaFence, error) {
+func prepareSchemaFence(ctx context.Context, conn *source.Conn, current state.Record) (*state.SchemaFence, error) {
 	databases, err := listMigratedDatabases(ctx, conn, current)
 	if err != nil {
 		return nil, err
@@ -57,10 +52,10 @@ func prepareSchemaFence(ctx context.Context, conn *source.Conn, current record) 
 		return nil, fmt.Errorf("%w: %s. Remedy: %s", errNoSchemaFence, finding.Problem, finding.Hint)
 	}
 	readOnly, err := listReadOnlyDatabases(ctx, conn)
-	return &schemaFence{AlreadyReadOnly: readOnly}, err
+	return &state.SchemaFence{AlreadyReadOnly: readOnly}, err
 }
 
-func listMigratedDatabases(ctx context.Context, conn *source.Conn, current record) ([]string, error) {
+func listMigratedDatabases(ctx context.Context, conn *source.Conn, current state.Record) ([]string, error) {
 	databases, err := conn.ListDatabases(ctx, nil)
 	return slices.DeleteFunc(databases, func(name string) bool { return !current.IncludesDatabase(name) }), err
 }
@@ -75,7 +70,7 @@ func listReadOnlyDatabases(ctx context.Context, conn *source.Conn) (names []stri
 
 // completeSchemaFence makes each migrated database of a fenced source read-only, if the fence includes that.
 // A privileged client can write meanwhile, so it must precede the reading of the final GTID set.
-func (s controlSession) completeSchemaFence(ctx context.Context, current record) error {
+func (s controlSession) completeSchemaFence(ctx context.Context, current state.Record) error {
 	if current.Fence.Schemas == nil {
 		return nil
 	}
@@ -83,7 +78,7 @@ func (s controlSession) completeSchemaFence(ctx context.Context, current record)
 }
 
 // addToSchemaFence is completeSchemaFence for the time after the cutover. It keeps super_read_only on.
-func (s controlSession) addToSchemaFence(ctx context.Context, current record) error {
+func (s controlSession) addToSchemaFence(ctx context.Context, current state.Record) error {
 	if current.Fence.Schemas == nil {
 		return nil
 	}
@@ -114,7 +109,7 @@ func (s controlSession) addToSchemaFence(ctx context.Context, current record) er
 }
 
 // listDatabasesToAlter returns the databases of the schema fence whose READ ONLY option differs from isReadOnly.
-func (s controlSession) listDatabasesToAlter(ctx context.Context, current record, isReadOnly bool) ([]string, error) {
+func (s controlSession) listDatabasesToAlter(ctx context.Context, current state.Record, isReadOnly bool) ([]string, error) {
 	databases, err := listMigratedDatabases(ctx, s.Conn, current)
 	if err != nil {
 		return nil, err
@@ -145,7 +140,7 @@ func (s controlSession) startEndingLockHolders(ctx context.Context, config sourc
 
 // setSchemaFence is idempotent. If it has to change a database, it turns super_read_only off, and
 // leaves read_only as it is. The caller must then turn it on again, if the source is to stay fenced.
-func (s controlSession) setSchemaFence(ctx context.Context, current record, isReadOnly bool) error {
+func (s controlSession) setSchemaFence(ctx context.Context, current state.Record, isReadOnly bool) error {
 	if current.Fence.Schemas == nil {
 		return nil
 	}

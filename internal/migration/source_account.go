@@ -9,13 +9,13 @@ import (
 
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
-	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/migration/state"
 )
 
 // The reverse stream also carries the statements on the migration's own account to the old source.
 
 // replaceCredentials makes a completed migration reach the same old source with config.
-func (c *leaderController) replaceCredentials(ctx context.Context, checked record, config source.Config) error {
+func (c *leaderController) replaceCredentials(ctx context.Context, checked state.Record, config source.Config) error {
 	uuid, _, err := readSourceIdentity(ctx, config)
 	if err != nil {
 		return err
@@ -26,23 +26,16 @@ func (c *leaderController) replaceCredentials(ctx context.Context, checked recor
 	defer c.reconcileTasks()
 	c.tasksMutex.Lock()
 	defer c.tasksMutex.Unlock()
-	err = c.advancePhase(checked, func(current *record, _ *logentry.Transaction) error {
-		if current.IsFinished {
-			return errSuperseded
-		}
-		current.Source = config
-		current.RunNumber++
-		return nil
-	})
+	err = c.commitEvent(&checked, state.CredentialsReplaced{Source: config})
 	if err == nil {
-		c.switchTask.ensure(c, taskKey{}, nil)
+		c.switchTask.ensure(c, state.TaskKey{}, nil)
 	}
 	return err
 }
 
 // checkUnfencePrivileges keeps a rollback from entering PhaseRestoringSource, in which neither side accepts writes, if it could not
 // leave that. It needs a new session, because an existing one keeps its login and global privileges.
-func checkUnfencePrivileges(ctx context.Context, current record) error {
+func checkUnfencePrivileges(ctx context.Context, current state.Record) error {
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
 		return err
@@ -63,7 +56,7 @@ func checkUnfencePrivileges(ctx context.Context, current record) error {
 
 var errMissingPrivilege = errors.New("the read-only databases need ALTER and CONNECTION_ADMIN")
 
-func checkSchemaFencePrivileges(ctx context.Context, conn *source.Conn, current record) error {
+func checkSchemaFencePrivileges(ctx context.Context, conn *source.Conn, current state.Record) error {
 	if current.Fence.Schemas == nil {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -44,7 +45,7 @@ func (c *leaderController) rejectOwnCluster(ctx context.Context, conn *source.Co
 }
 
 // detectSourceRestore fails if the source has reused applied GTIDs. The stream notices that only at its next connection.
-func (c *leaderController) detectSourceRestore(ctx context.Context, current record) error {
+func (c *leaderController) detectSourceRestore(ctx context.Context, current state.Record) error {
 	follower := stream.New(c.epoch, stream.Options{Source: current.Source, Selection: current.Selection, Logger: c.logger})
 	return retry(ctx, func(err error) bool { return errors.Is(err, statemachine.ErrConditionFailed) }, follower.CheckBinlogEnd)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/server/proxy"
 )
 
@@ -82,7 +83,7 @@ func (c *leaderController) endApplierBlockers(ctx context.Context, session contr
 func (c *leaderController) endMetadataLockBlockers(ctx context.Context, session controlSession) {
 	const isWaiting = "waiter.NAME RLIKE '^thread/sql/(slave|replica)_' AND waiter.PROCESSLIST_STATE LIKE 'Waiting for%metadata lock'"
 	const idleSecondsInRollback, idleSecondsOtherwise = 3, 300
-	current, _ := readRecord(c.machine.State()) // The caller reports this error.
+	current, _ := state.Read(c.machine.State()) // The caller reports this error.
 	isRollingBack, idleSeconds := c.rollbackWaiterCount.Load() > 0 || current.Phase == PhaseRollingBack, idleSecondsOtherwise
 	if isRollingBack {
 		idleSeconds = idleSecondsInRollback
@@ -134,7 +135,7 @@ func (c *leaderController) endClientSessions(ctx context.Context, session contro
 	} else if err != nil || len(rows) == 0 {
 		return err
 	}
-	current, err := readRecord(c.machine.State())
+	current, err := state.Read(c.machine.State())
 	if err != nil {
 		return err
 	}
@@ -158,7 +159,7 @@ func (c *leaderController) endClientSessions(ctx context.Context, session contro
 
 // describeDirectClients returns a sentence that names the clients that are connected to the source, or none. The
 // operation that asks does not depend on the answer.
-func (c *leaderController) describeDirectClients(ctx context.Context, current record) []string {
+func (c *leaderController) describeDirectClients(ctx context.Context, current state.Record) []string {
 	const timeout, maxListedClients = 5 * time.Second, 20
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -179,7 +180,7 @@ func (c *leaderController) describeDirectClients(ctx context.Context, current re
 }
 
 // countDirectClients returns the number of connections of each USER@HOST.
-func (c *leaderController) countDirectClients(ctx context.Context, current record) (map[string]int, error) {
+func (c *leaderController) countDirectClients(ctx context.Context, current state.Record) (map[string]int, error) {
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -18,25 +19,15 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-// sourceRestrictions are common settings of the source under which it refuses some statements. One such statement
-// would stop the reverse stream, so the cluster refuses them too while that exists.
-type sourceRestrictions struct {
-	DisabledEngines     []string `json:"disabled_engines,omitempty"`
-	LacksNativePassword bool     `json:"lacks_native_password,omitempty"`
-	// ValidatesPasswords affects only empty passwords, because the binlog has hashes of the others.
-	ValidatesPasswords bool `json:"validates_passwords,omitempty"`
-	ddl.SourceLimits
-}
-
-func readSourceRestrictions(ctx context.Context, conn *source.Conn, selection source.Selection) (sourceRestrictions, error) {
+func readSourceRestrictions(ctx context.Context, conn *source.Conn, selection source.Selection) (state.SourceRestrictions, error) {
 	row, err := conn.QueryRow(ctx, "SELECT UPPER(@@global.disabled_storage_engines), "+
 		"EXISTS (SELECT 1 FROM information_schema.PLUGINS WHERE PLUGIN_NAME = '"+accounts.NativePlugin+"' AND PLUGIN_STATUS = 'ACTIVE'), "+
 		"EXISTS (SELECT 1 FROM performance_schema.global_variables WHERE VARIABLE_NAME LIKE 'validate_password_length' AND VARIABLE_VALUE > 0)", 3)
 	if err != nil {
-		return sourceRestrictions{}, err
+		return state.SourceRestrictions{}, err
 	}
 	limits, err := readSourceLimits(ctx, conn, selection)
-	return sourceRestrictions{
+	return state.SourceRestrictions{
 		DisabledEngines: strings.Fields(strings.ReplaceAll(row[0], ",", " ")), LacksNativePassword: row[1] == "0", ValidatesPasswords: row[2] == "1",
 		SourceLimits: limits,
 	}, err
@@ -95,15 +86,15 @@ func readUnavailableWords(ctx context.Context, conn *source.Conn, limits *ddl.So
 }
 
 // CheckAccountChange refuses the transaction of an account statement that the old source would refuse, and adapts any other to the reverse stream.
-func CheckAccountChange(state *statemachine.State, session accounts.Session, transaction *logentry.Transaction) error {
-	current, err := readRecord(state)
+func CheckAccountChange(applied *statemachine.State, session accounts.Session, transaction *logentry.Transaction) error {
+	current, err := state.Read(applied)
 	if err != nil || current.Reverse == nil || transaction.Statement == nil {
 		return err
 	}
 	if current.SourceIsMySQL57 {
 		return sqlerror.NewUnsupported("account statements before `transload migrate finish`, because the old source is MySQL 5.7")
 	}
-	if reachesSource, err := current.Reverse.routeAccountChange(state, session, transaction); err != nil || !reachesSource {
+	if reachesSource, err := routeAccountChange(current.Reverse, applied, session, transaction); err != nil || !reachesSource {
 		return err
 	}
 	const reason = "before `transload migrate finish`, because the old source would refuse it"
@@ -118,7 +109,7 @@ func CheckAccountChange(state *statemachine.State, session accounts.Session, tra
 		return nil
 	}
 	index := slices.IndexFunc(transaction.Records, func(write logentry.RecordWrite) bool { return write.Name == accounts.RecordName })
-	isAdded, err := addsEmptyPassword(state.Record(accounts.RecordName), transaction.Records[index].Value)
+	isAdded, err := addsEmptyPassword(applied.Record(accounts.RecordName), transaction.Records[index].Value)
 	if isAdded {
 		return sqlerror.NewUnsupported("an empty password %s", reason)
 	}
@@ -145,10 +136,10 @@ func addsEmptyPassword(encodedBefore, encodedAfter []byte) (bool, error) {
 
 // CheckSourceSyntax refuses a view or stored program that the old source cannot parse.
 // A source that does not answer in time refuses nothing, so that the cluster does not depend on it.
-func CheckSourceSyntax(ctx context.Context, state *statemachine.State, sqlMode, text string) error {
+func CheckSourceSyntax(ctx context.Context, applied *statemachine.State, sqlMode, text string) error {
 	const timeout, errorParseInDigest = 3 * time.Second, 3676
-	current, err := readRecord(state)
-	if err != nil || current.Reverse == nil || current.SourceIsMySQL57 || current.ServerUUID != gtid.FormatUUID(state.ServerUUID) {
+	current, err := state.Read(applied)
+	if err != nil || current.Reverse == nil || current.SourceIsMySQL57 || current.ServerUUID != gtid.FormatUUID(applied.ServerUUID) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/state"
 )
 
 const (
@@ -14,20 +15,14 @@ const (
 	maximumRetryDelay = time.Second
 )
 
-// taskKey identifies what a task works on. The zero value means that no task should run.
-type taskKey struct {
-	phase  Phase
-	number uint64
-}
-
 // task is a function that is repeated until it succeeds or its key changes.
 type task struct {
-	key        taskKey
+	key        state.TaskKey
 	stop       func()
 	retryError atomic.Pointer[string]
 }
 
-func (k *task) ensure(c *leaderController, key taskKey, run func(context.Context) error) {
+func (k *task) ensure(c *leaderController, key state.TaskKey, run func(context.Context) error) {
 	if key == k.key {
 		return
 	}
@@ -36,7 +31,7 @@ func (k *task) ensure(c *leaderController, key taskKey, run func(context.Context
 	}
 	k.key, k.stop = key, nil
 	k.setRetryError(nil)
-	if key == (taskKey{}) {
+	if key == (state.TaskKey{}) {
 		return
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -48,7 +43,7 @@ func (k *task) ensure(c *leaderController, key taskKey, run func(context.Context
 	go func() {
 		defer close(done)
 		_ = retry(ctx, func(err error) bool {
-			if errors.Is(err, errSuperseded) {
+			if errors.Is(err, state.ErrSuperseded) {
 				return false
 			}
 			if describeError(err) != k.getRetryError() {

@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
@@ -33,12 +34,12 @@ type sourceCounter struct {
 }
 
 // readUnloggedState needs a session that has executed source.DisableStatisticsCache.
-func (c *leaderController) readUnloggedState(ctx context.Context, conn *source.Conn, current record) (*unloggedState, error) {
+func (c *leaderController) readUnloggedState(ctx context.Context, conn *source.Conn, current state.Record) (*unloggedState, error) {
 	databases, err := listMigratedDatabases(ctx, conn, current)
 	if err != nil {
 		return nil, err
 	}
-	if !current.isFollowing() && conn.Dialect() == source.MySQL8 {
+	if !current.IsFollowing() && conn.Dialect() == source.MySQL8 {
 		if err := openAutoIncrementTables(ctx, conn, c.machine.State().Catalog, databases); err != nil {
 			return nil, err
 		}
@@ -62,7 +63,7 @@ func (c *leaderController) readUnloggedState(ctx context.Context, conn *source.C
 		}
 	}
 	options := preflight.Options{Source: current.Source, Selection: source.Selection{Databases: databases, ExcludedTables: current.ExcludedTables}, Exclusions: current.Exclusions}
-	if current.isFollowing() {
+	if current.IsFollowing() {
 		// Binding every definition takes too long to repeat during the freeze.
 		options.Definitions = c.manager.config.Definitions
 	}
@@ -70,7 +71,7 @@ func (c *leaderController) readUnloggedState(ctx context.Context, conn *source.C
 	if err == nil {
 		err = preflight.ValidateOmissions(ctx, conn, server, c.machine.State().Catalog, options)
 	}
-	if err == nil && !current.isFollowing() { // Before the fence, a completed event may vanish while it is read.
+	if err == nil && !current.IsFollowing() { // Before the fence, a completed event may vanish while it is read.
 		taken.events, err = readUnloggedEventState(ctx, conn, databases)
 		if err == nil && conn.Capabilities().HasReplication {
 			taken.serverStart, err = conn.ReadServerStart(ctx)

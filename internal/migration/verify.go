@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -24,12 +25,12 @@ import (
 func (m *Manager) Verify(ctx context.Context, request VerifyRequest) (result *verify.Report, err error) {
 	err = m.runOperation(ctx, func(ctx context.Context, c *leaderController) error {
 		initial := c.machine.State()
-		current, err := readRecord(initial)
+		current, err := state.Read(initial)
 		if err != nil {
 			return err
 		}
 		if current.Phase != PhaseCompleted || current.Reverse == nil {
-			if err := checkStreamIsRunning("verify", &current); err != nil {
+			if err := state.CheckStreamIsRunning("verify", &current); err != nil {
 				return err
 			}
 			if err := c.waitForRecopy(ctx, current); err != nil {
@@ -66,26 +67,26 @@ func (m *Manager) Verify(ctx context.Context, request VerifyRequest) (result *ve
 
 // recordVerification records the report of a verification at whose start verifyRecordName was initialResult, and the tables had revisions.
 func (c *leaderController) recordVerification(initialResult []byte, revisions map[uint32]string, report *verify.Report) error {
-	return c.updateRecord(func(current *record, transaction *logentry.Transaction) error {
-		state := c.machine.State()
+	return c.commitWrites(nil, func(current state.Record, transaction *logentry.Transaction) error {
+		applied := c.machine.State()
 		if current.Phase == PhaseNone || current.Phase == PhaseLoading {
-			return errNoChange // The compared data has been discarded.
+			return state.ErrNoChange // The compared data has been discarded.
 		}
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyProgressRecordName})
-		if err := recordEqualRows(transaction, state, revisions, report); err != nil {
+		if err := recordEqualRows(transaction, applied, revisions, report); err != nil {
 			return err
 		}
 		if report.Replica == "" || len(report.DifferingObjects) > 0 {
-			transaction.Records = append(transaction.Records, txn.MarkDifferingObjects(state, report.DifferingObjects)...)
+			transaction.Records = append(transaction.Records, txn.MarkDifferingObjects(applied, report.DifferingObjects)...)
 		}
 		if differences := report.ListDifferences(); len(differences) > 0 {
 			for _, name := range report.UnreadableTables {
-				if table := state.Catalog.Table(name.Database, name.Name); table != nil {
+				if table := applied.Catalog.Table(name.Database, name.Name); table != nil {
 					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(table, true))
 				}
 			}
 			transaction.Records = append(transaction.Records, checkRecord{
-				Revision: strconv.FormatUint(state.AppliedIndex, 10), Differences: differences,
+				Revision: strconv.FormatUint(applied.AppliedIndex, 10), Differences: differences,
 				Tables: report.DifferingTables, HasDifferingRoutine: report.HasDifferingRoutine,
 			}.encode(verifyRecordName))
 			return nil
@@ -95,13 +96,13 @@ func (c *leaderController) recordVerification(initialResult []byte, revisions ma
 		}
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: checkProgressRecordName})
 		// A difference that was recorded in the meantime may be newer than the report.
-		if bytes.Equal(state.Record(verifyRecordName), initialResult) {
+		if bytes.Equal(applied.Record(verifyRecordName), initialResult) {
 			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyRecordName})
-			for name := range state.ScanRecords(txn.DifferingTableRecordPrefix) {
+			for name := range applied.ScanRecords(txn.DifferingTableRecordPrefix) {
 				transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name})
 			}
 		}
-		summary, err := summarizeChecks(state, current)
+		summary, err := summarizeChecks(applied, &current)
 		for _, table := range summary.differingTables {
 			transaction.Records = append(transaction.Records, checkRecord{}.encode(getCheckRecordName(table)))
 		}
@@ -111,13 +112,13 @@ func (c *leaderController) recordVerification(initialResult []byte, revisions ma
 
 // recordEqualRows counts the equal tables of report as scanned at revisions. It omits those with a recorded difference,
 // which may be newer than the report, and those that only a freeze can compare.
-func recordEqualRows(transaction *logentry.Transaction, state *statemachine.State, revisions map[uint32]string, report *verify.Report) error {
+func recordEqualRows(transaction *logentry.Transaction, applied *statemachine.State, revisions map[uint32]string, report *verify.Report) error {
 	for _, result := range report.Tables {
-		table := state.Catalog.TableByID(result.ID)
+		table := applied.Catalog.TableByID(result.ID)
 		if report.Replica != "" || result.DifferenceCount > 0 || table == nil || !table.HasTransactionalEngine() {
 			continue
 		}
-		last, err := readCheckRecord(state, getCheckRecordName(table))
+		last, err := readCheckRecord(applied, getCheckRecordName(table))
 		if err != nil {
 			return err
 		}
@@ -129,7 +130,7 @@ func recordEqualRows(transaction *logentry.Transaction, state *statemachine.Stat
 	return nil
 }
 
-func (c *leaderController) newVerifyOptions(current record) verify.Options {
+func (c *leaderController) newVerifyOptions(current state.Record) verify.Options {
 	options := verify.Options{Source: current.Source, Selection: current.Selection, Throttle: c.throttle, ViewAt: c.openViewAt, Evaluator: c.manager.config.Evaluator}
 	options.MayLackEvents = !current.HasEvents
 	options.ReadFreeBytes = func() (uint64, error) {
@@ -139,7 +140,7 @@ func (c *leaderController) newVerifyOptions(current record) verify.Options {
 	if current.Reverse != nil {
 		options.IsReverse, options.ViewAt = true, c.openReverseViewAt
 		// current may precede the start of the reverse stream, which sets IsUnlogged.
-		if latest, _ := readRecord(c.machine.State()); latest.Reverse != nil && latest.Reverse.IsUnlogged {
+		if latest, _ := state.Read(c.machine.State()); latest.Reverse != nil && latest.Reverse.IsUnlogged {
 			options.Followed = c.machine
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -13,7 +14,7 @@ import (
 
 const (
 	// verifyProgressRecordName exists while a verification is unfinished.
-	verifyProgressRecordName = recordPrefix + "verify_progress"
+	verifyProgressRecordName = state.RecordPrefix + "verify_progress"
 	verifyProgressVersion    = 1
 )
 
@@ -38,15 +39,15 @@ type verifyProgress struct {
 	Comparison    json.RawMessage `json:"comparison"`
 }
 
-func readVerifyProgress(state *statemachine.State, request VerifyRequest) (progress verifyProgress) {
-	err := json.Unmarshal(state.Record(verifyProgressRecordName), &progress)
+func readVerifyProgress(applied *statemachine.State, request VerifyRequest) (progress verifyProgress) {
+	err := json.Unmarshal(applied.Record(verifyProgressRecordName), &progress)
 	if err != nil || progress.Version != verifyProgressVersion || request.ID == "" || progress.RequestID != request.ID {
-		return verifyProgress{Version: verifyProgressVersion, RequestID: request.ID, InitialResult: state.Record(verifyRecordName)}
+		return verifyProgress{Version: verifyProgressVersion, RequestID: request.ID, InitialResult: applied.Record(verifyRecordName)}
 	}
 	return progress
 }
 
-func (c *leaderController) runResumableVerification(ctx context.Context, current record, progress *verifyProgress, revisions map[uint32]string) (*verify.Report, error) {
+func (c *leaderController) runResumableVerification(ctx context.Context, current state.Record, progress *verifyProgress, revisions map[uint32]string) (*verify.Report, error) {
 	options := c.newVerifyOptions(current)
 	if current.Replica != nil {
 		redirectToReplica(&options, *current.Replica)
@@ -62,9 +63,9 @@ func (c *leaderController) runResumableVerification(ctx context.Context, current
 
 // saveComparisonProgress stores progress as JSON in the record name. A failure only means that more rows are compared again.
 func (c *leaderController) saveComparisonProgress(name string, progress any) {
-	_ = c.updateRecord(func(updated *record, transaction *logentry.Transaction) error {
-		if !updated.hasSecondCopy() {
-			return errNoChange
+	_ = c.commitWrites(nil, func(recorded state.Record, transaction *logentry.Transaction) error {
+		if !recorded.HasSecondCopy() {
+			return state.ErrNoChange
 		}
 		encoded, err := json.Marshal(progress)
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name, Value: encoded})

@@ -1,0 +1,51 @@
+package migration
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/server/proxy"
+)
+
+func TestProxyRouteFollowsThePhase(t *testing.T) {
+	for phase, expected := range map[Phase]proxy.Route{
+		PhaseFollowing:       {Side: proxy.Source},
+		PhaseAborted:         {Side: proxy.Source},
+		PhaseCuttingOver:     {Side: proxy.Source, IsHeld: true},
+		PhaseUnfencing:       {Side: proxy.Source, IsHeld: true},
+		PhaseCompleted:       {Side: proxy.Cluster},
+		PhaseRollingBack:     {Side: proxy.Cluster, IsHeld: true},
+		PhaseRestoringSource: {Side: proxy.Source, IsHeld: true},
+		PhaseRolledBack:      {Side: proxy.Source},
+	} {
+		actual := newProxyRoute(&state.Record{Phase: phase, Proxy: &state.ProxySettings{}})
+		require.Equal(t, expected, proxy.Route{Side: actual.Side, IsHeld: actual.IsHeld}, phase)
+	}
+}
+
+func TestCutoverWaitsForALowLag(t *testing.T) {
+	newStatus := func(lagSeconds float64) Status {
+		return Status{IsFollowing: true, Stream: &StreamStatus{Connected: true, LagSeconds: lagSeconds}}
+	}
+	for index, test := range []struct {
+		status        Status
+		waitTime      time.Duration
+		expectedError string
+	}{
+		{newStatus(0.1), 0, ""},
+		{newStatus(0.5), 0, "the lag is 0.5 s"},
+		{newStatus(0.5), time.Minute, ""},
+		{newStatus(3), time.Minute, "the lag is 3.0 s"},
+		{Status{IsFollowing: true, RetryError: "refused"}, 0, "not connected. refused"},
+		{Status{IsFollowing: true, IsRecopying: true}, 0, "being copied again"},
+		{Status{IsFollowing: true, Failure: "purged"}, 0, ""},
+		{Status{Phase: PhaseCuttingOver}, 0, ""},
+	} {
+		actual := describeError(checkLag(test.status, test.waitTime))
+		require.Contains(t, actual, test.expectedError, "case %d", index)
+		require.Equal(t, test.expectedError == "", actual == "", "case %d", index)
+	}
+}

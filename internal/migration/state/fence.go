@@ -1,0 +1,90 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/gtid"
+)
+
+// Fence says how to make the source writable again.
+type Fence struct {
+	// IsExternal means that the operator fences and unfences the source.
+	IsExternal       bool `json:"is_external,omitempty"`
+	WasReadOnly      bool `json:"was_read_only,omitempty"`
+	WasSuperReadOnly bool `json:"was_super_read_only,omitempty"`
+	// StopsEventScheduler means that event_scheduler was ON, and is OFF for as long as the source is fenced.
+	StopsEventScheduler bool `json:"stops_event_scheduler,omitempty"`
+	// DisabledEvents has, by qualified name, the earlier source.EventState.AlteredAt of each event that the attempt may have disabled.
+	DisabledEvents map[string]int64 `json:"disabled_events,omitempty"`
+	// DisabledCreationTimes identify those events after a rename. They omit the times of events that had that status before.
+	DisabledCreationTimes []int64 `json:"disabled_creation_times,omitempty"`
+	// Schemas is nil unless the migrated databases are made read-only too.
+	Schemas *SchemaFence `json:"schemas,omitempty"`
+}
+
+// SchemaFence is recorded before any database is changed.
+type SchemaFence struct {
+	// AlreadyReadOnly are the databases that stay read-only when the fence is lifted.
+	AlreadyReadOnly []string `json:"already_read_only,omitempty"`
+}
+
+// IsDisabledOnReplica accepts each version's name for that status.
+func IsDisabledOnReplica(event source.EventState) bool {
+	return event.Status != catalog.EventEnabled && event.Status != catalog.EventDisabled
+}
+
+// HasDisabled reports whether event has its status from disableSourceEvents.
+func (f Fence) HasDisabled(event source.EventState) bool {
+	_, isListed := f.DisabledEvents[event.QualifiedName()]
+	return (isListed || slices.Contains(f.DisabledCreationTimes, event.CreatedAt)) && IsDisabledOnReplica(event)
+}
+
+// SchemaFencePlanned precedes the statements that make the databases of an old source read-only.
+type SchemaFencePlanned struct{ Schemas *SchemaFence }
+
+func (e SchemaFencePlanned) apply(t *transition) error {
+	t.Fence.Schemas = e.Schemas
+	return nil
+}
+
+// EventFencePlanned precedes the statements that disable Events on the source.
+type EventFencePlanned struct {
+	Events []source.EventState
+	// CreationTimes are added to Fence.DisabledCreationTimes.
+	CreationTimes  []int64
+	StopsScheduler bool
+}
+
+func (e EventFencePlanned) apply(t *transition) error {
+	disabled := map[string]int64{}
+	for _, event := range e.Events {
+		disabled[event.QualifiedName()] = event.AlteredAt
+	}
+	maps.Copy(disabled, t.Fence.DisabledEvents)
+	t.Fence.DisabledEvents, t.Fence.DisabledCreationTimes = disabled, slices.Concat(t.Fence.DisabledCreationTimes, e.CreationTimes)
+	t.Fence.StopsEventScheduler = t.Fence.StopsEventScheduler || e.StopsScheduler
+	return nil
+}
+
+// LateRunsCreated precedes the statements that enable late runs of the times up to LastTime, in Unix seconds.
+type LateRunsCreated struct{ LastTime int64 }
+
+func (e LateRunsCreated) apply(t *transition) error {
+	t.LastLateRunTime = max(t.LastLateRunTime, e.LastTime)
+	return nil
+}
+
+// SourceWritesDetected has the gtid_executed of an old source that may have committed despite its fence.
+type SourceWritesDetected struct{ ExecutedGTIDSet gtid.Set }
+
+func (e SourceWritesDetected) apply(t *transition) error {
+	sourceOnly := e.ExecutedGTIDSet.Subtract(t.ImplicitTruncations).Subtract(t.cluster.ExecutedGTIDSet).String()
+	if sourceOnly == "" || sourceOnly == t.SourceOnlyGTIDSet {
+		return ErrNoChange
+	}
+	t.SourceOnlyGTIDSet = sourceOnly
+	return nil
+}

@@ -1,0 +1,107 @@
+package state
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/ddl"
+)
+
+// ReverseStream is the old source's replication from the cluster.
+type ReverseStream struct {
+	Password string `json:"password"`
+	// Skipped are the cluster's own transactions from before the cutover, which the source must not execute.
+	Skipped gtid.Set `json:"skipped"`
+	// CutoverSettings is the result of engine.ExportSettings at the cutover. If it is nil, every setting counts as changed.
+	CutoverSettings map[string]string `json:"cutover_settings,omitempty"`
+	// Restrictions are read whenever the stream starts.
+	Restrictions SourceRestrictions `json:"restrictions,omitzero"`
+	// Tuning is nil after a cutover with a member of an earlier release.
+	Tuning *ReverseTuning `json:"tuning,omitempty"`
+	// ServerStart is the result of ReadServerStart for the last known process of the source. It is empty if an earlier release wrote the record.
+	ServerStart string `json:"server_start,omitempty"`
+	// IsUnlogged means that the source's binlog lacks the transactions of the reverse stream.
+	IsUnlogged bool `json:"is_unlogged,omitempty"`
+	// ApplierErrorDigest identifies the last error of the source's applier that has caused a comparison.
+	ApplierErrorDigest uint64 `json:"applier_error_digest,omitempty"`
+	// NeedsAccountComparison means that the source may have lost changes of accounts.
+	NeedsAccountComparison bool `json:"needs_account_comparison,omitempty"`
+	// NeedsResync means that a restart has emptied the source's MEMORY tables, and that its applier may be idempotent.
+	NeedsResync bool `json:"needs_refill,omitempty"`
+	// IsResyncDeferred becomes NeedsResync in resumeDeferred.
+	IsResyncDeferred bool `json:"is_refill_deferred,omitempty"`
+	// CrashedTableIDs are the tables outside MEMORY that the refill includes.
+	CrashedTableIDs []uint32 `json:"crashed_table_ids,omitempty"`
+	// OriginalHeapLimit is the source's max_heap_table_size if the refill may have raised that, and otherwise 0.
+	OriginalHeapLimit uint64 `json:"original_heap_limit,omitempty"`
+	// HasExactLocalAccounts means that the source has no account that is marked IsLocal.
+	HasExactLocalAccounts bool `json:"has_exact_local_accounts,omitempty"`
+	// Failure says why the source may lack writes whose GTIDs it has, which permanently rules out a rollback.
+	Failure string `json:"failure,omitempty"`
+}
+
+// ReverseTuning tracks the durability of the old source.
+type ReverseTuning struct {
+	// AccountsDigest is the result of computeAccountsDigest at the cutover.
+	AccountsDigest uint64 `json:"accounts_digest"`
+	// OriginalValues has the source's own value of each variable that may be relaxed now, and is nil otherwise.
+	OriginalValues map[string]string `json:"original_values,omitempty"`
+	// ServerStart is the start time, in Unix seconds, of a process that may have commits that are not synced, or empty.
+	ServerStart string `json:"server_start,omitempty"`
+}
+
+// SourceRestrictions are common settings of the source under which it refuses some statements. One such statement
+// would stop the reverse stream, so the cluster refuses them too while that exists.
+type SourceRestrictions struct {
+	DisabledEngines     []string `json:"disabled_engines,omitempty"`
+	LacksNativePassword bool     `json:"lacks_native_password,omitempty"`
+	// ValidatesPasswords affects only empty passwords, because the binlog has hashes of the others.
+	ValidatesPasswords bool `json:"validates_passwords,omitempty"`
+	ddl.SourceLimits
+}
+
+// The source's global variables that a resync changes.
+const (
+	// ApplierModeVariable is STRICT on each source that a cutover accepts.
+	ApplierModeVariable = "slave_exec_mode"
+	HeapLimitVariable   = "max_heap_table_size"
+)
+
+// WorkerCountVariable is the number of applier workers of MySQL 5.7.
+const WorkerCountVariable = "slave_parallel_workers"
+
+func (r *Record) CanRelaxSource() bool {
+	return r.Reverse != nil && r.Reverse.Tuning != nil && !r.Fence.IsExternal
+}
+
+func (r *Record) GetOriginalValues() map[string]string {
+	if r.Reverse == nil || r.Reverse.Tuning == nil {
+		return nil
+	}
+	return r.Reverse.Tuning.OriginalValues
+}
+
+func (r *Record) IsSourceRelaxed() bool { return r.GetOriginalValues() != nil }
+
+// HasAddedWorkers reports whether the leader has made the source apply in parallel.
+func (r *Record) HasAddedWorkers() bool { return r.GetOriginalValues()[WorkerCountVariable] == "0" }
+
+func (r *Record) NeedsResync() bool { return r.Reverse != nil && r.Reverse.NeedsResync }
+
+func (r *ReverseStream) addCrashedTables(ids []uint32) {
+	for _, id := range ids {
+		if !slices.Contains(r.CrashedTableIDs, id) {
+			r.CrashedTableIDs = append(slices.Clip(r.CrashedTableIDs), id)
+		}
+	}
+}
+
+// GetValuesBeforeResync returns the source's own values of the global variables that a refill changes.
+func (r *ReverseStream) GetValuesBeforeResync() map[string]string {
+	values := map[string]string{ApplierModeVariable: "STRICT"}
+	if r.OriginalHeapLimit != 0 {
+		values[HeapLimitVariable] = strconv.FormatUint(r.OriginalHeapLimit, 10)
+	}
+	return values
+}

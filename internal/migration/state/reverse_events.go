@@ -1,0 +1,184 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/transload/transload/internal/mysql/gtid"
+)
+
+// ReverseStreamConfigured has the settings of the source that were read at a start of its channel.
+type ReverseStreamConfigured struct {
+	Restrictions SourceRestrictions
+	IsUnlogged   bool
+}
+
+func (e ReverseStreamConfigured) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	e.Restrictions.MaxHeapTableSize = cmp.Or(t.Reverse.OriginalHeapLimit, e.Restrictions.MaxHeapTableSize)
+	t.Reverse.Restrictions, t.Reverse.IsUnlogged = e.Restrictions, e.IsUnlogged
+	return nil
+}
+
+// SkipRulesDetected permanently rules out a rollback, because removing Rules does not bring the skipped writes back.
+type SkipRulesDetected struct{ Rules string }
+
+func (e SkipRulesDetected) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	if t.Reverse.Failure != "" {
+		return ErrNoChange
+	}
+	t.Reverse.Failure = "the source has run with " + e.Rules + ", so it may have skipped some of the cluster's writes"
+	return nil
+}
+
+// LocalAccountsCorrected is committed with accounts of which only those that the source lacks are marked IsLocal.
+type LocalAccountsCorrected struct{}
+
+func (LocalAccountsCorrected) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	t.Reverse.HasExactLocalAccounts = true
+	return nil
+}
+
+// SourceRestarted says that the old source has a new process, which may have lost rows.
+type SourceRestarted struct {
+	ServerStart     string
+	HasMemoryTables bool
+	CrashedTableIDs []uint32
+	// AccountsDigest is that of the cluster's present accounts.
+	AccountsDigest uint64
+}
+
+func (e SourceRestarted) apply(t *transition) error {
+	reverse := t.Reverse
+	if reverse == nil || reverse.ServerStart == e.ServerStart {
+		return ErrNoChange
+	}
+	t.effects.ComparisonCause = "the old source has restarted, or an earlier release has monitored it"
+	if tuning := reverse.Tuning; tuning != nil {
+		mayHaveLostCommits := tuning.ServerStart != "" && tuning.ServerStart != e.ServerStart
+		if mayHaveLostCommits && tuning.AccountsDigest != e.AccountsDigest {
+			reverse.NeedsAccountComparison = true
+		}
+		if mayHaveLostCommits || reverse.ServerStart != "" {
+			tuning.OriginalValues, tuning.ServerStart = nil, ""
+		}
+	}
+	reverse.addCrashedTables(e.CrashedTableIDs)
+	reverse.ServerStart, reverse.OriginalHeapLimit = e.ServerStart, 0
+	reverse.NeedsResync, reverse.IsResyncDeferred = e.HasMemoryTables || len(reverse.CrashedTableIDs) > 0, false
+	return nil
+}
+
+// ApplierFailed says that the old source's applier has stopped with an error, perhaps halfway through a transaction.
+type ApplierFailed struct{ ErrorDigest uint64 }
+
+func (e ApplierFailed) apply(t *transition) error {
+	if t.Reverse == nil || t.Reverse.ApplierErrorDigest == e.ErrorDigest {
+		return ErrNoChange
+	}
+	t.Reverse.ApplierErrorDigest, t.effects.ComparisonCause = e.ErrorDigest, "the old source's applier has failed"
+	return nil
+}
+
+// UnsyncedCommitsDetected identifies a process of the source whose own settings do not sync each commit.
+type UnsyncedCommitsDetected struct{ ServerStart string }
+
+func (e UnsyncedCommitsDetected) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	t.Reverse.Tuning.ServerStart = e.ServerStart
+	return nil
+}
+
+// RelaxationPlanned precedes the statements that replace the source's OriginalValues.
+type RelaxationPlanned struct{ OriginalValues map[string]string }
+
+func (e RelaxationPlanned) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	t.Reverse.Tuning.OriginalValues = e.OriginalValues
+	return nil
+}
+
+// RelaxationEnded says that the source has its own settings again.
+type RelaxationEnded struct{ SyncsEachCommit bool }
+
+func (e RelaxationEnded) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	if t.Reverse.Tuning.OriginalValues = nil; e.SyncsEachCommit {
+		t.Reverse.Tuning.ServerStart = ""
+	}
+	return nil
+}
+
+// TableRepairPlanned precedes a repair on the source that may lose rows of TableIDs.
+type TableRepairPlanned struct{ TableIDs []uint32 }
+
+func (e TableRepairPlanned) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	t.Reverse.NeedsResync = true
+	t.Reverse.addCrashedTables(e.TableIDs)
+	return nil
+}
+
+// HeapLimitIncreasePlanned precedes the statement that raises the source's max_heap_table_size from OriginalLimit.
+type HeapLimitIncreasePlanned struct{ OriginalLimit uint64 }
+
+func (e HeapLimitIncreasePlanned) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	t.Reverse.OriginalHeapLimit = cmp.Or(t.Reverse.OriginalHeapLimit, e.OriginalLimit)
+	return nil
+}
+
+// ResyncResumed makes a deferred resync due.
+type ResyncResumed struct{}
+
+func (ResyncResumed) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	t.Reverse.NeedsResync, t.Reverse.IsResyncDeferred = true, false
+	return nil
+}
+
+// ResyncCompleted says that the source has applied each table that the cluster has logged again.
+type ResyncCompleted struct{}
+
+func (ResyncCompleted) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	t.Reverse.NeedsResync, t.effects.ComparisonCause = false, "the old source's MEMORY tables were refilled"
+	return nil
+}
+
+// ImplicitTruncationsFound has transactions that the source logged when it first opened MEMORY tables.
+type ImplicitTruncationsFound struct {
+	GTIDSet gtid.Set
+	// ConvertedTableIDs are those tables that are no longer in MEMORY on either side.
+	ConvertedTableIDs []uint32
+}
+
+func (e ImplicitTruncationsFound) apply(t *transition) error {
+	t.ImplicitTruncations = t.ImplicitTruncations.Union(e.GTIDSet)
+	if t.Reverse != nil && len(e.ConvertedTableIDs) > 0 {
+		t.Reverse.addCrashedTables(e.ConvertedTableIDs)
+		t.Reverse.IsResyncDeferred = true
+	}
+	return nil
+}
