@@ -33,9 +33,9 @@ demo: build
 test:
 	go test $(TEST_FLAGS) ./...
 
-# The race detector needs cgo. The skipped test can lose its leader only in a race build; `make test` runs it. See journal/ci-cost.md.
+# The race detector needs cgo.
 test-race:
-	CGO_ENABLED=1 go test $(TEST_FLAGS) -race -skip TestEntryInTransitBeyondTheProgressTimeoutIsCommitted ./internal/...
+	CGO_ENABLED=1 go test $(TEST_FLAGS) -race ./internal/...
 
 # Runs only the tests in files with the build tag "mysql".
 MYSQL_TEST_FILES = $(shell grep -rlE '^//go:build.*mysql' --include='*_test.go' internal test)

@@ -13,4 +13,4 @@ The gain of each change was not measured by itself.
 They reported no race either. That is too slow for CI, so only in-process tests use the detector.
 
 `TestEntryInTransitBeyondTheProgressTimeoutIsCommitted` sends 8 MiB under real election timers. With the detector it failed in 5 of 22 runs; the one log that was read shows an election and no race.
-Without it, 20 of 20 concurrent runs passed. The detector's overhead is the probable cause, but was not traced. `make test-race` skips that test, and `make test` runs it unchanged.
+Without it, 20 of 20 concurrent runs passed. `make test-race` skipped that test until [its failure was traced](check-after-26026d2.md).

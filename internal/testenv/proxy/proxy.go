@@ -2,6 +2,7 @@
 package proxy
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"time"
@@ -21,8 +22,10 @@ const (
 type Condition struct {
 	// Blocked holds bytes back, as a partition does until TCP retransmits them.
 	Blocked bool
-	// Delay is added to each read of up to 64 KiB, so it also limits bandwidth.
+	// Delay is added to each read of up to ChunkSize bytes, so it also limits bandwidth.
 	Delay time.Duration
+	// ChunkSize takes effect after the next read. Its default and maximum are 64 KiB.
+	ChunkSize int
 }
 
 // Proxy forwards connections to one target.
@@ -109,10 +112,12 @@ func (p *Proxy) serve(client net.Conn) {
 
 func (p *Proxy) forward(from, to net.Conn, direction Direction) {
 	buffer := make([]byte, 64<<10)
+	var condition Condition
 	for {
-		length, readError := from.Read(buffer)
+		length, readError := from.Read(buffer[:cmp.Or(condition.ChunkSize, len(buffer))])
 		// The end of the stream is held back too: a partitioned peer does not learn that the other side closed.
-		time.Sleep(p.waitUntilUnblocked(from, direction).Delay)
+		condition = p.waitUntilUnblocked(from, direction)
+		time.Sleep(condition.Delay)
 		if _, err := to.Write(buffer[:length]); err != nil || readError != nil {
 			return
 		}
