@@ -110,6 +110,11 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 			return
 		}
 	}
+	if message.GetType() == raftpb.MsgTimeoutNow {
+		r.node.transferTerm.Store(message.GetTerm() + 1)
+	} else if message.GetType() == raftpb.MsgVote && len(message.Context) > 0 { // Raft sets the context only in a transfer.
+		r.node.transferTerm.Store(message.GetTerm())
+	}
 	_ = r.rawNode.Step(message) // Only a response from a former member is refused.
 	if isFromLeader {
 		r.silentTickCount, r.campaignTickCount = 0, 0

@@ -80,6 +80,8 @@ type Node struct {
 	slowDiskHandover atomic.Pointer[slowDiskHandover]
 	// partialEntryTime is when bytes of a large append last arrived, or nil.
 	partialEntryTime atomic.Pointer[time.Time]
+	// transferTerm is the last term whose election this node knows to be part of a leadership transfer.
+	transferTerm atomic.Uint64
 	// hasCompactionDebt is the last result of Config.HasCompactionDebt.
 	hasCompactionDebt atomic.Bool
 
