@@ -57,6 +57,13 @@ type Object struct {
 	Schedule *Schedule `json:",omitempty"`
 }
 
+// WithBody returns a copy of o that has body in place of Body, also in its SQL.
+func (o *Object) WithBody(body string) *Object {
+	changed, start := *o, strings.LastIndex(o.SQL, o.Body)
+	changed.Body, changed.SQL = body, o.SQL[:start]+body+o.SQL[start+len(o.Body):]
+	return &changed
+}
+
 // ObjectKey identifies an object.
 type ObjectKey struct {
 	Kind     ObjectKind

@@ -125,6 +125,9 @@ func addRecordToTransaction(r *state.Record, transaction *logentry.Transaction, 
 		}
 	}
 	transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: state.RecordName, Value: encoded}, scope)
+	if r.Phase == state.PhaseCuttingOver && r.SourceIsMySQL57 { // The cutover compares the definitions with the source's.
+		transaction.Records = append(transaction.Records, markedDefinitionsRecord)
+	}
 	// The record stays through an aborted second cutover.
 	switch r.Phase {
 	case PhaseRestoringSource, PhaseRolledBack:

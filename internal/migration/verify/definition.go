@@ -84,6 +84,11 @@ func (c *DefinitionComparison) AddUnreadableIndex(conn *source.Conn, table *cata
 // collationOperations are the operators and functions whose value can differ between two collations of utf8mb4.
 var collationOperations = lexer.NewWordSet(`= <> < <= > >= <=> between case collation field find_in_set greatest in least like locate nullif strcmp weight_string`)
 
+// DependsOnCollation reports whether the expression of a generated column has one of collationOperations.
+func DependsOnCollation(expression string) bool {
+	return slices.ContainsFunc(listTokens(expression, ""), func(token textToken) bool { return collationOperations[token.text] && token.is(token.text) })
+}
+
 // listUnmarkedColumns returns the generated columns that compare text, and that release 637b8e9 has copied without catalog.MySQL57CollationMark.
 func listUnmarkedColumns(onSource, inCluster *catalog.Table) (names []string) {
 	for index, column := range onSource.Columns[:min(len(onSource.Columns), len(inCluster.Columns))] {
@@ -91,8 +96,7 @@ func listUnmarkedColumns(onSource, inCluster *catalog.Table) (names []string) {
 		if marked == nil || other == nil || marked.Expression == other.Expression {
 			continue
 		}
-		isComparison := func(token textToken) bool { return collationOperations[token.text] && token.is(token.text) }
-		if strings.ReplaceAll(marked.Expression, catalog.MySQL57CollationMark, "") == other.Expression && slices.ContainsFunc(listTokens(other.Expression, ""), isComparison) {
+		if strings.ReplaceAll(marked.Expression, catalog.MySQL57CollationMark, "") == other.Expression && DependsOnCollation(other.Expression) {
 			names = append(names, column.Name)
 		}
 	}

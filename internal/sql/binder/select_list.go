@@ -137,7 +137,8 @@ func (s scope) bindSelectList(list []ast.SelectItem, dropsWildcard bool) {
 			current.name = name.Name
 		}
 		// MySQL names the column of a merged view or derived table as that does, whatever the letter case in the query.
-		if shown := current.column; shown != nil && !current.hasAlias && shown.merge != notMerged && strings.EqualFold(shown.Name, current.name) {
+		// CREATE VIEW merges nothing, so a view keeps its own spelling.
+		if shown := current.column; shown != nil && !current.hasAlias && shown.merge != notMerged && strings.EqualFold(shown.Name, current.name) && !s.isInViewDefinition() {
 			current.name = shown.Name
 		} else if shown != nil && shown.mergedName != nil && current.hasAlias {
 			*shown.mergedName = current.name

@@ -28,6 +28,16 @@ func parseView(view *catalog.Object, nameCase catalog.NameCase) ast.QueryExpress
 	return query
 }
 
+// DefinitionEnvironment is an Environment whose statement may be the query of a view, or a part of it.
+type DefinitionEnvironment interface {
+	IsViewDefinition() bool
+}
+
+func (s *scope) isInViewDefinition() bool {
+	definition, isDefinition := s.environment.(DefinitionEnvironment)
+	return len(s.views) > 0 || isDefinition && definition.IsViewDefinition()
+}
+
 // GetViewDatabase returns the database of the unqualified names in the definition of view.
 func GetViewDatabase(view *catalog.Object) string { return cmp.Or(view.DefaultDatabase, view.Database) }
 
@@ -170,7 +180,9 @@ func (s *scope) findExpandedColumn(name *ast.ColumnName) *column {
 	if found.source != nil && !found.source.hasAlias {
 		_, isLiteral = found.source.syntax.(*ast.Literal)
 	}
-	if !found.hasOwnName && !isValidColumnName(name.Name) || isLiteral && strings.Contains(name.Name, found.Name) || strings.EqualFold(strings.Trim(name.Name, "(+ )"), found.Name) {
+	earlierName := parser.ReplaceSupplementaryCharacters(name.Name)
+	if !found.hasOwnName && !isValidColumnName(earlierName) || isLiteral && strings.Contains(earlierName, found.Name) ||
+		strings.EqualFold(strings.Trim(earlierName, "(+ )"), found.Name) || earlierName != name.Name && strings.HasSuffix(found.Name, earlierName) {
 		return found
 	}
 	return nil

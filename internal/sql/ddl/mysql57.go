@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -99,6 +100,26 @@ func addDefaultCollations(sql string, mode lexer.Mode, isProgram bool) string {
 		return sql
 	}
 	return parser.RestoreItemNames(sql, lexer.ApplyEdits(sql, edits), parser.Mode{Mode: mode})
+}
+
+// MarkMySQL57Object returns a copy of object whose expressions have catalog.MySQL57CollationMark. object must have no mark.
+func MarkMySQL57Object(object *catalog.Object) *catalog.Object {
+	marked, mode := *object, lexer.ParseMode(object.SQLMode)
+	marked.SQL, marked.Body = addDefaultCollations(object.SQL, mode, false), addDefaultCollations(object.Body, mode, false)
+	return &marked
+}
+
+// MarkMySQL57Columns is MarkMySQL57Object for the generated columns of table whose expression isSelected.
+func MarkMySQL57Columns(table *catalog.Table, isSelected func(expression string) bool) (marked *catalog.Table, isChanged bool) {
+	marked = copyTable(table)
+	marked.Columns = slices.Clone(table.Columns)
+	for columnIndex, column := range table.Columns {
+		if old := column.Generated; old != nil && isSelected(old.Expression) {
+			generated := &catalog.Generated{Expression: addDefaultCollations(old.Expression, lexer.Mode{}, false), Stored: old.Stored}
+			marked.Columns[columnIndex].Generated, isChanged = generated, isChanged || *generated != *old
+		}
+	}
+	return marked, isChanged
 }
 
 // MySQL57Statements describes, for an error message, the statements that IsPortableToMySQL57.

@@ -56,7 +56,11 @@ func (b definitionBinder) useViewSettings(view *catalog.Object) {
 	b.session.SetCurrentDatabase(view.DefaultDatabase)
 	b.session.variables["sql_mode"] = view.SQLMode
 	b.session.refreshSettings()
+	b.session.isViewDefinition = true
 }
+
+// IsViewDefinition implements binder.DefinitionEnvironment.
+func (e *environment) IsViewDefinition() bool { return e.session.isViewDefinition }
 
 func (b definitionBinder) listQueryFields(view *catalog.Object, query *ast.Query) (fields []*wire.Field, err error) {
 	b.useViewSettings(view)
@@ -106,8 +110,7 @@ func formatPortableBody(schema *catalog.Catalog, view *catalog.Object) string {
 
 // formatPortableView returns the CREATE statement of view with the result of formatPortableBody.
 func formatPortableView(schema *catalog.Catalog, view *catalog.Object) string {
-	start := strings.LastIndex(view.SQL, view.Body)
-	return view.SQL[:start] + formatPortableBody(schema, view) + view.SQL[start+len(view.Body):]
+	return view.WithBody(formatPortableBody(schema, view)).SQL
 }
 
 // FindUnsupportedDefinitions calls report for each table of schema whose rows no statement can change, and for each view and

@@ -98,6 +98,8 @@ type Session struct {
 	hasResultSetFailed bool
 	// listed restricts the system tables to the database or table of the running SHOW statement.
 	listed ast.Name
+	// isViewDefinition is set in the session of a definitionBinder for a view.
+	isViewDefinition bool
 }
 
 // NewSession returns a session that must be closed.

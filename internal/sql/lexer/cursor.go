@@ -178,7 +178,10 @@ func (c *Cursor) GetTextSince(start Cursor) string {
 		}
 		gap := c.lexer.text[token.EndOffset():start.Token.Offset]
 		if wasInVersionComment != start.lexer.inVersionComment || HasVersionComment(gap) {
-			gap = " "
+			gapLexer := Lexer{text: gap, mode: c.lexer.mode}
+			if gap = gapLexer.removeVersionComments(); gap == "" && NewCursor(token.Text+start.Token.Text, c.lexer.mode).Token.Text != token.Text {
+				gap = " " // The two tokens would become one.
+			}
 		}
 		text.WriteString(gap)
 	}

@@ -268,6 +268,33 @@ func (l *Lexer) skipSpaceAndComments() bool {
 	return !l.inVersionComment
 }
 
+// removeVersionComments returns the text of l, which is the gap between two tokens, as MySQL keeps it in names and definitions:
+// without the delimiters of executed version comments, and without the other version comments.
+func (l *Lexer) removeVersionComments() string {
+	var kept []byte
+	for l.offset < len(l.text) {
+		start, rest := l.offset, l.text[l.offset:]
+		switch {
+		case strings.HasPrefix(rest, "*/"):
+			if l.offset += len("*/"); (len(kept) == 0 || kept[len(kept)-1] > ' ') && (rest == "*/" || rest[2] > ' ') {
+				kept = append(kept, ' ')
+			}
+			continue
+		case strings.HasPrefix(rest, "/*") && l.skipComment(rest):
+			if strings.HasPrefix(rest, "/*!") {
+				continue
+			}
+		case rest[0] == '#', rest[0] == '-':
+			_, after, _ := strings.Cut(rest, "\n")
+			l.offset = len(l.text) - len(after)
+		default:
+			l.offset++
+		}
+		kept = append(kept, l.text[start:l.offset]...)
+	}
+	return string(kept)
+}
+
 // skipLaterVersionComment skips a comment for a later version, which may contain comments that do not nest.
 func (l *Lexer) skipLaterVersionComment(comment string) bool {
 	isInInnerComment := false

@@ -91,7 +91,7 @@ func (c *cursor) parseSelectItems() []ast.SelectItem {
 		item.Value = c.parseExpression()
 		item.End = c.Previous.EndOffset()
 		if item.HasAlias = c.Accept("as") || c.Token.Kind == lexer.String || c.isAtIdentifier(); !item.HasAlias {
-			item.Name = c.deriveItemName(item.Value, start)
+			item.Name = ReplaceSupplementaryCharacters(c.deriveItemName(item.Value, start))
 		} else if c.Token.Kind == lexer.String {
 			item.Name = c.ExpectKind(lexer.String)
 		} else {
@@ -144,6 +144,20 @@ func (c *cursor) deriveItemName(value ast.Expression, start lexer.Cursor) string
 		}
 	}
 	return c.GetTextSince(start)
+}
+
+// ReplaceSupplementaryCharacters returns name with "?" for each character outside utf8mb3, the character set of MySQL's column names.
+func ReplaceSupplementaryCharacters(name string) string {
+	isSupplementary := func(character rune) bool { return utf8.RuneLen(character) == utf8.UTFMax }
+	if !strings.ContainsFunc(name, isSupplementary) {
+		return name
+	}
+	return strings.Map(func(character rune) rune {
+		if isSupplementary(character) {
+			return '?'
+		}
+		return character
+	}, name)
 }
 
 // TrimItemName returns the name of the result column for the alias or text of a select item.

@@ -130,7 +130,7 @@ func (n *normalizer) listColumnNames(items []namedItem) map[int]string {
 	}
 	names := make(map[int]string, len(items))
 	for _, item := range items {
-		names[item.index] = parser.TrimItemName(n.text[n.getOffset(item.start):n.getOffset(item.end)])
+		names[item.index] = parser.TrimItemName(parser.ReplaceSupplementaryCharacters(n.text[n.getOffset(item.start):n.getOffset(item.end)]))
 	}
 	return names
 }

@@ -27,6 +27,11 @@ func NewTableFunctionsRecord(tableID uint32) logentry.RecordWrite {
 	return record
 }
 
+// NewKeyRecheckRecords returns the records that lower GetTableFunctionsVersion to at most that of release 637b8e9.
+func (s *State) NewKeyRecheckRecords(tableID uint32) []logentry.RecordWrite {
+	return []logentry.RecordWrite{NewFunctionsRecord(min(s.GetFunctionsVersion(), 1)), {Name: NewTableFunctionsRecord(tableID).Name}}
+}
+
 // GetFunctionsVersion returns the version against which all indexes on expressions were last checked.
 func (s *State) GetFunctionsVersion() int { return s.readFunctionsRecord(functionsRecordName) }
 

@@ -1,0 +1,31 @@
+"""A view that release 637b8e9 created keeps its meaning when a table of its subquery gets a column with the name of an outer one.
+
+--control creates the view with this release.
+"""
+import os
+import signal
+
+from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario
+
+
+def scenario() -> None:
+    cluster = Cluster(1, binary=TRANSLOAD if IS_CONTROL else os.environ["TRANSLOAD_637B8E9"])
+    node = cluster.nodes[0]
+    node.query("CREATE DATABASE d", "USE d", "CREATE TABLE parents SELECT 1 AS id", "CREATE TABLE children SELECT 1 AS parent_id",
+               "CREATE VIEW v AS SELECT id FROM parents WHERE EXISTS (SELECT 1 FROM children WHERE parent_id = id)",
+               "CREATE TABLE swapped LIKE children", "INSERT INTO swapped VALUES (1)", "CREATE VIEW replaced AS SELECT 1 AS parent_id",
+               "CREATE VIEW on_swapped AS SELECT id FROM parents NATURAL JOIN swapped",
+               "CREATE VIEW on_replaced AS SELECT id + 0 FROM parents JOIN replaced ON parent_id = id")
+    node.kill(signal.SIGTERM)
+    node.command[0] = TRANSLOAD
+    cluster.start()
+    for view, statements in {
+        "v": ["ALTER TABLE children ADD id INT"],
+        "on_swapped": ["CREATE TABLE wider SELECT 1 AS parent_id, 2 AS id", "RENAME TABLE swapped TO previous, wider TO swapped"],
+        "on_replaced": ["DROP VIEW replaced", "CREATE VIEW replaced AS SELECT 1 AS parent_id, 2 AS id"],
+    }.items():
+        rows = node.query("USE d", *statements, f"TABLE {view}")
+        expect(rows == [(1,)], f"view {view} returns {rows}")
+
+
+run_scenario(scenario)
