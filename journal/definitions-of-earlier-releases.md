@@ -42,3 +42,11 @@ Test: `earlier_mysql57_definition_has_other_collation.py`, with a view, a functi
 An explicit alias with such a character is still accepted, where MySQL returns error 3854.
 
 Test: view_names.txt in internal/sql/engine/testdata, recorded on MySQL 8.4.
+
+## Views that `verify` could not compare
+
+Six views with `NATURAL JOIN` in a union or CTE were inconclusive. The join was not the cause.
+In four, MySQL had named an item of a union `Name_exp_1`, and the comparison dropped only the cluster's alias.
+In two, MySQL's trace had the outer block with a subquery from before its joins were simplified. The comparison now also tries each subquery's final text.
+
+Test: `TestStreamedViewsWithNestedCommaJoinsVerifyAsEqual`.

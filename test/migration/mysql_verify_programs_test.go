@@ -104,9 +104,17 @@ func TestStreamedViewsWithNestedCommaJoinsVerifyAsEqual(t *testing.T) {
 		k.execute("CREATE VIEW derived_table AS SELECT * FROM (SELECT a + 1 FROM t, u) d")
 		if queryValue(t, k.source, "SELECT VERSION() LIKE '5.7%'") == "0" {
 			k.execute("CREATE VIEW common_table AS WITH d AS (SELECT a + 1 FROM t, u) SELECT * FROM d",
-				"CREATE VIEW long_name AS SELECT * FROM (SELECT CONCAT(a, 'the name of this expression is longer than 64 characters') FROM t, u) d")
+				"CREATE VIEW long_name AS SELECT * FROM (SELECT CONCAT(a, 'the name of this expression is longer than 64 characters') FROM t, u) d",
+				"CREATE VIEW system_table AS SELECT schema_name, a FROM information_schema.schemata, t")
 		}
 		k.RunCLI("migrate", "verify")
 		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		if queryValue(t, k.source, "SELECT VERSION() LIKE '5.7%'") == "0" {
+			const subquery, longName = "(SELECT COUNT(*) FROM u NATURAL JOIN u AS v)", "CONCAT(a, 'the name of this expression is longer than 64 characters')"
+			clustertest.Execute(t, k.connect(k.Leader()), "CREATE VIEW natural_union AS SELECT "+subquery+" FROM t, u UNION SELECT 1",
+				"CREATE VIEW natural_common_table AS WITH d AS (SELECT "+subquery+" FROM t, u) SELECT * FROM d",
+				"CREATE VIEW long_union AS SELECT "+longName+" FROM t, u UNION SELECT "+longName+" FROM t")
+			k.RunCLI("migrate", "verify")
+		}
 	})
 }

@@ -172,7 +172,8 @@ func (c *objectComparison) addQuery(ctx context.Context, conn *source.Conn, onSo
 	if len(sourceBlocks) == 0 || len(clusterBlocks) == 0 {
 		c.addPart("query", false, false)
 		return nil
-	} else if areQueriesEqual(sourceTokens, clusterTokens) {
+	} else if areQueriesEqual(sourceTokens, clusterTokens) ||
+		areQueriesEqual(listQueryTokens(inlineFinalBlocks(sourceBlocks), view), listQueryTokens(inlineFinalBlocks(clusterBlocks), view)) {
 		return nil
 	}
 	hasOtherTerms := !slices.Equal(listInvariantTokens(sourceTokens, hasExists), listInvariantTokens(clusterTokens, hasExists))

@@ -111,9 +111,45 @@ func listQueryTokens(blocks []string, view *catalog.Object) (kept []textToken) {
 	return kept
 }
 
-var nonWordPattern = regexp.MustCompile(`[^\pL\w$]`)
+// inlineFinalBlocks returns blocks with each parenthesized block replaced by its own final text. MySQL may trace a block
+// for the last time before it simplifies the joins of its subqueries.
+func inlineFinalBlocks(blocks []string) []string {
+	inlined := make([]string, len(blocks))
+	for index, block := range blocks {
+		var edits []lexer.Edit
+		for cursor := lexer.NewCursor(block, lexer.Mode{ANSIQuotes: true}); cursor.Token.Kind != lexer.End; cursor.Advance() {
+			if !cursor.Previous.Is("(") || !cursor.Token.Is("select") {
+				continue
+			}
+			start := cursor.Previous.EndOffset()
+			label := block[start:cursor.Token.Offset]
+			// A subquery is traced before the block that contains it.
+			nestedIndex := slices.IndexFunc(inlined[:index], func(nested string) bool { return label != "" && strings.HasPrefix(nested, label) })
+			if end, isSingle := findBlockEnd(cursor); isSingle && nestedIndex >= 0 {
+				edits, cursor = append(edits, lexer.Edit{Start: start, End: end.Token.Offset, Text: inlined[nestedIndex]}), end
+			}
+		}
+		inlined[index] = lexer.ApplyEdits(block, edits)
+	}
+	return inlined
+}
 
-// removeExpressionAliases omits the aliases of subqueries that look like expressions. The cluster adds those when it qualifies names.
+// findBlockEnd returns the parenthesis that closes the query block at cursor. isSingle is false if a set operator comes first.
+func findBlockEnd(cursor lexer.Cursor) (end lexer.Cursor, isSingle bool) {
+	for depth := 0; cursor.Token.Kind != lexer.End && (depth > 0 || !cursor.IsAt(")", "union", "except", "intersect")); cursor.Advance() {
+		if cursor.IsAt("(") {
+			depth++
+		} else if cursor.IsAt(")") {
+			depth--
+		}
+	}
+	return cursor, cursor.IsAt(")")
+}
+
+var expressionAliasPattern = regexp.MustCompile(`[^\pL\w$]|^name_exp_`)
+
+// removeExpressionAliases omits the aliases of subqueries that look like expressions, which the cluster adds when it qualifies names,
+// and those that MySQL generates for a view.
 func removeExpressionAliases(tokens []textToken, isSubquery bool) (kept []textToken) {
 	depth := 0
 	for index, token := range tokens {
@@ -122,7 +158,7 @@ func removeExpressionAliases(tokens []textToken, isSubquery bool) (kept []textTo
 			depth++
 		case token.is(")"):
 			depth--
-		case (isSubquery || depth > 0) && index > 0 && tokens[index-1].is("as") && token.kind == lexer.QuotedIdentifier && nonWordPattern.MatchString(token.text):
+		case (isSubquery || depth > 0) && index > 0 && tokens[index-1].is("as") && token.kind == lexer.QuotedIdentifier && expressionAliasPattern.MatchString(token.text):
 			kept = kept[:len(kept)-1]
 			continue
 		}
