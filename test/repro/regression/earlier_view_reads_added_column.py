@@ -15,12 +15,14 @@ def scenario() -> None:
                "CREATE VIEW v AS SELECT id FROM parents WHERE EXISTS (SELECT 1 FROM children WHERE parent_id = id)",
                "CREATE TABLE swapped LIKE children", "INSERT INTO swapped VALUES (1)", "CREATE VIEW replaced AS SELECT 1 AS parent_id",
                "CREATE VIEW on_swapped AS SELECT id FROM parents NATURAL JOIN swapped",
+               "CREATE VIEW expanded AS SELECT * FROM (SELECT CHAR_LENGTH('😀') FROM parents) AS derived",
                "CREATE VIEW on_replaced AS SELECT id + 0 FROM parents JOIN replaced ON parent_id = id")
     node.kill(signal.SIGTERM)
     node.command[0] = TRANSLOAD
     cluster.start()
     for view, statements in {
         "v": ["ALTER TABLE children ADD id INT"],
+        "expanded": [],  # This release gives the derived column another name.
         "on_swapped": ["CREATE TABLE wider SELECT 1 AS parent_id, 2 AS id", "RENAME TABLE swapped TO previous, wider TO swapped"],
         "on_replaced": ["DROP VIEW replaced", "CREATE VIEW replaced AS SELECT 1 AS parent_id, 2 AS id"],
     }.items():
