@@ -51,6 +51,7 @@ func (f *serverFlags) register(command *cobra.Command, version string) {
 	flags.StringVar(&config.SlowQueryLogPath, "slow-query-log", "", "`file` to which to append slow statements in MySQL's format")
 	flags.StringVar(&config.Consensus.WatermarkDirectory, "witness-dir", "", "memory-backed `directory` outside --data-dir that tells a restart from an old disk (default: under /dev/shm)")
 	flags.BoolVar(&config.Consensus.TrustDisk, "trust-disk", false, "vote within 45 s, without evidence that --data-dir is not an old copy; if it is one, writes can be lost")
+	flags.BoolVar(&config.Consensus.HasNoEarlierCopy, "no-earlier-copy", false, "declare that no previous machine has a copy of --data-dir, if --trust-disk asks for that")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	flags.TextVar(&f.logLevel, "log-level", slog.LevelInfo, "`level`: debug, info, warn or error")
 	flags.StringVar(&f.pidPath, "pid-file", "", "`file` in which to record the process id")

@@ -225,15 +225,20 @@ func (n *testNode) elapseTime(duration time.Duration) {
 func (n *testNode) startWithTrust() {
 	n.config.TrustDisk = true
 	defer func() { n.config.TrustDisk = false }()
+	n.elapseTrustDelay()
+	n.cluster.startNodes(n)
+}
+
+// elapseTrustDelay simulates a start that lasts until the witnesses of earlier copies have expired.
+func (n *testNode) elapseTrustDelay() {
 	config, machine, err := n.openMachine()
 	require.NoError(n.cluster.t, err)
 	opened, err := openStore(config, machine)
 	require.NoError(n.cluster.t, err)
 	require.NoError(n.cluster.t, errors.Join(opened.checkWatermark(), opened.closeStore()))
 	if !opened.isCurrent {
-		n.elapseTime(max(0, time.Until(opened.trustTime)))
+		n.elapseTime(max(0, time.Until(opened.earlierCopyExpiryTime)))
 	}
-	n.cluster.startNodes(n)
 }
 
 // replaceMachine gives a stopped node new directories outside its disk. The returned function restores the previous ones.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
@@ -125,6 +126,10 @@ func (n *Node) verifyDisk() (*entryID, error) {
 		}
 		if err == nil && n.mayHaveUnknownVoters(result) {
 			err = errors.New("the operator, or a connection from a voter that was added later")
+		}
+		// The directory on the machine that ran the restore or recovery needs no peer while its witness is valid.
+		if err == nil && n.identity.Configuration.IsOnlyVoter(n.identity.ID) && n.mayHaveRemotePeers() && time.Now().Before(n.earlierCopyExpiryTime) {
+			err = fmt.Errorf("any earlier copy's witness to expire at %s", n.earlierCopyExpiryTime.Format(time.TimeOnly))
 		}
 		if err != nil && polled.hasLeader {
 			if barrier, barrierErr := n.requestBarrier(polled.leader); barrierErr == nil {

@@ -95,7 +95,10 @@ func ForceNewCluster(config Config, machine StateMachine) (_ Recovery, err error
 			return Recovery{}, err
 		}
 	}
-	opened.identity = identity{ID: self.ID, PeerAddress: self.PeerAddress, Configuration: configuration, IsRestoreUnchecked: opened.identity.Configuration == nil}
+	opened.identity = identity{
+		ID: self.ID, PeerAddress: self.PeerAddress, Configuration: configuration,
+		HasExpiringWatermark: true, IsRestoreUnchecked: opened.identity.Configuration == nil,
+	}
 	if err := opened.beginIncarnation(0); err != nil {
 		return Recovery{}, err
 	}

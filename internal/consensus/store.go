@@ -42,6 +42,9 @@ type identity struct {
 	Incarnation uint64 `json:"incarnation,omitempty"`
 	// CountsIncarnations is false for a directory from a release that started copies without raising Incarnation.
 	CountsIncarnations bool `json:"counts_incarnations,omitempty"`
+	// HasExpiringWatermark is false if the member may last have run on another machine with a release whose witness never expires.
+	// Such a release drops the field at each start.
+	HasExpiringWatermark bool `json:"has_expiring_witness,omitempty"`
 	// HasLedUnverified is true once the node has run as the only voter, with no witness and no peer to show that its directory was current.
 	HasLedUnverified bool `json:"has_led_unverified,omitempty"`
 	// HasLostEntries forbids any further use of ID.
@@ -72,6 +75,8 @@ type store struct {
 	// identity.ID ever acknowledged. Only then is the witness active.
 	isCurrent bool
 	watermark *witness.Watermark
+	// earlierCopyExpiryTime is when the witness of any copy on a previous machine has expired.
+	earlierCopyExpiryTime time.Time
 	// trustTime is when Config.TrustDisk takes effect. It is zero without that setting, and once the log is current.
 	trustTime time.Time
 }
@@ -204,7 +209,7 @@ func checkSameCluster(own, applied *membership.Configuration) error {
 // An id that was read from disk may have been used, by a newer copy of it.
 func (s *store) prepareEmpty() error {
 	if s.isNew || s.identity.PeerAddress != s.settings.PeerAddress {
-		s.identity, s.isCurrent = identity{ID: newMemberID(), PeerAddress: s.settings.PeerAddress, CountsIncarnations: true}, true
+		s.identity, s.isCurrent = identity{ID: newMemberID(), PeerAddress: s.settings.PeerAddress, CountsIncarnations: true, HasExpiringWatermark: true}, true
 	}
 	s.identity.WatermarkToken = rand.Uint64()
 	return s.writeIdentity()

@@ -21,9 +21,16 @@ func (s *store) mayHaveRemotePeers() bool {
 	return s.settings.PeerAddress != "" && !s.settings.IsSingleMachine
 }
 
+// mayHavePermanentWatermark reports whether an earlier copy of the directory could still vote after trustDelay.
+func (s *store) mayHavePermanentWatermark() bool {
+	return s.mayHaveRemotePeers() && !s.identity.HasExpiringWatermark && !s.settings.HasNoEarlierCopy
+}
+
 func (s *store) checkWatermark() error {
 	s.watermark = witness.New(s.settings.WatermarkDirectory, s.identity.Configuration.ClusterID, s.identity.ID)
 	verdict, idleDuration := s.watermark.Check(s.identity.WatermarkToken, s.log.State().Sequence)
+	s.earlierCopyExpiryTime = time.Now().Add(trustDelay - idleDuration)
+	s.identity.HasExpiringWatermark = s.identity.HasExpiringWatermark || verdict == witness.Current
 	switch {
 	case verdict == witness.Current && (idleDuration < watermarkLifetime || !s.mayHaveRemotePeers()):
 		s.isCurrent = !s.identity.HasLostEntries
@@ -32,9 +39,9 @@ func (s *store) checkWatermark() error {
 		s.settings.Logger.Warn("the data directory lacks entries that this member acknowledged")
 		s.identity.HasLostEntries = true
 		s.adoptExternalMembership()
-	case s.settings.TrustDisk && !s.identity.HasLostEntries:
+	case s.settings.TrustDisk && !s.identity.HasLostEntries && !s.mayHavePermanentWatermark():
 		s.settings.Logger.Warn("trusting the data directory without evidence that it is current; do not keep this override for later starts")
-		s.trustTime = time.Now().Add(trustDelay - idleDuration)
+		s.trustTime = s.earlierCopyExpiryTime
 		s.isCurrent = s.isTrusted() || !s.mayHaveRemotePeers()
 	default:
 		s.adoptExternalMembership()
@@ -50,10 +57,23 @@ func (s *store) isTrusted() bool { return !s.trustTime.IsZero() && time.Now().Af
 
 // formatOverrideHint names the operator's option for a node that cannot prove that its disk is current.
 func (s *store) formatOverrideHint() string {
+	if s.mayHavePermanentWatermark() {
+		return "an earlier release last used this data directory, and its copy on a previous machine could still vote; " +
+			"if this one is certainly the newest, delete any such copy and start the node once with --trust-disk --no-earlier-copy"
+	}
 	if s.trustTime.IsZero() {
 		return "if this data directory is certainly the newest copy, start the node once with --trust-disk"
 	}
 	return "--trust-disk takes effect at " + s.trustTime.Format(time.TimeOnly) + ", when any earlier copy's witness has expired"
+}
+
+// markWatermarkExpiring records that the member takes part in Raft with this release. No replica may be running.
+func (s *store) markWatermarkExpiring() error {
+	if s.identity.HasExpiringWatermark {
+		return nil
+	}
+	s.identity.HasExpiringWatermark = true
+	return s.writeIdentity()
 }
 
 // activateWatermark declares the log current.

@@ -69,7 +69,7 @@ func TestFirstStartOfARestoredNodeNeedsNoOverride(t *testing.T) {
 	}{
 		"alone at once":                      {func(*testNode) {}, 1},
 		"after an hour, with a majority":     {func(node *testNode) { node.elapseTime(time.Hour) }, 2},
-		"without a witness, with a majority": {(*testNode).removeWatermark, 2},
+		"without a witness, with a majority": {func(node *testNode) { node.removeWatermark(); node.elapseTrustDelay() }, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newTestCluster(t, 3)
@@ -113,10 +113,14 @@ func TestRestoredDirectoryThatMovedBeforeItsFirstStartWaitsInAPartition(t *testi
 	restored.restoreEmptyMachine()
 	oldDisk, restoreMachine := restored.copyDisk(), restored.replaceMachine()
 	cluster.startNodes(cluster.nodes...)
+	restored.waitForReason("any earlier copy's witness to expire")
+	cluster.requireNoLeader()
+	restored.kill()
+	restored.elapseTrustDelay()
+	cluster.startNodes(restored)
 	cluster.writeValues(2, 0)
 	cluster.waitUntilWhole()
 	restored.kill()
-	restored.elapseTime(watermarkLifetime)
 	restored.disk = oldDisk
 	restoreMachine()
 	cluster.requireWaitInPartition(restored, "old copy")

@@ -10,6 +10,9 @@ import (
 func (n *Node) superviseReplicas() error {
 	for n.ctx.Err() == nil {
 		voteFloor, err := n.prepareReplica()
+		if err == nil {
+			err = n.markWatermarkExpiring()
+		}
 		var ended *replica
 		if err == nil {
 			n.setWaitingFor("")
