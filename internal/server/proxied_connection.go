@@ -182,7 +182,8 @@ func (c *proxiedConnection) RunInternalCommand(ctx context.Context, payload []by
 	return err
 }
 
-func (c *proxiedConnection) SetRowCounts(counts proxy.RowCounts) {
+func (c *proxiedConnection) ResetDiagnostics(counts proxy.RowCounts) {
+	c.session.engine.ClearWarnings()
 	counters := c.session.engine.Counters()
 	counters.RowCount, counters.FoundRows = counts.RowCount, counts.FoundRows
 	c.session.engine.SetCounters(counters)

@@ -23,7 +23,8 @@ type Connection interface {
 	RunCommand(ctx context.Context, payload []byte, output *wire.Writer) error
 	// RunInternalCommand is RunCommand, except that it keeps the session's RowCounts and warnings.
 	RunInternalCommand(ctx context.Context, payload []byte, output *wire.Writer) error
-	SetRowCounts(counts RowCounts)
+	// ResetDiagnostics sets the session's RowCounts, and clears its warnings.
+	ResetDiagnostics(counts RowCounts)
 	// SetLastStatementID makes the next COM_STMT_PREPARE assign the ID after id.
 	SetLastStatementID(id uint32)
 	GetStatusFlags() uint16

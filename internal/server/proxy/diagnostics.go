@@ -10,7 +10,10 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-const pinReasonRowCounts = "a ROW_COUNT() or FOUND_ROWS() that the source cannot take over"
+const (
+	pinReasonRowCounts = "a ROW_COUNT() or FOUND_ROWS() that the source cannot take over"
+	pinReasonWarnings  = "unread warnings of its previous statement"
+)
 
 // RowCounts are ROW_COUNT() and FOUND_ROWS().
 type RowCounts struct{ RowCount, FoundRows int64 }
@@ -26,6 +29,19 @@ func readRowCounts(ctx context.Context, origin backend) (counts RowCounts, err e
 }
 
 func isRowCountFunction(name lexer.Token) bool { return name.Is("ROW_COUNT") || name.Is("FOUND_ROWS") }
+
+func isWarningVariable(name lexer.Token) bool {
+	return name.Is("WARNING_COUNT") || name.Is("ERROR_COUNT")
+}
+
+// isAtWarningVariable takes a cursor that is behind the first "@".
+func isAtWarningVariable(cursor lexer.Cursor) bool {
+	if !cursor.Accept("@") {
+		return false
+	}
+	_ = cursor.Accept("SESSION", ".") || cursor.Accept("LOCAL", ".")
+	return isWarningVariable(cursor.Token)
+}
 
 // isDiagnosticsQuery reports whether the text is one statement that reads the diagnostics of the previous one, and no data.
 func isDiagnosticsQuery(cursor lexer.Cursor) (readsDiagnostics bool) {
@@ -49,7 +65,7 @@ func isDiagnosticsQuery(cursor lexer.Cursor) (readsDiagnostics bool) {
 			isQualified := cursor.Previous.Is(".")
 			switch token := cursor.Advance(); {
 			case !cursor.Token.Is("(") || token.Kind == lexer.Symbol:
-				readsDiagnostics = readsDiagnostics || token.Is("WARNING_COUNT") || token.Is("ERROR_COUNT")
+				readsDiagnostics = readsDiagnostics || isWarningVariable(token)
 			case isRowCountFunction(token) && !isQualified:
 				readsDiagnostics = true
 			case isQualified || !token.Is("CAST") && !builtin.IsFunction(strings.ToLower(token.Text)):

@@ -52,7 +52,9 @@ type effects struct {
 	readsDiagnostics bool
 	// readsRowCount and readsFoundRows stand for calls that report on an earlier command, and hasSelect for a statement that replaces the latter.
 	readsRowCount, readsFoundRows, hasSelect bool
-	isKill, isAdmin                          bool
+	// readsWarnings says that the first statement reads the warnings of an earlier command, or their count.
+	readsWarnings   bool
+	isKill, isAdmin bool
 	// mayReadUngated requires CheckClusterRead. needsConfirmedRoute is for statements that can have effects or send results before that.
 	mayReadUngated, needsConfirmedRoute bool
 	control                             transactionControl
@@ -65,6 +67,7 @@ func analyzeText(text string, mode lexer.Mode) (found effects) {
 	found.text = text
 	cursor := lexer.NewCursor(text, mode)
 	found.isKill, found.isAdmin, found.readsDiagnostics = cursor.Token.Is("KILL"), cursor.Token.Is("TRANSLOAD"), isDiagnosticsQuery(cursor)
+	found.readsWarnings = cursor.Token.Is("GET") || cursor.Token.Is("SHOW") && slices.ContainsFunc([]string{"WARNINGS", "ERRORS", "COUNT"}, cursor.Peek().Is)
 	found.control, found.isShadowValidated = classifyControl(cursor), true
 	for isFirst := true; cursor.Token.Kind != lexer.End; isFirst = false {
 		if !isFirst {
@@ -172,6 +175,8 @@ func (e *effects) analyzeToken(cursor *lexer.Cursor, isSet bool) {
 		e.expressionLevels >>= 1
 	case token.Is("SELECT"):
 		e.expressionLevels &^= 1
+	case token.Is("@") && isAtWarningVariable(*cursor):
+		e.readsWarnings = e.readsWarnings || !e.hasSeveralStatements
 	case token.Kind != lexer.Word:
 	case next.Text == "(" && token.Is("GET_LOCK"):
 		e.namedLockDelta++

@@ -76,3 +76,13 @@ func TestRenamedTemporaryTableIsLeftToTheInventory(t *testing.T) {
 	}
 	assert.Empty(t, state.findPinReason(true))
 }
+
+func TestReadsOfEarlierWarningsAreRecognized(t *testing.T) {
+	for text, expected := range map[string]bool{
+		"SHOW WARNINGS": true, "show count(*) errors": true, "GET DIAGNOSTICS @n = NUMBER": true, "SELECT @@warning_count FROM t": true,
+		"SET @n = @@SESSION.error_count": true, "SHOW WARNINGS; DO 1": true,
+		"UPDATE t SET t.error_count = @warning_count": false, "DO 1 / 0; SELECT @@warning_count": false, "SHOW TABLES": false,
+	} {
+		assert.Equal(t, expected, analyzeText(text, lexer.Mode{}).readsWarnings, text)
+	}
+}

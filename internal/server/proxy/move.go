@@ -189,6 +189,7 @@ func (s *Session) exportState() error {
 	ctx, cancel := context.WithTimeout(s.ctx, moveTimeout)
 	defer cancel()
 	if s.side == Source {
+		s.tracked.hasLostWarnings = s.tracked.hasLostWarnings || s.source.hasWarnings
 		if s.exportedCounts, err = readRowCounts(ctx, s.source); err != nil {
 			return err
 		}
@@ -274,9 +275,10 @@ func (s *Session) moveTo(destination Side) error {
 	if s.side, s.exported = destination, nil; destination == Source {
 		s.source.lastCommandTime = time.Now()
 	} else {
-		s.connection.SetRowCounts(s.exportedCounts)
+		s.connection.ResetDiagnostics(s.exportedCounts)
 	}
 	s.tracked.hasLostRowCount, s.tracked.hasLostFoundRows = destination == Source, destination == Source
+	s.tracked.hasLostWarnings = s.tracked.hasLostWarnings || destination == Source
 	s.tracked.mayHaveLostSavepoint = s.tracked.mayHaveEarlySavepoint
 	if s.prepareDiagnosticsQueries(ctx); s.failure != nil {
 		return s.failure

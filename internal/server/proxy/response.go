@@ -46,6 +46,8 @@ type responseReader struct {
 	status uint16
 	// hasZeroRowCount is true if the last response has left ROW_COUNT() at 0.
 	hasZeroRowCount bool
+	// hasWarnings is true after a response with warnings or an error. The reader's user resets it.
+	hasWarnings bool
 	// hasOutputParameters is true after a result set of OUT values. An OK packet follows it, although its last EOF packet may not say so.
 	hasOutputParameters bool
 	// changedVariables has the system variables that the server has reported, with their values.
@@ -177,21 +179,23 @@ func (r *responseReader) consumeCompletion(payload []byte) []byte {
 	decoder := wire.NewDecoder(payload[1:])
 	isShort := payload[0] == mysql.EOF_HEADER && !r.capabilities.Has(mysql.CLIENT_DEPRECATE_EOF)
 	if isShort {
-		decoder.ReadUint(2) // warning count
+		r.readWarningCount(&decoder)
 	} else {
 		r.hasZeroRowCount = decoder.ReadLength() == 0 && payload[0] == mysql.OK_HEADER
 		decoder.ReadLength() // last insert ID
 	}
 	tail := decoder.ReadRemaining()
 	decoder = wire.NewDecoder(tail)
-	if r.status = uint16(decoder.ReadUint(2)); r.status&statusStateChanged == 0 {
+	if r.status = uint16(decoder.ReadUint(2)); !isShort {
+		r.readWarningCount(&decoder)
+	}
+	if r.status&statusStateChanged == 0 {
 		return payload
 	}
 	binary.LittleEndian.PutUint16(tail, r.status&^statusStateChanged)
 	if isShort {
 		return payload
 	}
-	decoder.ReadUint(2) // warning count
 	info, changes := decoder.ReadString(), decoder.ReadRemaining()
 	if relayed := r.recordChanges(changes); r.relaysChanges && len(relayed) > 0 {
 		binary.LittleEndian.PutUint16(tail, r.status)
@@ -201,6 +205,10 @@ func (r *responseReader) consumeCompletion(payload []byte) []byte {
 		return payload[:len(payload)-len(changes)-1]
 	}
 	return payload[:len(payload)-len(changes)]
+}
+
+func (r *responseReader) readWarningCount(decoder *wire.Decoder) {
+	r.hasWarnings = decoder.ReadUint(2) > 0 || r.hasWarnings
 }
 
 // recordChanges returns the kinds of change that the cluster reports too.

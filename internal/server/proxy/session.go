@@ -282,6 +282,9 @@ func (s *Session) beginCommand(ctx context.Context, found *effects) error {
 	if found.readsRowCount && s.tracked.hasLostRowCount || found.readsFoundRows && s.tracked.hasLostFoundRows {
 		return s.failMove(s.side, newPinReasonError(pinReasonRowCounts))
 	}
+	if found.readsWarnings && s.tracked.hasLostWarnings {
+		return s.failMove(s.side, newPinReasonError(pinReasonWarnings))
+	}
 	// On the source, the saveParsingSettings of a later EXECUTE would replace the ROW_COUNT() of this command.
 	protectsRowCount := s.tracked.hasNamedStatements && s.side == Source && (found.writesRows || found.hasSelect) && !found.readsRowCount && !found.readsDiagnostics
 	// Directly before EXECUTE it runs only if ROW_COUNT() is 0. Otherwise applySourceReports detects that the settings are lost.
@@ -325,6 +328,7 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 		s.relayed = nil
 	} else {
 		s.source.nextTransaction, s.source.hasChangedParsing = unchanged, false // The proxy's own commands set them too.
+		s.source.hasWarnings = s.source.hasWarnings && (found.text == "" || found.readsWarnings)
 		s.source.relayedTracking = s.tracked.transactionTracking
 		delete(s.source.changedVariables, wire.TransactionTrackingVariable)
 		err = s.runOnSource(ctx, payload, s.relayPacket)
@@ -343,7 +347,7 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 	isOpen := s.hasOpenTransaction()
 	s.tracked.hasNextTransaction = s.tracked.hasNextTransaction && !isOpen
 	s.tracked.hasEarlySavepoint = s.tracked.hasEarlySavepoint && !isOpen && s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT == 0
-	s.tracked.hasLostRowCount = false
+	s.tracked.hasLostRowCount, s.tracked.hasLostWarnings = false, s.tracked.hasLostWarnings && found.text == ""
 	if s.tracked.mayHaveLostSavepoint && found.namesSavepoint && !found.hasSeveralStatements && sqlerror.HasNumber(err, sqlerror.RoutineDoesNotExist) {
 		return s.failMove(s.side, errors.New("it may have had a savepoint that a procedure has set"))
 	}
@@ -381,6 +385,7 @@ func (s *Session) runOnSource(ctx context.Context, payload []byte, visit packetV
 		(<-interrupted)() // The KILL must not reach the next statement.
 	}
 	if err != nil && !errors.Is(err, ErrSourceLost) {
+		source.hasWarnings = true
 		// An error packet does not say whether a transaction is open. A broken connection shows in the next command.
 		_ = source.exchange(s.ctx, []byte{mysql.COM_PING}, discardPacket)
 		if !source.isTransload {

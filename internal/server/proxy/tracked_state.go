@@ -40,6 +40,8 @@ type trackedState struct {
 	mayHaveDroppedTables bool
 	// hasLostRowCount and hasLostFoundRows say that a move to the source has replaced those values.
 	hasLostRowCount, hasLostFoundRows bool
+	// hasLostWarnings says that the next statement would not see the warnings of the previous one.
+	hasLostWarnings bool
 	// namedLockCount is an upper bound, because GET_LOCK can time out.
 	namedLockCount int
 	// acquisitionTime is when the session last took a named lock or created a temporary table.

@@ -120,7 +120,7 @@ func (h writeHost) FireTrigger(ctx *expression.Context, trigger *catalog.Object,
 
 func (h writeHost) HasWarnings() bool { return h.session.diagnostics.Count > 0 }
 
-func (h writeHost) ClearWarnings() { h.session.clearWarnings() }
+func (h writeHost) ClearWarnings() { h.session.ClearWarnings() }
 
 // NewEvaluator returns the evaluator of generated columns, expression defaults and checks for schema changes.
 func (e *Engine) NewEvaluator() schemachange.Evaluator { return evaluator{e} }

@@ -35,7 +35,8 @@ func (s *Session) addCondition(added program.Condition) {
 // WarningCount returns the number of warnings of the last statement.
 func (s *Session) WarningCount() uint16 { return uint16(min(s.diagnostics.Count, math.MaxUint16)) }
 
-func (s *Session) clearWarnings() {
+// ClearWarnings discards the warnings of the last statement.
+func (s *Session) ClearWarnings() {
 	if s.diagnostics.Count > 0 {
 		s.diagnostics = program.Diagnostics{}
 		s.stateVersion++

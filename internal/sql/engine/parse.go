@@ -60,7 +60,7 @@ func (s *Session) Prepare(text string) (*Statement, error) {
 }
 
 func (s *Session) reportParseError(err error) error {
-	s.clearWarnings()
+	s.ClearWarnings()
 	return s.reportError(context.Background(), err)
 }
 

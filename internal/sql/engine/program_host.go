@@ -77,7 +77,7 @@ func (h *programHost) Diagnostics() *program.Diagnostics { return &h.session.dia
 
 func (h *programHost) AddCondition(added program.Condition) { h.session.addCondition(added) }
 
-func (h *programHost) ClearWarnings() { h.session.clearWarnings() }
+func (h *programHost) ClearWarnings() { h.session.ClearWarnings() }
 
 func (h *programHost) RecordFailure() { h.session.counters.RowCount = -1 }
 

@@ -199,7 +199,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 		}
 	}
 	if !program.ReadsDiagnostics(statement.command) {
-		s.clearWarnings()
+		s.ClearWarnings()
 	}
 	s.variableTypes.triggerTypes = nil
 	sqlContext := s.NewContext(ctx)
