@@ -70,8 +70,10 @@ func newBenchmark(s settings) (*benchmark, error) {
 		return nil, fmt.Errorf("--binaries, --peers and --running name no system")
 	}
 	b.results.subject = b.systems[0].name
-	var err error
-	b.root, err = os.MkdirTemp(s.directory, "transload-bench-")
+	parent, err := filepath.Abs(s.directory)
+	if err == nil {
+		b.root, err = os.MkdirTemp(parent, "transload-bench-")
+	}
 	return b, err
 }
 

@@ -17,9 +17,12 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/transload/transload/internal/testenv/workload"
 )
 
 type settings struct {
+	trafficSettings
 	measures, schemas, peers, distributions []string
 	// binaries are LABEL=PATH; the first is the one that the ratios are about.
 	binaries      []string
@@ -80,6 +83,13 @@ var measures = []measure{
 	{"read-write-spread", setupClientTargets, newClientMeasure("oltp_read_write", allNodes)},
 	{"writes-beside-scans", setupClientTargets, measureWritesBesideScans},
 	{"insert", setupClientTargets, newClientMeasure("oltp_insert", writerNode)},
+	newWorkloadMeasure("tpcc", tpccDatabase, newTPCCWorkload),
+	newWorkloadMeasure("orders", ordersDatabase, newOrdersWorkload),
+	newWorkloadMeasure("hot-row", hotRowDatabase, newHotRowWorkload),
+	newWorkloadMeasure("templates", queryDatabase, new(mixedTemplateWorkload).bind),
+	newWorkloadMeasure("uniform-reads", sysbenchDatabase, sysbenchWorkload{script: "oltp_point_select", distribution: "uniform"}.bind),
+	newWorkloadMeasure("skewed-read-write", sysbenchDatabase, sysbenchWorkload{script: "oltp_read_write", distribution: "pareto"}.bind),
+	newWorkloadMeasure("sustained", workload.Database, newSustainedWorkload),
 	{"proxy", setupOwn, measureProxy},
 	{"freight", setupOwn, measureFreight},
 	{"queries", setupOwn, measureQueries},
@@ -91,7 +101,6 @@ var measures = []measure{
 	{"many-tables", setupOwn, manyTablesCase.measure},
 	{"large-commit", setupOwn, largeCommitCase.measure},
 	{"partitions", setupOwn, partitionsCase.measure},
-	{"templates", setupOwn, templateWorkloads[:1].measure},
 	{"template-kinds", setupOwn, templateWorkloads[1:].measure},
 }
 
@@ -130,6 +139,7 @@ func parseSettings() (settings, error) {
 	pflag.DurationVar(&s.runTimeout, "run-timeout", 20*time.Minute, "time after which a run fails")
 	pflag.StringVar(&s.bufferPoolSize, "buffer-pool", "4G", "innodb_buffer_pool_size of each MySQL server")
 	pflag.StringVar(&s.redoLogCapacity, "redo-log", "2G", "innodb_redo_log_capacity of each MySQL server")
+	s.registerFlags()
 	pflag.Parse()
 	for _, name := range s.measures {
 		if !slices.Contains(names, name) {

@@ -71,10 +71,6 @@ func (b *benchmark) verifyClientTarget(ctx context.Context, c clientTargets, nam
 	return nil
 }
 
-func (b *benchmark) formatTimeOption() string {
-	return fmt.Sprintf("--time=%d", max(1, int(b.duration.Seconds())))
-}
-
 // placement says which nodes the clients use. Its value is the suffix of the metric's name.
 type placement string
 
@@ -99,7 +95,7 @@ func newClientMeasure(script string, nodes placement) func(context.Context, *ben
 				if nodes == allNodes {
 					endpoints = readers
 				}
-				report, err := b.runSysbench(ctx, endpoints, script, distribution, b.threadCount, b.formatTimeOption())
+				report, err := b.runSysbench(ctx, endpoints, script, distribution, b.threadCount, formatTimeOption(b.duration))
 				if err != nil {
 					return err
 				}
@@ -135,14 +131,14 @@ func measureLatency(ctx context.Context, b *benchmark) error {
 		if err != nil {
 			return err
 		}
-		var writes, reads sysbenchReport
+		var writes, reads trafficReport
 		group, groupContext := errgroup.WithContext(ctx)
 		group.Go(func() (err error) {
-			reads, err = b.runSysbench(groupContext, readers, "oltp_point_select", "uniform", readerCount, readRate, b.formatTimeOption())
+			reads, err = b.runSysbench(groupContext, readers, "oltp_point_select", "uniform", readerCount, readRate, formatTimeOption(b.duration))
 			return err
 		})
 		group.Go(func() (err error) {
-			writes, err = b.runSysbench(groupContext, writer, "oltp_update_non_index", "uniform", writerCount, writeRate, b.formatTimeOption())
+			writes, err = b.runSysbench(groupContext, writer, "oltp_update_non_index", "uniform", writerCount, writeRate, formatTimeOption(b.duration))
 			return err
 		})
 		if err := group.Wait(); err != nil {

@@ -2,16 +2,12 @@ package main
 
 import (
 	"context"
-	"database/sql"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/tabledigest"
@@ -64,9 +60,9 @@ func (workloads templateWorkloadList) measure(ctx context.Context, b *benchmark)
 			if err != nil {
 				return err
 			}
-			rate, err := b.runTemplates(ctx, endpoints[0], workload, responses)
+			report, err := b.runTemplates(ctx, endpoints[0], workload, responses, b.duration)
 			if err == nil {
-				b.results.add(metric{fmt.Sprintf("%s, %d connections", workload.name, workload.connectionCount), "statements/s", true}, s.name, rate)
+				b.results.add(metric{fmt.Sprintf("%s, %d connections", workload.name, workload.connectionCount), "statements/s", true}, s.name, report.transactionsPerSecond)
 			}
 			return err
 		})
@@ -74,42 +70,46 @@ func (workloads templateWorkloadList) measure(ctx context.Context, b *benchmark)
 	return err
 }
 
-// runTemplates returns the statements per second. Each connection sends its own fixed sequence, and checks or extends its answers.
-func (b *benchmark) runTemplates(ctx context.Context, endpoint sqlclient.Endpoint, workload templateWorkload, responses [][]tabledigest.Digest) (float64, error) {
-	pool := endpoint.Open(queryDatabase)
-	defer pool.Close()
-	var connections []*sql.Conn
-	for range workload.connectionCount {
-		connection, err := pool.Conn(ctx)
+// runTemplates has each connection send its own fixed sequence, and check or extend its responses.
+func (b *benchmark) runTemplates(ctx context.Context, endpoint sqlclient.Endpoint, workload templateWorkload, responses [][]tabledigest.Digest, duration time.Duration) (trafficReport, error) {
+	return closedLoop{endpoint, queryDatabase, workload.connectionCount, b.seed}.run(ctx, duration, func(ctx context.Context, c *client) error {
+		statement := workload.generateStatement(c.random, b.tableRows)
+		response, err := tabledigest.ComputeQuery(ctx, c, statement)
 		if err != nil {
-			return 0, err
+			return fmt.Errorf("%s: %w", statement, err)
 		}
-		defer connection.Close()
-		connections = append(connections, connection)
-	}
-	var statementCount atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	startTime := time.Now()
-	for index, connection := range connections {
-		group.Go(func() error {
-			random := rand.New(rand.NewPCG(b.seed, uint64(index)))
-			for i := 0; time.Since(startTime) < b.duration; i++ {
-				statement := workload.generateStatement(random, b.tableRows)
-				response, err := tabledigest.ComputeQuery(ctx, connection, statement)
-				if err != nil {
-					return fmt.Errorf("%s: %w", statement, err)
-				}
-				if statementCount.Add(1); i == len(responses[index]) {
-					responses[index] = append(responses[index], response)
-				} else if response != responses[index][i] {
-					return fmt.Errorf("%s: expected %v, actual %v", statement, responses[index][i], response)
-				}
-			}
-			return nil
-		})
-	}
-	err := group.Wait()
-	return float64(statementCount.Load()) / time.Since(startTime).Seconds(), err
+		if i := len(c.latencies); i == len(responses[c.index]) {
+			responses[c.index] = append(responses[c.index], response)
+		} else if response != responses[c.index][i] {
+			return fmt.Errorf("%s: expected %v, actual %v", statement, responses[c.index][i], response)
+		}
+		return nil
+	})
+}
+
+// mixedTemplateWorkload is the first of templateWorkloads. All systems share it, so that their responses are compared.
+type mixedTemplateWorkload struct {
+	benchmark *benchmark
+	responses [][]tabledigest.Digest
+}
+
+func (w *mixedTemplateWorkload) bind(b *benchmark, _ target) trafficWorkload {
+	w.benchmark, w.responses = b, make([][]tabledigest.Digest, templateWorkloads[0].connectionCount)
+	return w
+}
+
+func (w *mixedTemplateWorkload) prepare(ctx context.Context, writer sqlclient.Endpoint) error {
+	return execute(ctx, writer, w.benchmark.generateQueryData()...)
+}
+
+func (w *mixedTemplateWorkload) run(ctx context.Context, endpoints []sqlclient.Endpoint, duration time.Duration) (trafficReport, error) {
+	return w.benchmark.runTemplates(ctx, endpoints[0], templateWorkloads[0], w.responses, duration)
+}
+
+func (w *mixedTemplateWorkload) check(ctx context.Context, writer sqlclient.Endpoint) error {
+	pool := writer.Open(queryDatabase)
+	defer pool.Close()
+	return requireInteger(ctx, pool, "SELECT COUNT(*) FROM orders", int64(w.benchmark.tableRows))
 }
 
 func (w templateWorkload) generateStatement(random *rand.Rand, orderCount int) string {

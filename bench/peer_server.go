@@ -15,6 +15,8 @@ var serverOptions = []string{
 	"--innodb-log-buffer-size=128M", "--innodb-flush-method=O_DIRECT", "--innodb-io-capacity=2000", "--innodb-io-capacity-max=20000",
 	// Pages are flushed only when the buffer pool or the redo log is under pressure.
 	"--innodb-max-dirty-pages-pct-lwm=60", "--innodb-adaptive-flushing-lwm=40",
+	// A restart loads the whole buffer pool again.
+	"--innodb-buffer-pool-dump-pct=100",
 	// Dedicated log writers spin, which is wasteful when several servers share the cores.
 	"--innodb-log-writer-threads=OFF",
 	"--max-binlog-size=256M", "--binlog-cache-size=1M", "--binlog-transaction-dependency-history-size=100000",
@@ -37,8 +39,17 @@ var groupOptions = []string{
 	"--loose-group-replication-flow-control-applier-threshold=100000", "--loose-group-replication-flow-control-certifier-threshold=100000",
 }
 
+// smallMemoryOptions leave most of a limited memory to the buffer pool.
+var smallMemoryOptions = []string{
+	"--performance-schema=OFF", "--innodb-log-buffer-size=16M", "--binlog-cache-size=64K", "--replica-parallel-workers=16",
+	"--replica-checkpoint-group=512", "--loose-group-replication-message-cache-size=128M",
+}
+
 func (s settings) listServerOptions(options ...string) []string {
 	sizes := []string{"--innodb-buffer-pool-size=" + s.bufferPoolSize, "--innodb-redo-log-capacity=" + s.redoLogCapacity}
+	if s.nodeMebibytes > 0 {
+		sizes = append(sizes, smallMemoryOptions...)
+	}
 	return slices.Concat(serverOptions, sizes, options)
 }
 

@@ -69,7 +69,7 @@ func (r *results) write(output io.Writer) error {
 			runs = append(runs, formatValue(value))
 		}
 		ratioText := ""
-		if subject := r.find(s.metric, r.subject); subject != nil && subject != s {
+		if subject := r.find(s.metric, r.subject); subject != nil && subject != s && s.computeMedian()*subject.computeMedian() != 0 {
 			ratio := s.computeMedian() / subject.computeMedian()
 			if s.metric.isHigherBetter {
 				ratio = 1 / ratio

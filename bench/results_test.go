@@ -25,7 +25,7 @@ func TestRatioIsAboveOneWhenTheSubjectIsBetter(t *testing.T) {
 func TestParseSysbenchReport(t *testing.T) {
 	report, err := parseSysbenchReport("    transactions:   4000 (399.52 per sec.)\n         99th percentile:   12.08\n")
 	require.NoError(t, err)
-	require.Equal(t, sysbenchReport{transactionCount: 4000, transactionsPerSecond: 399.52, p99Milliseconds: 12.08}, report)
+	require.Equal(t, trafficReport{transactionCount: 4000, transactionsPerSecond: 399.52, p99Milliseconds: 12.08}, report)
 	_, err = parseSysbenchReport("FATAL: unable to connect")
 	require.ErrorContains(t, err, "unable to connect")
 }

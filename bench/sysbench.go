@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/sysbench"
@@ -14,14 +15,9 @@ import (
 
 const sysbenchDatabase = "sbtest"
 
-type sysbenchReport struct {
-	transactionCount                       int64
-	transactionsPerSecond, p99Milliseconds float64
-}
-
 var sysbenchReportPattern = regexp.MustCompile(`(?s)transactions:\s+(\d+)\s+\(([\d.]+) per sec.*99th percentile:\s+([\d.]+)`)
 
-func parseSysbenchReport(output string) (report sysbenchReport, err error) {
+func parseSysbenchReport(output string) (report trafficReport, err error) {
 	match := sysbenchReportPattern.FindStringSubmatch(output)
 	if match == nil {
 		return report, fmt.Errorf("sysbench printed no report:\n%s", output)
@@ -44,11 +40,43 @@ func (b *benchmark) prepareSysbench(ctx context.Context, endpoint sqlclient.Endp
 	return err
 }
 
-func (b *benchmark) runSysbench(ctx context.Context, endpoints []sqlclient.Endpoint, script, distribution string, threadCount int, options ...string) (sysbenchReport, error) {
+func (b *benchmark) runSysbench(ctx context.Context, endpoints []sqlclient.Endpoint, script, distribution string, threadCount int, options ...string) (trafficReport, error) {
 	output, err := b.executeSysbench(ctx, endpoints,
 		append(options, "--threads="+strconv.Itoa(threadCount), "--rand-type="+distribution, script, "run")...)
 	if err != nil {
-		return sysbenchReport{}, err
+		return trafficReport{}, err
 	}
 	return parseSysbenchReport(output)
+}
+
+// sysbenchWorkload is a script that leaves the number of rows unchanged.
+type sysbenchWorkload struct {
+	benchmark            *benchmark
+	script, distribution string
+}
+
+func (w sysbenchWorkload) bind(b *benchmark, _ target) trafficWorkload {
+	w.benchmark = b
+	return w
+}
+
+func (w sysbenchWorkload) prepare(ctx context.Context, writer sqlclient.Endpoint) error {
+	return w.benchmark.prepareSysbench(ctx, writer)
+}
+
+func (w sysbenchWorkload) run(ctx context.Context, endpoints []sqlclient.Endpoint, duration time.Duration) (trafficReport, error) {
+	return w.benchmark.runSysbench(ctx, endpoints[:1], w.script, w.distribution, w.benchmark.threadCount, formatTimeOption(duration))
+}
+
+func (w sysbenchWorkload) check(ctx context.Context, writer sqlclient.Endpoint) (err error) {
+	pool := writer.Open(sysbenchDatabase)
+	defer pool.Close()
+	for number := 1; number <= w.benchmark.tableCount && err == nil; number++ {
+		err = requireInteger(ctx, pool, fmt.Sprint("SELECT COUNT(*) FROM sbtest", number), int64(w.benchmark.tableRows))
+	}
+	return err
+}
+
+func formatTimeOption(duration time.Duration) string {
+	return fmt.Sprintf("--time=%d", max(1, int(duration.Seconds())))
 }

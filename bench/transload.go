@@ -44,7 +44,7 @@ func (b *benchmark) startTransload(ctx context.Context, label, binaryPath string
 	}
 	launcher := localcluster.Launcher{Executable: binaryPath, Password: "benchmark-password"}
 	layout := localcluster.Layout{NodeCount: b.nodeCount, BasePort: reservation.First}
-	cluster := launcher.NewCluster(directory, layout, b.nodeArguments...)
+	cluster := launcher.NewCluster(directory, layout, append(b.listMemoryArguments(), b.nodeArguments...)...)
 	t := &transloadTarget{cluster.Endpoints(), cluster.Admin(), label == unthrottledLabel, cluster, reservation, directory}
 	if err := t.cluster.Up(ctx); err != nil {
 		t.close()
@@ -138,6 +138,11 @@ func (t *transloadTarget) crashLeaderInLoad(ctx context.Context, copiedBytes int
 			return err
 		}
 	}
+	return t.crashLeader(ctx)
+}
+
+// crashLeader kills and restarts the leader.
+func (t *transloadTarget) crashLeader(ctx context.Context) error {
 	leader, err := t.cluster.WaitForLeader(ctx)
 	if err != nil {
 		return err

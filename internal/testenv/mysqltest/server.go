@@ -42,6 +42,8 @@ type Server struct {
 	sqlclient.Endpoint
 	Port      int
 	Directory string
+	// CommandPrefix, such as a taskset command, must execute its remaining arguments. It takes effect at the next Restart.
+	CommandPrefix []string
 
 	prefix      string
 	options     []string
@@ -95,6 +97,9 @@ func Launch(ctx context.Context, directory string, options ...string) (*Server, 
 
 // DataDirectory returns mysqld's datadir.
 func (s *Server) DataDirectory() string { return filepath.Join(s.Directory, "data") }
+
+// ProcessID returns the ID of the process that was started last.
+func (s *Server) ProcessID() int { return s.process.Pid }
 
 // AddOptions adds mysqld arguments for the next Restart.
 func (s *Server) AddOptions(options ...string) { s.options = slices.Concat(s.options, options) }
@@ -181,10 +186,12 @@ func (s *Server) buildCommand(ctx context.Context, options ...string) (*exec.Cmd
 		}
 		defaults = "--defaults-file=" + path
 	}
-	command := exec.CommandContext(ctx, filepath.Join(s.prefix, "bin", "mysqld"), append([]string{
+	arguments := slices.Concat(s.CommandPrefix, []string{
+		filepath.Join(s.prefix, "bin", "mysqld"),
 		defaults, "--user=" + account.Username, "--basedir=" + s.prefix, "--plugin-dir=" + filepath.Join(s.prefix, "lib", "plugin"),
 		"--datadir=" + s.DataDirectory(), "--tmpdir=" + s.Directory, "--log-error=" + s.getErrorLogPath(),
-	}, options...)...)
+	}, options)
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	// A test that times out runs no cleanup.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command, nil

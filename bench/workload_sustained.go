@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/testenv/workload"
+)
+
+type sustainedSettings struct {
+	writeRate, readRate, connectionCount int
+	killsLeader                          bool
+}
+
+func (s *sustainedSettings) registerFlags() {
+	pflag.IntVar(&s.writeRate, "sustained-writes", 6000, "write transactions per second that the workload sustained offers")
+	pflag.IntVar(&s.readRate, "sustained-reads", 20_000, "reads per second that it offers")
+	pflag.IntVar(&s.connectionCount, "sustained-connections", 2000, "its connections, of which a quarter write")
+	pflag.BoolVar(&s.killsLeader, "sustained-kill", false, "kill and restart Transload's leader in the middle of each of its measured runs")
+}
+
+// sustainedWorkload offers freight transactions and checked reads at fixed rates. Latency includes the wait for a connection.
+type sustainedWorkload struct {
+	sustainedSettings
+	target           target
+	measuredDuration time.Duration
+	dataset          *workload.Dataset
+	reader           *workload.Reader
+	ledger           *workload.Ledger
+}
+
+func newSustainedWorkload(b *benchmark, t target) trafficWorkload {
+	dataset := workload.NewDataset(b.seed, b.sourceMegabytes*1e6)
+	return &sustainedWorkload{b.sustained, t, b.duration, dataset, dataset.NewReader(), workload.NewLedger(dataset)}
+}
+
+func (w *sustainedWorkload) prepare(ctx context.Context, writer sqlclient.Endpoint) error {
+	return w.dataset.Populate(ctx, writer, nil)
+}
+
+func (w *sustainedWorkload) run(ctx context.Context, endpoints []sqlclient.Endpoint, duration time.Duration) (trafficReport, error) {
+	cluster, isCluster := w.target.(*transloadTarget)
+	if !isCluster {
+		// Only the primary of a peer has linearizable reads.
+		endpoints = endpoints[:1]
+	}
+	var mutex sync.Mutex
+	var readLatencies []time.Duration
+	var mismatch error
+	writerCount, startTime := max(1, w.connectionCount/4), time.Now()
+	writes := w.dataset.Start(ctx, w.ledger, workload.Options{Endpoints: endpoints, ClientCount: writerCount, Rate: w.writeRate})
+	readOptions := workload.Options{Endpoints: endpoints, ClientCount: w.connectionCount - writerCount, Rate: w.readRate, SpreadClients: true}
+	reads := workload.StartClients(ctx, readOptions, func(pool *sql.DB, _ string, dueTime time.Time) error {
+		err := w.reader.ReadShipment(context.WithoutCancel(ctx), pool, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil {
+			readLatencies = append(readLatencies, time.Since(dueTime))
+		} else if _, isMismatch := errors.AsType[*workload.MismatchError](err); isMismatch {
+			mismatch = err
+		}
+		return err
+	})
+	err := poll.Sleep(ctx, duration/2)
+	if err == nil && isCluster && w.killsLeader && duration == w.measuredDuration {
+		err = cluster.crashLeader(ctx)
+	}
+	err = errors.Join(err, poll.Sleep(ctx, duration-time.Since(startTime)))
+	endTime := time.Now()
+	writes.Stop()
+	reads.Stop()
+
+	history := w.ledger.History().Filter(func(record workload.Record) bool { return record.Start.After(startTime) })
+	lastQuarter := history.Filter(func(record workload.Record) bool { return record.Start.After(endTime.Add(-duration / 4)) })
+	slices.Sort(readLatencies)
+	commitCount, seconds := history.Count(workload.Acknowledged), endTime.Sub(startTime).Seconds()
+	return trafficReport{int64(commitCount), float64(commitCount) / seconds, history.ComputeLatency(0.99).Seconds() * 1000, []measurement{
+		{metric{"p99 of the last quarter", "ms", false}, lastQuarter.ComputeLatency(0.99).Seconds() * 1000},
+		{metric{"longest gap", "ms", false}, history.FindLongestGap(startTime, endTime).Seconds() * 1000},
+		{metric{"failures", "transactions", false}, float64(len(history) - commitCount)},
+		{metric{"reads", "reads/s", true}, float64(len(readLatencies)) / seconds},
+		{metric{"read p99", "ms", false}, workload.GetQuantile(readLatencies, 0.99).Seconds() * 1000},
+	}}, errors.Join(err, mismatch)
+}
+
+func (w *sustainedWorkload) check(ctx context.Context, writer sqlclient.Endpoint) error {
+	_, err := w.dataset.Check(ctx, writer, w.ledger.History())
+	return err
+}
