@@ -99,5 +99,5 @@ a functional index on such text.
 
 A patch gave error 1364 for the `CREATE TABLE ... SELECT` copy of a column without a default, and the implicit default for a non-strict `SET column = DEFAULT`.
 It added two differences. A joined `UPDATE` stored the implicit default in every table, where MySQL does so only in its plan's first table.
-A point-in-time recovery gave the copy `DEFAULT NULL`, because the logged definition cannot express the missing default. The script therefore stays open.
+A point-in-time recovery gave the copy `DEFAULT NULL`, because the logged definition cannot express the missing default. [A later entry](dropped-defaults-and-mysql57-dates.md) closes these cases, the load of hidden defaults, and error 3907.
 MySQL is inconsistent about the last IDs of a series: it rejected ID 124 as the second row of an `INSERT ... SELECT`, and accepted it as the first or third.

@@ -88,7 +88,8 @@ func (p *SchemaPlan) add(definition source.Definition) error {
 	}
 	session := ddl.Session{
 		Database: definition.Database, SQLMode: definition.SQLMode, DisableForeignKeyChecks: true, Origin: ddl.OriginDefinition,
-		ServerVersion: definition.ServerVersion, TimeZoneName: definition.TimeZone,
+		HiddenDefaults: definition.HiddenDefaults,
+		ServerVersion:  definition.ServerVersion, TimeZoneName: definition.TimeZone,
 	}
 	if definition.Collation != "" {
 		var isSupported bool

@@ -58,3 +58,19 @@ func (c *Conn) restoreDefaults(ctx context.Context, definition *Definition, patt
 	definition.SQL = text
 	return nil
 }
+
+// timeWithoutDefaultPattern matches a TIMESTAMP or DATETIME column for which SHOW CREATE TABLE prints no default.
+var timeWithoutDefaultPattern = regexp.MustCompile(columnNamePattern + `(?:timestamp|datetime)(?:\(\d\))?(?: NOT)?(?: NULL)?(?:,?$| ON UPDATE | COMMENT | /\*)`)
+
+// readHiddenDefaults sets definition.HiddenDefaults. MySQL 5.7 does not expose them.
+func (c *Conn) readHiddenDefaults(ctx context.Context, definition *Definition) error {
+	if definition.HiddenDefaults = nil; !timeWithoutDefaultPattern.MatchString(definition.SQL) {
+		return nil
+	}
+	rows, err := c.Query(ctx, "SHOW COLUMNS FROM "+catalog.QuoteQualifiedName(definition.Database, definition.Name)+
+		" WHERE `Default` IS NULL AND Extra LIKE 'DEFAULT_GENERATED%'")
+	for _, row := range rows {
+		definition.HiddenDefaults = append(definition.HiddenDefaults, row[0])
+	}
+	return err
+}

@@ -37,6 +37,8 @@ type Definition struct {
 	TimeZone string
 	// ServerVersion is that of the server that printed SQL, as in ddl.Session.
 	ServerVersion int
+	// HiddenDefaults has the names of the columns with a default of CURRENT_TIMESTAMP that SQL omits.
+	HiddenDefaults []string `json:",omitempty"`
 }
 
 // Describe names the object in a message.
@@ -246,6 +248,11 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 	}
 	if columns.collation > 0 && c.Capabilities().HasInexactText {
 		return c.restorePrintedClauses(ctx, definition, row[columns.collation-1], columns.sql) // That column is character_set_client.
+	}
+	if definition.Kind == KindTable {
+		if err := c.readHiddenDefaults(ctx, definition); err != nil {
+			return err
+		}
 	}
 	if definition.Kind == KindTable && c.Capabilities().HasInexactText {
 		if err := c.restoreLabels(ctx, definition); err != nil {

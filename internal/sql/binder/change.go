@@ -117,6 +117,13 @@ func (s scope) bindUpdate(update *ast.Update) *plan.Change {
 		for i := range result.Targets[0].Assignments {
 			result.Targets[0].Assignments[i].IsBuffered = prediction == alwaysBuffered
 		}
+	} else if !c.hasSeveralTables {
+		for i := range result.Targets[0].Assignments {
+			if a := &result.Targets[0].Assignments[i]; a.Value == nil {
+				prediction := predictBuffering(result)
+				a.IsBuffered = prediction == alwaysBuffered || prediction == bufferedBySomePlans
+			}
+		}
 	}
 	return result
 }

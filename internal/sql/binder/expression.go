@@ -131,6 +131,9 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 			operands[2] = s.bindLiteral(name)
 		}
 		return s.newCall(e.Name, operands...)
+	case "case of":
+		s.convertTemporalCase(operands)
+		return s.newCall(e.Name, operands...)
 	case "char as text":
 		call := s.newCall(e.Name, operands...)
 		if len(s.views) > 0 { // MySQL stores the view without USING, so the result conflicts with no collation.
@@ -139,6 +142,35 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 		return call
 	default:
 		return s.newCall(e.Name, operands...)
+	}
+}
+
+// convertTemporalCase replaces the dates and times that CASE compares with their text, if the version of MySQL does.
+func (s *scope) convertTemporalCase(operands []plan.Expression) {
+	if !s.ctx.ComparesDatesAsText() || s.isTableDefinition || slices.ContainsFunc(operands, expression.IsRow) {
+		return
+	}
+	var temporalIndexes []int
+	textCount, hasNumber := 0, false
+	for i, operand := range operands[:len(operands)-1] {
+		switch t := operand.Type(); {
+		case i > 0 && i%2 == 0, t.Kind == sqlvalue.KindNull: // Not compared.
+		case t.Kind.IsTemporal():
+			temporalIndexes = append(temporalIndexes, i)
+		case t.Class() == sqlvalue.ClassString:
+			textCount++
+		case i == 0:
+			return
+		default:
+			hasNumber = true
+		}
+	}
+	if hasNumber {
+		rejectIf(len(temporalIndexes) > 0 && textCount > 0, "CASE that compares a date or time with both text and a number as MySQL 5.7 does")
+		return
+	}
+	for _, i := range temporalIndexes {
+		operands[i] = s.newCall("concat", operands[i])
 	}
 }
 

@@ -11,6 +11,11 @@ import (
 // bindBetween compares all three arguments in one type, unless the bounds are tried in a column's type.
 func bindBetween(b *binder) *Function {
 	b.rejectJSON()
+	if !b.DerivesParameterTypes() && b.types[0].Kind == catalog.KindTime &&
+		b.arguments[1].isTemporalUserVariable(b.types[0]) && b.arguments[2].isTemporalUserVariable(b.types[0]) {
+		b.arguments = slices.Clone(b.arguments)
+		b.arguments[1].IsConstant, b.arguments[2].IsConstant = true, true
+	}
 	joint, err := b.NewComparison(b.name, b.types...)
 	b.FailWith(err)
 	if b.types[0].Class() == sqlvalue.ClassDateTime && b.types[1].Class() == sqlvalue.ClassString && b.types[2].Class() == sqlvalue.ClassString &&

@@ -24,7 +24,7 @@ type Comparator struct {
 	isInIntegerList bool
 	// isInTimeList marks one of several constants beside a TIME column. If one is no time, MySQL misreads the others.
 	isInTimeList bool
-	// hasDateVariable says that the constant is a text variable of a stored program beside a date column. MySQL ignores its invalid suffix.
+	// hasDateVariable says that the constant is a text variable beside a date column. MySQL ignores its invalid suffix.
 	hasDateVariable bool
 	// acceptsInvalidDate says that a constant that is no date causes only a warning.
 	acceptsInvalidDate bool
@@ -40,6 +40,10 @@ type Operand struct {
 func NewComparator(settings *sqlvalue.Settings, operation string, left, right Argument) (*Comparator, error) {
 	general, err := settings.NewComparison(operation, left.Type, right.Type)
 	m := &Comparator{general: general, constantIndex: 1}
+	if !settings.DerivesParameterTypes() {
+		left.IsConstant = left.IsConstant || left.isTemporalUserVariable(right.Type)
+		right.IsConstant = right.IsConstant || right.isTemporalUserVariable(left.Type)
+	}
 	if left.IsConstant && !right.IsConstant {
 		left, right, m.constantIndex = right, left, 0
 	}
@@ -76,6 +80,9 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	if isTextVariable && general.Type.Class() == sqlvalue.ClassDateTime && slices.Contains(comparisonOperators, operation) {
 		m.hasDateVariable, m.acceptsInvalidDate = left.Type.IsColumn, operation != "=" || !left.Type.IsColumn
 	}
+	if right.IsUserVariable && isText && settings.ComparesDatesAsText() && general.Type.Class() == sqlvalue.ClassDateTime && slices.Contains(comparisonOperators, operation) {
+		m.hasDateVariable, m.acceptsInvalidDate = true, true
+	}
 	switch {
 	case isTextVariable && kind == catalog.KindTime && right.Type.RoundedTo == nil && operation != "case of": // An index lookup converts it.
 	case right.HasFromClause && kind != catalog.KindBigInt: // MySQL converts a subquery's value only for an index lookup.
@@ -92,6 +99,11 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 		m.inColumnType, err = settings.NewComparison(operation, left.Type, left.Type)
 	}
 	return m, err
+}
+
+// isTemporalUserVariable reports whether a is a text user variable that the statement does not assign, and other a date or time column.
+func (a *Argument) isTemporalUserVariable(other *sqlvalue.Type) bool {
+	return a.IsUserVariable && !a.MayChangeType && a.Type.Class() == sqlvalue.ClassString && other.IsColumn && other.Kind.IsTemporal()
 }
 
 func (a *Argument) isDecimalParameter() bool {
@@ -255,7 +267,8 @@ func (m *Comparator) convertArgument(c *Call, index, otherIndex, side int) (*sql
 			return comparison, nil
 		}
 		comparison = prepare(otherIndex, index).Comparison
-	case m.column != nil || argument.IsConstant && (argument.Type.Class() != comparison.Type.Class() || argument.Type.RoundedTo != nil):
+	case m.column != nil, m.hasDateVariable && side == m.constantIndex,
+		argument.IsConstant && (argument.Type.Class() != comparison.Type.Class() || argument.Type.RoundedTo != nil):
 		prepared := prepare(index, otherIndex)
 		return prepared.Comparison, prepared.Datum
 	}
@@ -299,6 +312,9 @@ func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 		if _, isValid := c.ToComparedDateTime(v, rule); !isValid && c.function.rejectsInvalidDates && !c.function.arguments[index].ReadsClock {
 			if c.function.arguments[index].HasFromClause { // MySQL fails only for some plans.
 				c.Reject("comparing a date with the string '%.32s' from a subquery", c.ToUTF8(v))
+			}
+			if c.ComparesDatesAsText() && !c.IsStrict {
+				c.Reject("comparing a date with the invalid date '%.32s' as MySQL 5.7 does; use CAST(... AS CHAR)", c.ToUTF8(v))
 			}
 			c.WarnInvalidDate(v)
 			c.Fail(sqlerror.WrongValue, "Incorrect DATETIME value: '%.128s'", c.ToUTF8(v))

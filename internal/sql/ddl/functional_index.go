@@ -105,6 +105,7 @@ func (b *tableBuilder) planKeyConditions() {
 var functionalIndexErrors = map[uint16]sqlerror.Error{
 	sqlerror.IncorrectValue: {Number: sqlerror.WarningDataTruncatedFunctionalIndex, SQLState: "01000", Message: "Data truncated"},
 	sqlerror.DataTruncated:  {Number: sqlerror.WarningDataTruncatedFunctionalIndex, SQLState: "01000", Message: "Data truncated"},
+	sqlerror.DataTooLong:    {Number: sqlerror.FunctionalIndexDataIsTooLong, SQLState: "22001", Message: "Data too long"},
 	sqlerror.OutOfRange:     {Number: sqlerror.WarningDataOutOfRangeFunctionalIndex, SQLState: "22003", Message: "Value is out of range"},
 }
 

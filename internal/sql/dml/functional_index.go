@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // arrayCastPattern matches the catalog's text of a multi-valued part of integers or bounded strings. Its groups are the operand, the
@@ -61,6 +62,9 @@ func (c *indexedExpression) checkRow(ctx *expression.Context, before, row rowcod
 	}
 	value, t, err := c.value.Evaluate(ctx, row)
 	if c.typeName == "" {
+		if err == nil {
+			err = c.value.CheckKeyLength(ctx, value)
+		}
 		return cmp.Or(ddl.CheckKey(table, c.index, row, err), ddl.CheckKeyWeekFormat(c.index, ctx.DefaultWeekFormat))
 	}
 	if value == nil || err != nil {
@@ -81,6 +85,24 @@ func (c *indexedExpression) checkRow(ctx *expression.Context, before, row rowcod
 		err = c.checkElement(&document.Children[i])
 	}
 	return err
+}
+
+// CheckKeyLength fails in a strict write, and otherwise warns, if value is text that exceeds MaxKeyLength.
+func (e *RowExpression) CheckKeyLength(ctx *expression.Context, value sqlvalue.Datum) error {
+	text, isText := value.(string)
+	if !isText || e.MaxKeyLength == 0 || len(text) <= e.MaxKeyLength {
+		return nil
+	}
+	if e.Type().Collation != catalog.CollationBinary &&
+		utf8.RuneCountInString(strings.TrimRight(ctx.ToUTF8(sqlvalue.Value{Type: e.Type(), Datum: value}), " ")) <= e.MaxKeyLength {
+		return nil
+	}
+	problem := sqlerror.New(sqlerror.DataTooLong, "Data too long for a functional index of length %d", e.MaxKeyLength)
+	if ctx.IsStrict {
+		return problem
+	}
+	expression.Warn(ctx, problem)
+	return nil
 }
 
 func (c *indexedExpression) checkElement(element *binaryjson.Node) (err error) {

@@ -50,6 +50,11 @@ func (p *writePlanner) orderJoinedValues(change *rowChange, bound *plan.Change, 
 		if i < 0 {
 			continue
 		}
+		for j := range change.targets[i].assignments {
+			if a := &change.targets[i].assignments[j]; a.value == nil && (scan != first || isDelayed(bound.Targets[i])) {
+				a.isBuffered = true
+			}
+		}
 		if change.joinedTargets = append(change.joinedTargets, i); isDelayed(bound.Targets[i]) {
 			p.extractJoinedValues(change, &change.targets[i], callsFunction)
 		}

@@ -14,6 +14,8 @@ type RowExpression struct {
 	rowBinding
 	// registerCount is 0 if the expression belongs to the running statement, and uses its registers.
 	registerCount int
+	// MaxKeyLength is the length of MySQL's index on the expression if a value can exceed it, or else 0.
+	MaxKeyLength int
 }
 
 // rowBinding decodes some columns of a stored row into registers.

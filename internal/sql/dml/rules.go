@@ -144,7 +144,7 @@ func (e *RowExpression) replaceNullInputs(row rowcodec.Row, keepsNull func(colum
 
 // replaceMissingDefault handles a column that got no value and has no default.
 func (w *Writer) replaceMissingDefault(ctx *expression.Context, column *catalog.Column, cell *rowcodec.Value) error {
-	if *cell != nil || column.Generated != nil || column.AutoIncrement || column.Default != nil {
+	if *cell != nil || column.Generated != nil || column.AutoIncrement || column.Default != nil || column.Type.Kind == catalog.KindEnum {
 		return nil
 	}
 	problem := sqlerror.New(sqlerror.NoDefaultForField, "Field '%s' doesn't have a default value", column.Name)

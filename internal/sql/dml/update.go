@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -42,6 +43,8 @@ func (w *Writer) applyAssignments(ctx *expression.Context, rules *Rules, assignm
 		case column.Generated != nil, a.isIdentity(column):
 		case a.value == nil && column.AutoIncrement:
 			after[a.columnIndex] = rowcodec.AppendZero(nil, &column.Type)
+		case a.value == nil && !a.isBuffered && column.Nullable && column.Default == nil && column.Type.Kind != catalog.KindEnum:
+			after[a.columnIndex], err = w.resetNullableValue(ctx, column, after[a.columnIndex])
 		case a.value == nil:
 			if after[a.columnIndex], err = w.getDefault(ctx, rules, a.columnIndex, rules.columns[a.columnIndex].replaceNullInputs(after, keepsNull)); err == nil {
 				err = w.replaceMissingDefault(ctx, column, &after[a.columnIndex])
@@ -64,6 +67,18 @@ func (w *Writer) applyAssignments(ctx *expression.Context, rules *Rules, assignm
 		}
 	}
 	return after, assigned, nil
+}
+
+// resetNullableValue returns the result of SET column = DEFAULT for a nullable column without a default.
+// MySQL zeroes the bytes of current and keeps its NULL flag.
+func (w *Writer) resetNullableValue(ctx *expression.Context, column *catalog.Column, current rowcodec.Value) (rowcodec.Value, error) {
+	if err := w.replaceMissingDefault(ctx, column, new(rowcodec.Value)); err != nil || current == nil {
+		return nil, err
+	}
+	if column.Type.Kind == catalog.KindGeometry {
+		return nil, sqlerror.New(sqlerror.CannotCreateGeometryObject, "Cannot get geometry object from data you send to the GEOMETRY field")
+	}
+	return rowcodec.AppendZero(nil, &column.Type), nil
 }
 
 // target is a table that UPDATE or DELETE changes.

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/binder"
@@ -84,7 +85,15 @@ func (s *Session) compileRowExpression(ctx *expression.Context, table *catalog.T
 	if err != nil {
 		return nil, err
 	}
-	return dml.NewRowExpression(table, bound), nil
+	compiled := dml.NewRowExpression(table, bound)
+	if ctx.UnderestimatesReplace() && !ctx.ValidatesIndexLength && strings.Contains(text, "replace(") {
+		ctx.ValidatesIndexLength = true
+		defer func() { ctx.ValidatesIndexLength = false }()
+		if bound, err = s.bindRowExpression(ctx, table, text); err == nil && bound.Value.Type().Length < compiled.Type().Length {
+			compiled.MaxKeyLength = bound.Value.Type().Length
+		}
+	}
+	return compiled, err
 }
 
 // bindRowExpression binds an expression of a table's definition. Its value does not depend on the session's collation or on
@@ -161,7 +170,9 @@ func (e evaluator) Compile(ctx context.Context, settings ddl.Session, table *cat
 		session.diagnostics, session.values.IsStrict = program.Diagnostics{}, destination.Strict
 		err = session.runRecovering(func() error {
 			value, t, err := compiled.Evaluate(sqlContext, row)
-			if err == nil {
+			if err == nil && target == nil {
+				err = compiled.CheckKeyLength(sqlContext, value)
+			} else if err == nil {
 				cell, err = expression.Store(sqlContext, destination, value, t)
 			}
 			return err

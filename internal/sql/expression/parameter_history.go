@@ -47,7 +47,8 @@ func (f *Properties) recordParameterUses(c *Call) {
 		}
 		return false
 	}
-	if !slices.ContainsFunc(c.Function.Arguments(), func(argument builtin.Argument) bool { return argument.IsParameter }) {
+	if !slices.ContainsFunc(c.Function.Arguments(), func(argument builtin.Argument) bool { return argument.IsParameter }) &&
+		!slices.ContainsFunc(c.operandList, func(e Expression) bool { _, isInvalid := e.(*InvalidParameter); return isInvalid }) {
 		return
 	}
 	use := useAnyType
@@ -80,6 +81,9 @@ func (f *Properties) recordBitOperandUse(operand, other Expression) {
 
 func (f *Properties) recordUse(operands []Expression, use parameterUse) {
 	for _, operand := range operands {
+		if invalid, isInvalid := operand.(*InvalidParameter); isInvalid && use == useNumber {
+			operand = &invalid.Parameter
+		}
 		if parameter, isParameter := operand.(*Parameter); isParameter {
 			if f.parameterUses == nil {
 				f.parameterUses = map[int]parameterUse{}
@@ -154,6 +158,12 @@ func (h *ParameterHistory) Convert(state *State, properties *Properties, paramet
 		v, class := parameters[index], h.classes[index]
 		switch {
 		case v.IsNull() || class <= getNumericClass(parameters[index]):
+		case use == useNumber && (class == sqlvalue.ClassDouble || class == sqlvalue.ClassDecimal && properties.Contexts[index] == contextInteger) &&
+			v.Type.Kind.IsText() && isInvalidNumber(state, v):
+			if state.DerivesParameterTypes() {
+				number, _ := ParameterContexts{0: numericContexts[class]}.Convert(state, []sqlvalue.Value{v})
+				converted[index] = number[0]
+			}
 		case class == sqlvalue.ClassDouble && (use != useAnyType || v.Type.IsNumber()), use == useCompared && !v.Type.IsNumber():
 			converted[index] = sqlvalue.Value{Datum: state.ToDouble(v), Type: sqlvalue.TypeDouble}
 		case class == sqlvalue.ClassDecimal && v.Type.IsNumber():
@@ -165,4 +175,9 @@ func (h *ParameterHistory) Convert(state *State, properties *Properties, paramet
 		}
 	}
 	return converted, state.TakeError()
+}
+
+func isInvalidNumber(state *State, text sqlvalue.Value) bool {
+	_, isValid := contextDouble.convertValue(state, text)
+	return !isValid
 }

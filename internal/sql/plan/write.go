@@ -18,7 +18,7 @@ type Assignment struct {
 	ColumnIndex int
 	// Value is nil for DEFAULT.
 	Value Expression
-	// IsBuffered hides the new value from later assignments.
+	// IsBuffered hides the new value from later assignments. It also makes DEFAULT store NULL in a nullable column without a default.
 	IsBuffered bool
 }
 

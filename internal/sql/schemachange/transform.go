@@ -27,6 +27,8 @@ type transformer struct {
 	// expressions is aligned with work.Columns, and conditions with work.Conditions.
 	expressions, conditions         []compiledExpression
 	deleteCondition, partitionIndex compiledExpression
+	// keyLengthChecks is aligned with work.Conditions.
+	keyLengthChecks [][]compiledExpression
 
 	rowCount int64
 	// lastValues has the largest AUTO_INCREMENT value so far, by the result of findPartitionIndex.
@@ -67,6 +69,15 @@ func (e *execution) newTransformer(ctx context.Context, p plan) (t *transformer,
 	}
 	for _, condition := range work.Conditions {
 		t.conditions = append(t.conditions, compile(condition.Expression, conditionColumn))
+		var checks []compiledExpression
+		if condition.KeyOf != nil && e.Base.Origin == logentry.OriginClient {
+			for _, part := range condition.KeyOf.Parts {
+				if strings.Contains(part.Expression, "replace(") && strings.Contains(condition.Expression, part.Expression) {
+					checks = append(checks, compile(part.Expression, nil))
+				}
+			}
+		}
+		t.keyLengthChecks = append(t.keyLengthChecks, checks)
 	}
 	if session.SQLMode = e.relaxStrictMode(p); e.Base.Origin == logentry.OriginClient && session.SQLMode != e.Session.SQLMode {
 		for columnIndex, source := range work.Columns {
@@ -157,6 +168,11 @@ func (t *transformer) transformRow(table *catalog.Table, encoded []byte) (isKept
 	}
 	for i, condition := range t.conditions {
 		value, err := condition(t.row)
+		for _, check := range t.keyLengthChecks[i] {
+			if err == nil {
+				_, err = check(t.row)
+			}
+		}
 		if index := work.Conditions[i].KeyOf; index != nil {
 			err = ddl.CheckKey(work.New, index, t.row, err)
 		}

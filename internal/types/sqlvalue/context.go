@@ -85,6 +85,13 @@ func (s *Settings) ComparesJSONConditions() bool { return s.MySQLVersion >= 8001
 // Index keys, which have no version, use it too.
 func (s *Settings) LimitsFloatText() bool { return s.MySQLVersion == 0 || s.MySQLVersion >= 80022 }
 
+// ComparesDatesAsText reports whether MySQLVersion compares the text of a date or time in CASE, and that of a date with a constant that is no date.
+// It is false for 0, under which index keys are computed.
+func (s *Settings) ComparesDatesAsText() bool { return s.MySQLVersion != 0 && s.MySQLVersion < 80000 }
+
+// UnderestimatesReplace reports whether MySQLVersion gives an index on REPLACE a length that some results exceed.
+func (s *Settings) UnderestimatesReplace() bool { return s.MySQLVersion >= 80400 }
+
 // validatesASCII reports whether MySQLVersion rejects a byte above 127 in a binary string for an ascii column.
 func (s *Settings) validatesASCII() bool { return s.MySQLVersion >= 80022 }
 

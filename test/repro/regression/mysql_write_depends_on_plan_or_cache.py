@@ -5,6 +5,8 @@ The cluster runs each statement without a hint. The script has no control.
 
 from itertools import permutations
 
+import pymysql
+
 from harness import Cluster, MySQL, Server, expect, run_scenario
 
 SCHEMA = [
@@ -49,6 +51,43 @@ def check_grouped_calls(mysql: Server, node: Server) -> None:
         expect(actual == by_sort != by_table, f"{call} {order}: actual {actual}; MySQL gives {by_sort} with SQL_BIG_RESULT and {by_table} without it")
 
 
+def get_outcome(server: Server, *statements: str) -> list[tuple] | int:
+    """Returns the rows of the last statement, or the error number."""
+    try:
+        return server.query(*statements, database="d")
+    except pymysql.MySQLError as error:
+        return error.args[0]
+
+
+def check_last_ids(mysql: Server, node: Server) -> None:
+    """MySQL rejects the ID 124 as the second row of INSERT ... SELECT, but accepts it as the first or third row and in VALUES."""
+    for first_id, rows, is_rejected in ((124, "SELECT NULL", False), (84, "SELECT NULL FROM customers", True), (44, "SELECT NULL FROM orders", False),
+                                        (84, "VALUES (), ()", False)):
+        actual = [get_outcome(server, "DROP TABLE IF EXISTS ids", f"CREATE TABLE ids (id TINYINT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = {first_id - 39}",
+                              "SET auto_increment_increment = 40, auto_increment_offset = 4", f"INSERT ids {rows}", "SELECT MAX(id) FROM ids")
+                  for server in (mysql, node)]
+        expected = [1264 if is_rejected else [(124,)], [(124,)]]
+        expect(actual == expected, f"{rows} from ID {first_id} on MySQL and the cluster: expected {expected}, actual {actual}")
+
+
+def check_dropped_default(mysql: Server, node: Server) -> None:
+    for server in mysql, node:
+        server.query("CREATE TABLE dropped (n INT)", "ALTER TABLE dropped ALTER n DROP DEFAULT", "INSERT dropped VALUES (1)", database="d")
+    actual = [get_outcome(server, "BEGIN", f"UPDATE {hint} IGNORE dropped d JOIN customers c SET n = DEFAULT", "TABLE dropped")
+              for server, hint in ((mysql, "/*+ JOIN_ORDER(c, d) */"), (mysql, "/*+ JOIN_ORDER(d, c) */"), (node, ""))]
+    expect(actual == [[(None,)], [(0,)], [(None,)]], f"n = DEFAULT in two plans of MySQL and in the cluster: expected NULL, 0 and NULL, actual {actual}")
+
+
+def check_copied_default(mysql: Server, node: Server) -> None:
+    """MySQL gives these copies no default, but the definition that it prints and logs gives them DEFAULT NULL."""
+    for query in "SELECT * FROM dropped", "SELECT MAX(id) AS id FROM orders", "SELECT o.id FROM customers c LEFT JOIN orders o ON c.id = customer_id":
+        actual = [get_outcome(server, "DROP TABLE IF EXISTS copied", f"CREATE TABLE copied {query}", "INSERT copied VALUES ()") for server in (mysql, node)]
+        binlog_name = mysql.query("SHOW BINARY LOG STATUS")[0][0]
+        logged = [event[5] for event in mysql.query(f"SHOW BINLOG EVENTS IN '{binlog_name}'") if "CREATE TABLE `copied`" in event[5]][-1]
+        actual.append(get_outcome(mysql, "DROP TABLE copied", logged.split("; ")[-1].removesuffix("START TRANSACTION"), "INSERT copied VALUES ()"))
+        expect(actual == [1364, [], []], f"{query} on MySQL, on the cluster and from MySQL's binlog: expected [1364, [], []], actual {actual}")
+
+
 def check_scenario() -> None:
     mysql, node = MySQL(), Cluster(1).nodes[0]
     for server in mysql, node:
@@ -59,6 +98,9 @@ def check_scenario() -> None:
     check_joined_write(mysql, node, "DELETE {} o, n, c FROM orders o LEFT JOIN notes n ON order_id = o.id JOIN customers c ON c.id = customer_id", "onc",
                        (11, None, None, None, 0), False)
     check_grouped_calls(mysql, node)
+    check_last_ids(mysql, node)
+    check_dropped_default(mysql, node)
+    check_copied_default(mysql, node)
     actual = get_next_id(mysql), get_next_id(mysql, "FLUSH TABLES ids"), get_next_id(node)
     expect(actual == (31, 26, 26), f"IDs of MySQL, of MySQL after FLUSH TABLES and of the cluster: expected (31, 26, 26), actual {actual}")
 

@@ -1,0 +1,28 @@
+# Dropped defaults, index lengths, and dates of MySQL 5.7
+
+The checks of [writes](check-writes-and-ddl.md) and [expressions](check-sql-expressions.md) left these differences.
+
+| Difference | Outcome | Test |
+|---|---|---|
+| Non-strict `SET c = DEFAULT` after `DROP DEFAULT` | Fixed. MySQL zeroes the value and keeps its NULL flag, but stores NULL in a table whose update it buffers. | dropped_defaults.txt |
+| The `CREATE TABLE ... SELECT` copy of that column | It keeps `DEFAULT NULL`, as in MySQL's own binlog. | mysql_write_depends_on_plan_or_cache.py |
+| `ON UPDATE` in the copy of a column without a default | Fixed: MySQL drops it. | dropped_defaults.txt |
+| The last ID of a series | MySQL rejects it as the second row, and accepts it as the first or third. Transload accepts it. | mysql_write_depends_on_plan_or_cache.py |
+| A hidden default in the load | Fixed for MySQL 8, whose `SHOW COLUMNS` has `DEFAULT_GENERATED`. That costs one query for a table with a time column without a default. MySQL 5.7 shows nothing. | load_keeps_hidden_default.py |
+| `'x'` for `FLOOR(?)`, `CEIL(?)`, `ABS(?)` or `-?` after a `DOUBLE` | Fixed. The history of types ignored an invalid parameter, or converted it before the write became strict. | invalid_text_after_double.txt |
+| An index on `REPLACE` | Strict writes and index builds get error 3907. MySQL 8.0.21 accepts the rows, so only version 80400 rejects them. The releases between were not measured. | replace_index_length.txt |
+| Dates and times beside text in 5.7 | `CASE` compares text, and a user variable counts as a constant. An invalid constant date gets error 1235 instead of 1525. | mysql57_compares_times_with_text.py |
+
+Before the change, 186 of 960 comparisons differed from 5.7.20. They cover three column types, eight predicates, and literals, program variables and user variables.
+
+## Options that were not taken
+
+- A copy without a default matches MySQL's source. But the binlog cannot express it, so a replay and the old source would get another definition.
+- Error 1235 for that copy would reject ordinary backup copies of such tables.
+- MySQL 5.7 compares an invalid constant date as text. Index ranges would need the same rule, and the statement already failed.
+- Converting invalid text to a `DECIMAL` after any `DECIMAL` broke `SELECT ABS(?)`. It now applies only beside an integer.
+
+## What remains
+
+- MySQL 8.0.21 gives error 1525 for an invalid date in a user variable, and has its own rules for `CASE` of a `TIME`. The cluster returns 8.4's rows in these 64 of the 960 cases.
+- A non-strict index build that truncates keys reports the copied rows in MySQL, and 0 here.
