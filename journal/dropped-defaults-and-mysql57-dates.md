@@ -25,4 +25,5 @@ Before the change, 186 of 960 comparisons differed from 5.7.20. They cover three
 ## What remains
 
 - MySQL 8.0.21 gives error 1525 for an invalid date in a user variable, and has its own rules for `CASE` of a `TIME`. The cluster returns 8.4's rows in these 64 of the 960 cases.
+- Against 8.4, 52 of them differ, as before. Most are error 1525 on one side. Twelve give other rows: `CASE` of a `TIME` with a user variable or a fraction, and `>` with the program variables `'100000'` or `'2024-02-30'`.
 - A non-strict index build that truncates keys reports the copied rows in MySQL, and 0 here.

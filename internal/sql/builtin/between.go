@@ -84,7 +84,7 @@ func (b *binder) bindTimeBound(index, otherIndex int, comparator *Comparator) *C
 		return b.newComparator(0, index)
 	case !isConverted(other):
 		b.Reject("BETWEEN of a TIME column, a constant and a %s that is not constant; CAST the bounds to TIME", other.Type.Kind)
-	case bound.isResolvable() && needsConversion(other) && comparator.column != nil:
+	case bound.isResolvable() && !bound.IsUserVariable && needsConversion(other) && comparator.column != nil:
 		b.constantChecks = append(b.constantChecks, step{index, func(c *Call, index int) {
 			if v := c.get(index); !v.IsNull() && comparator.Prepare(&c.Context, v).Comparison == &comparator.general {
 				c.Reject("BETWEEN of a TIME column and the bound '%.32s', which is no time", c.ToUTF8(v))

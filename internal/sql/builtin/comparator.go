@@ -415,7 +415,7 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 			comparators[i] = b.newComparator(0, index)
 		}
 		if comparators[i].isInIntegerList = isIntegerList; triesTime && isString(joint.Type) {
-			comparators[i].isInTimeList = len(indexes) > 1
+			comparators[i].isInTimeList = len(indexes) > 1 && !b.arguments[index].IsUserVariable
 		}
 		comparators[i].general = comparators[i].general.WithoutTolerance()
 		comparators[i].general.DateText = getListedDateTextRule(b.arguments[index])

@@ -24,7 +24,7 @@ def check_scenario() -> None:
         expected = list_defaulted_columns(source)
         cluster.follow(source)
         source.option_path.write_text(source.option_path.read_text() + "super_read_only=ON\n")
-        cluster.run("migrate", "cutover", "--source-restarts-read-only")
+        cluster.run("migrate", "cutover", "--source-restarts-read-only", "--no-reverse-stream")
         actual = list_defaulted_columns(cluster.nodes[0])
         expect(actual == expected, f"{prefix_variable}: expected {expected}, actual {actual}")
 
