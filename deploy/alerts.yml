@@ -48,3 +48,23 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The old source does not follow the cluster, so a rollback is not possible now."}
+      - alert: TransloadArchiveDisabled
+        expr: max(transload_archive_enabled) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The loss of the cluster would lose every write since the last manual backup; run `transload archive enable`."}
+      - alert: TransloadArchiveLagging
+        expr: min(transload_archive_lag_seconds) > 60
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The loss of the cluster would lose more than a minute of writes; `transload archive status` gives the cause."}
+      - alert: TransloadArchiveFailing
+        expr: max(transload_archive_failing) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Shipping, a backup or pruning keeps failing; `transload archive status` gives the error."}
+      - alert: TransloadBackupOverdue
+        expr: min(transload_archive_backup_age_seconds - 1.5 * transload_archive_backup_interval_seconds) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The archive's last backup is overdue, so a restore would have more to replay."}

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/objectstore"
 	"github.com/transload/transload/internal/cli/progress"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/node/admin"
@@ -21,6 +21,7 @@ const (
 	// backupBlockTimeout ends a read whose connection has stalled while the node answers on others.
 	backupBlockTimeout   = time.Minute
 	backupReleaseTimeout = 2 * time.Second
+	backupRateUsage      = "bytes per second at which to copy a backup, or 0 for no limit"
 )
 
 type backupResult struct {
@@ -34,27 +35,37 @@ func newBackupCommand() *cobra.Command {
 		Short:   "Copy one committed state from the first node of --cluster that can serve it",
 		Example: "  transload backup --cluster db3:4000 --output /backups/2027-01-07",
 	}
-	directory := command.Flags().String("output", "", "empty or new `directory` on this machine")
+	location := command.Flags().String("output", "", "`location` of the backup: a directory on this machine or s3://BUCKET/PREFIX; empty, new or an interrupted backup")
 	previousDirectory := command.Flags().String("previous", "", "`directory` of an earlier backup on the same file system, whose unchanged files are linked instead of copied")
+	bytesPerSecond := byteSize(backup.DefaultBytesPerSecond)
+	command.Flags().Var(&bytesPerSecond, "backup-rate", backupRateUsage)
+	var keyPath string
+	addEncryptionKeyFlag(command, &keyPath)
 	requireFlags(command, "output")
-	return newRemoteCommand(command, func(ctx context.Context, session *remote) (err error) {
-		if err := backup.CreateEmptyDirectory(*directory); err != nil {
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+		key, err := objectstore.ReadKey(keyPath)
+		if err != nil {
 			return err
 		}
-		var previous backup.Previous
+		destination, err := backup.OpenOutput(ctx, *location, key)
+		if err != nil {
+			return fmt.Errorf("--output: %w", err)
+		}
 		if *previousDirectory != "" {
-			if previous, err = backup.OpenPrevious(*previousDirectory, *directory); err != nil {
+			if destination.Previous, err = backup.OpenPrevious(ctx, *previousDirectory, *location, key); err != nil {
 				return fmt.Errorf("--previous: %w", err)
 			}
 		}
 		for _, endpoint := range session.endpoints {
-			result, err := saveBackup(ctx, session, endpoint, *directory, previous)
+			result, err := saveBackup(ctx, session, endpoint, destination, int64(bytesPerSecond))
 			if err == nil {
 				return printResult(session, result, func(output io.Writer, result backupResult) {
 					fmt.Fprintf(output, "Saved %s from %s, at log index %d, in %s.\n",
-						progress.FormatBytes(result.SumSizes()), endpoint.Address, result.LogIndex, *directory)
+						progress.FormatBytes(result.SumSizes()), endpoint.Address, result.LogIndex, *location)
 					if *previousDirectory != "" {
 						fmt.Fprintf(output, "%s of that is shared with %s.\n", progress.FormatBytes(result.ReusedBytes), *previousDirectory)
+					} else if result.ReusedBytes > 0 {
+						fmt.Fprintf(output, "%s of that is from an interrupted attempt.\n", progress.FormatBytes(result.ReusedBytes))
 					}
 				})
 			}
@@ -64,7 +75,7 @@ func newBackupCommand() *cobra.Command {
 	})
 }
 
-func saveBackup(ctx context.Context, session *remote, endpoint sqlclient.Endpoint, directory string, previous backup.Previous) (_ backupResult, err error) {
+func saveBackup(ctx context.Context, session *remote, endpoint sqlclient.Endpoint, destination *backup.Output, bytesPerSecond int64) (backupResult, error) {
 	export, err := admin.BeginBackup.CallLiveNode(ctx, endpoint, admin.Empty{})
 	if err != nil {
 		return backupResult{}, err
@@ -72,41 +83,39 @@ func saveBackup(ctx context.Context, session *remote, endpoint sqlclient.Endpoin
 	defer func() {
 		ctx, cancel := context.WithTimeout(ctx, backupReleaseTimeout)
 		defer cancel()
-		// If these calls fail, the node releases the checkpoint and scrubs on its own schedule.
+		// If this call fails, the node releases the checkpoint after a timeout.
 		_, _ = admin.EndBackup.CallNode(ctx, endpoint, export.ID)
-		if errors.Is(err, diskfile.ErrCorrupt) {
-			_, _ = admin.RequestScrub.CallNode(ctx, endpoint, admin.Empty{})
-		}
 	}()
+	pool := endpoint.Open("")
+	defer pool.Close()
+	pool.SetMaxIdleConns(backup.ParallelFileCount)
 	display, totalBytes := progress.NewDisplay(session.progressOutput), export.Manifest.SumSizes()
-	var savedBytes, reusedBytes atomic.Int64
-	addProgress := func(size int64) {
-		byteCount := savedBytes.Add(size)
-		display.Update("copying", float64(byteCount)/float64(totalBytes), progress.FormatBytes(byteCount))
+	if destination.Previous != nil {
+		destination.Previous.ReportFailure = func(file backup.File, err error) {
+			display.Printf("%s is copied from the node instead of --previous: %v", file.Name, err)
+		}
 	}
-	manifest, err := backup.Save(ctx, directory, export.Manifest, backup.Source{
-		Previous: previous,
+	var savedBytes, reusedBytes atomic.Int64
+	manifest, err := destination.Save(ctx, export.Manifest, backup.Source{
+		BytesPerSecond: bytesPerSecond,
 		OpenFile: func(ctx context.Context, file backup.File) io.Reader {
-			return export.NewReader(file, func(request backup.BlockRequest) (backup.Block, error) {
+			return export.NewReader(file, func(request backup.BlockRequest) ([]byte, error) {
 				ctx, cancel := context.WithTimeout(ctx, backupBlockTimeout)
 				defer cancel()
-				block, err := admin.ReadBackupBlock.CallLiveNode(ctx, endpoint, request)
-				addProgress(int64(len(block.Data)))
-				return block, err
+				return admin.ReadBackupBlock.CallLivePool(ctx, pool, endpoint, request)
 			})
 		},
-		HashFile: func(ctx context.Context, file backup.File) (string, error) {
+		CheckFile: func(ctx context.Context, file backup.File) (string, error) {
 			ctx, cancel := context.WithTimeout(ctx, backupBlockTimeout)
 			defer cancel()
-			return admin.HashBackupFile.CallLiveNode(ctx, endpoint, backup.HashRequest{ExportID: export.ID, File: file})
+			return admin.CheckBackupFile.CallLivePool(ctx, pool, endpoint, backup.CheckRequest{ExportID: export.ID, File: file})
 		},
-		ReportReuse: func(file backup.File, err error) {
-			if err != nil {
-				display.Printf("%s is copied from the node instead of --previous: %v", file.Name, err)
-				return
+		ReportFile: func(file backup.File, isReused bool) {
+			if isReused {
+				reusedBytes.Add(file.Size)
 			}
-			reusedBytes.Add(file.Size)
-			addProgress(file.Size)
+			byteCount := savedBytes.Add(file.Size)
+			display.Update("copying", float64(byteCount)/float64(totalBytes), progress.FormatBytes(byteCount))
 		},
 	})
 	display.End(err == nil)

@@ -6,7 +6,6 @@ import (
 	"math"
 	"net"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/transload/transload/internal/base/objectstore"
 	"github.com/transload/transload/internal/base/secret"
 )
 
@@ -87,14 +87,12 @@ func checkReachable(flagName, address string) error {
 	return nil
 }
 
-var urlSchemePattern = regexp.MustCompile(`^\s*[A-Za-z][A-Za-z0-9+.-]*://`)
-
 // validatePathFlags rejects a URL, which is also a valid relative path, in each flag whose usage names its value as a path.
 // The error has only the scheme, since a URL may contain a password.
 func validatePathFlags(command *cobra.Command) (err error) {
 	command.Flags().Visit(func(flag *pflag.Flag) {
 		valueName, _ := pflag.UnquoteUsage(flag)
-		if scheme := urlSchemePattern.FindString(flag.Value.String()); scheme != "" && slices.Contains([]string{"file", "directory", "path"}, valueName) {
+		if scheme := objectstore.FindScheme(flag.Value.String()); scheme != "" && slices.Contains([]string{"file", "directory", "path"}, valueName) {
 			err = errors.Join(err, fmt.Errorf("--%s: expected a local %s, got a URL that begins with %q", flag.Name, valueName, scheme))
 		}
 	})
@@ -122,4 +120,8 @@ func readPassword(path, variable string) (string, error) {
 		return os.Getenv(variable), nil
 	}
 	return secret.Read(path)
+}
+
+func addEncryptionKeyFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "encryption-key-file", "", "`file` with the key of backups and of the archive, as 64 hexadecimal digits")
 }

@@ -63,7 +63,7 @@ func TestPathFlagsRejectURLs(t *testing.T) {
 		return root.Execute()
 	}
 	for _, commandLine := range []string{
-		"backup --output", "backup --previous", "restore --input", "restore --data-dir", "certificates db1 --output", "cluster down --data-dir",
+		"backup --previous", "backup --encryption-key-file", "restore --data-dir", "certificates db1 --output", "cluster down --data-dir",
 		"node --witness-dir", "node --slow-query-log", "node --pid-file", "node --tls-dir", "status --tls-ca", "status --config", "migrate start --dump",
 	} {
 		arguments := strings.Fields(commandLine)
@@ -72,6 +72,6 @@ func TestPathFlagsRejectURLs(t *testing.T) {
 		require.NotContains(t, err.Error(), "secret")
 	}
 	require.NoError(t, os.WriteFile("transload.toml", []byte("output = 'GS://bucket/x'"), 0o600))
-	require.ErrorContains(t, execute("backup", "--config", "transload.toml"), "--output: expected a local directory")
+	require.ErrorContains(t, execute("certificates", "db1", "--config", "transload.toml"), "--output: expected a local directory")
 	require.NoError(t, execute("certificates", "db1", "--output", "./s3://bucket"))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/transload/transload/internal/cli/progress"
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/node"
 )
@@ -14,27 +15,28 @@ import (
 func newRestoreCommand(version string) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore",
-		Short: "Make an empty data directory the first node of a new cluster, with the data of a backup",
-		Long: "Verifies a backup and makes an empty data directory the first node of a new cluster.\n" +
+		Short: "Make an empty data directory the first node of a new cluster, with the data of a backup or an archive",
+		Long: "Verifies a backup or an archive and makes an empty data directory the first node of a new cluster.\n" +
 			"It takes the flags with which that node will run. The other --peers join with empty directories.",
-		Example: "  transload restore --config /etc/transload/transload.toml --input /backups/2027-01-07",
+		Example: "  transload restore --config /etc/transload/transload.toml --input /backups/2027-01-07\n" +
+			"  transload restore --data-dir drill --input s3://backups/orders --tables shop.orders --stop-before-time 2027-01-07T14:30:00Z",
 	}
-	directory := command.Flags().String("input", "", "`directory` of the backup")
-	requireFlags(command, "input")
-	var replayFlags replayFlags
-	replayFlags.register(command)
+	var restoreFlags restoreFlags
+	restoreFlags.register(command)
 	return addNodeFlags(command, version, func(flags *serverFlags, command *cobra.Command) error {
-		replay, err := replayFlags.resolve(command, flags.config.Password)
+		request, err := restoreFlags.resolve(command, flags.config.Password)
 		if err != nil {
 			return err
 		}
-		restoration, err := node.Restore(command.Context(), flags.config, *directory, replay)
-		if err != nil {
+		display := progress.NewDisplay(command.ErrOrStderr())
+		request.ReportProgress = func(copiedBytes, totalBytes int64) {
+			display.Update("restoring", float64(copiedBytes)/float64(totalBytes), progress.FormatBytes(copiedBytes))
+		}
+		restoration, err := node.Restore(command.Context(), flags.config, request)
+		if display.End(err == nil); err != nil {
 			return err
 		}
-		if replay != nil {
-			printReplay(command.OutOrStdout(), restoration.Replayed)
-		}
+		printRestoration(command.OutOrStdout(), restoration)
 		printRecovery(command.OutOrStdout(), restoration.Recovery)
 		return nil
 	})

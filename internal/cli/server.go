@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/transload/transload/internal/base/objectstore"
 	"github.com/transload/transload/internal/base/pidfile"
 	"github.com/transload/transload/internal/base/ports"
 	"github.com/transload/transload/internal/base/secret"
@@ -27,6 +28,7 @@ type serverFlags struct {
 	config                         node.Config
 	passwordPath, pagePasswordPath string
 	certificatePath, keyPath       string
+	encryptionKeyPath              string
 	pidPath, logFormat             string
 	logLevel                       slog.Level
 	exitsWithStdin                 bool
@@ -37,6 +39,7 @@ func (f *serverFlags) register(command *cobra.Command, version string) {
 	config.Version = version
 	addDataDirectoryFlag(command, &config.DataDirectory)
 	addPasswordFlag(command, &f.passwordPath)
+	addEncryptionKeyFlag(command, &f.encryptionKeyPath)
 	flags.StringVar(&config.SQLListenAddress, "listen", ports.FormatAddress(defaultSQLPort), "`address` on which to serve SQL")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`address` on which to serve health checks, metrics and the status page")
 	flags.StringVar(&f.pagePasswordPath, "page-password-file", "", "`file` with a password for the status page, which otherwise is served on loopback only")
@@ -86,6 +89,9 @@ func (f *serverFlags) resolve(logOutput io.Writer) (err error) {
 		return err
 	}
 	if config.Password, err = readPassword(f.passwordPath, secret.PasswordVariable); err != nil {
+		return err
+	}
+	if config.EncryptionKey, err = objectstore.ReadKey(f.encryptionKeyPath); err != nil {
 		return err
 	}
 	if f.pagePasswordPath != "" {

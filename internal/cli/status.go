@@ -48,6 +48,10 @@ func printStatus(output io.Writer, status admin.Status) {
 	printMembers(output, status.Nodes)
 	fmt.Fprintln(output)
 	printMigrationStatus(output, status.Migration)
+	if status.Archive != nil {
+		fmt.Fprintln(output)
+		printArchiveStatus(output, status.Archive)
+	}
 }
 
 func printMembers(output io.Writer, members []consensus.MemberStatus) {

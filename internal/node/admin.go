@@ -4,12 +4,14 @@ import (
 	"context"
 
 	"github.com/transload/transload/internal/node/admin"
+	"github.com/transload/transload/internal/node/archive"
 	"github.com/transload/transload/internal/node/backup"
+	"github.com/transload/transload/internal/server/binlogserver"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-func (n *node) newAdminServer() (*admin.Server, error) {
+func (n *node) newAdminServer(binlog *binlogserver.Server) (*admin.Server, error) {
 	server := &admin.Server{}
 	admin.GetStatus.Handle(server, func(context.Context, admin.Empty) (admin.Status, error) { return n.GetStatus(), nil })
 	admin.FoundCluster.Handle(server, ignoreRequest(n.consensus.FoundCluster))
@@ -44,7 +46,11 @@ func (n *node) newAdminServer() (*admin.Server, error) {
 		n.requestScrub()
 		return admin.Empty{}, nil
 	})
-	return server, n.registerBackup(server)
+	if err := n.registerBackup(server); err != nil {
+		return nil, err
+	}
+	n.registerArchive(server, binlog)
+	return server, nil
 }
 
 func ignoreRequest[Response any](handler func(context.Context) (Response, error)) func(context.Context, admin.Empty) (Response, error) {
@@ -69,7 +75,7 @@ func (n *node) requestHash(ctx context.Context) (uint64, error) {
 }
 
 func (n *node) registerBackup(server *admin.Server) error {
-	exporter, err := backup.NewExporter(n.getPath(backupDirectory), n.machine.CreateBackupCheckpoint)
+	exporter, err := backup.NewExporter(n.getPath(backupDirectory), n.machine.CreateBackupCheckpoint, n.requestScrub)
 	if err != nil {
 		return err
 	}
@@ -81,14 +87,38 @@ func (n *node) registerBackup(server *admin.Server) error {
 		}
 		return exporter.Begin()
 	})
-	admin.ReadBackupBlock.Handle(server, func(_ context.Context, request backup.BlockRequest) (backup.Block, error) {
+	admin.ReadBackupBlock.Handle(server, func(_ context.Context, request backup.BlockRequest) (admin.Binary, error) {
 		return exporter.ReadBlock(request)
 	})
-	admin.HashBackupFile.Handle(server, func(_ context.Context, request backup.HashRequest) (string, error) {
-		return exporter.HashFile(request)
+	admin.CheckBackupFile.Handle(server, func(_ context.Context, request backup.CheckRequest) (string, error) {
+		return exporter.CheckFile(request)
 	})
 	admin.EndBackup.Handle(server, func(_ context.Context, exportID string) (admin.Empty, error) {
 		return admin.Empty{}, exporter.End(exportID)
 	})
 	return nil
+}
+
+func (n *node) registerArchive(server *admin.Server, binlog *binlogserver.Server) {
+	manager := archive.NewManager(archive.Config{
+		Pipeline: n.pipeline, GetState: n.machine.State, Binlog: binlog, Exporter: n.exporter,
+		Key: n.EncryptionKey, SpillDirectory: n.getPath(spillDirectory), Logger: n.Logger,
+	})
+	n.archive.Store(manager)
+	admin.ClaimArchive.Handle(server, func(ctx context.Context, setting archive.Setting) (admin.Empty, error) {
+		return admin.Empty{}, manager.Claim(ctx, setting)
+	})
+	admin.ProbeArchive.Handle(server, func(ctx context.Context, setting archive.Setting) (admin.Empty, error) {
+		return admin.Empty{}, manager.Probe(ctx, setting)
+	})
+	admin.EnableArchive.Handle(server, manager.Enable)
+	admin.DisableArchive.Handle(server, ignoreRequest(manager.Disable))
+}
+
+// getFirstUnarchivedNumber keeps the whole binlog until the state is open.
+func (n *node) getFirstUnarchivedNumber() uint64 {
+	if n.archive.Load() == nil {
+		return 0
+	}
+	return archive.GetFirstUnshippedNumber(n.machine.State())
 }

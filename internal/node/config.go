@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/transload/transload/internal/base/objectstore"
 	"github.com/transload/transload/internal/consensus"
 )
 
@@ -26,6 +27,8 @@ type Config struct {
 	// Password becomes root's when the cluster is new. If it is empty then, one is generated.
 	Password     string
 	PagePassword string
+	// EncryptionKey is that of the archive, and of the input of Restore. It may be nil.
+	EncryptionKey *objectstore.Key
 
 	MemoryBudget       int64
 	BinlogRetention    time.Duration

@@ -1,47 +1,111 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
+	"slices"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/mysql/binlog/binlogfile"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/txn"
 )
 
-// Replay asks Restore for a point-in-time recovery.
-type Replay struct {
-	// Source is a node of the cluster that the backup was taken from.
-	Source source.Config
-	stream.ReplayTarget
+// advanceBackup replays the binlog of request, or else files, on the installed backup. It then drops the tables that request omits.
+func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, files *binlogfile.Sequence, restoration *Restoration) error {
+	backup := n.machine.State()
+	if request.ReplayDirectory != "" {
+		copied, err := binlogfile.OpenDirectory(ctx, request.ReplayDirectory, backup.LastClientGTID().Source)
+		if err != nil {
+			return fmt.Errorf("--replay-from: %w", err)
+		}
+		files = &copied
+	}
+	hasBinlog := files != nil || request.ReplayServer != nil
+	if !hasBinlog && len(request.Tables) == 0 {
+		return nil
+	}
+	return n.runTemporaryCluster(ctx, func(ctx context.Context, epoch *commit.Epoch, sqlEngine *engine.Engine) error {
+		if hasBinlog {
+			options := stream.Options{
+				Source: *cmp.Or(request.ReplayServer, &source.Config{}), Files: files, RestoredTables: foldNames(backup.Catalog, request.Tables),
+				Evaluator: sqlEngine.NewEvaluator(), PasswordDefaults: sqlEngine.GetPasswordDefaults(), GetGlobalVariable: sqlEngine.GetGlobalText,
+				MemoryBudget: n.MemoryBudget, Logger: n.Logger,
+			}
+			replayed, err := stream.Replay(ctx, epoch, backup, options, request.Target)
+			if restoration.Replayed = &replayed; err != nil || len(request.Tables) == 0 {
+				return err
+			}
+		}
+		return dropOtherTables(ctx, epoch, request.Tables, restoration)
+	})
 }
 
-// replayBinlog commits to n.machine through a temporary cluster of one, which has no listener and lives in restoreDirectory.
-func (n *node) replayBinlog(ctx context.Context, replay Replay) (result stream.ReplayResult, err error) {
+func foldNames(schema *catalog.Catalog, names source.TableNames) source.TableNames {
+	folded := make([]ddl.Name, len(names))
+	for index, name := range names {
+		folded[index] = ddl.Name{Database: schema.NameCase.FoldName(name.Database), Name: schema.NameCase.FoldName(name.Name)}
+	}
+	return source.TableNames(nil).Union(folded...)
+}
+
+func partitionTables(schema *catalog.Catalog, names source.TableNames) (named, others []*catalog.Table) {
+	names = foldNames(schema, names)
+	for _, table := range schema.AllTables() {
+		if names.Contains(ddl.GetTableName(table)) {
+			named = append(named, table)
+		} else {
+			others = append(others, table)
+		}
+	}
+	return named, others
+}
+
+// dropOtherTables accepts names that do not exist, such as the former name of a renamed table, if one does.
+func dropOtherTables(ctx context.Context, epoch *commit.Epoch, names source.TableNames, restoration *Restoration) error {
+	schema := epoch.State().Catalog
+	named, others := partitionTables(schema, names)
+	absent := slices.DeleteFunc(foldNames(schema, names), func(name ddl.Name) bool { return schema.Table(name.Database, name.Name) != nil })
+	if len(named) == 0 {
+		return fmt.Errorf("--tables: the restored state has no table %s; for a dropped table, stop before its DROP", absent.FormatArgument())
+	}
+	if len(absent) > 0 {
+		restoration.Warnings = append(restoration.Warnings, "The restored state has no table "+absent.FormatArgument()+".")
+	}
+	return epoch.Commit(ctx, &logentry.Transaction{Catalog: schema.PlanDropTables(others)})
+}
+
+// runTemporaryCluster lets use commit to n.machine through a cluster of one, which has no listener and lives in restoreDirectory.
+func (n *node) runTemporaryCluster(ctx context.Context, use func(context.Context, *commit.Epoch, *engine.Engine) error) (err error) {
 	n.memory.limitRuntime()
-	backup, directory := n.machine.State(), n.getPath(restoreDirectory)
+	directory := n.getPath(restoreDirectory)
 	config := consensus.Config{
 		Directory: filepath.Join(directory, consensusDirectory), WatermarkDirectory: filepath.Join(directory, "witness"),
 		LogCacheBytes: n.memory.logCache, Logger: n.Logger,
 	}
 	if _, err := consensus.ForceNewCluster(config, n.machine); err != nil {
-		return result, err
+		return err
 	}
 	log, err := consensus.Start(config, n.machine)
 	if err != nil {
-		return result, err
+		return err
 	}
 	pipeline := commit.NewPipeline(log, n.machine)
 	defer pipeline.Close()
 	defer func() { err = errors.Join(err, log.Close()) }()
 	epoch, err := pipeline.WaitForEpoch(ctx)
 	if err != nil {
-		return result, err
+		return err
 	}
 	// The stream would retry forever on an epoch that has ended.
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -51,8 +115,5 @@ func (n *node) replayBinlog(ctx context.Context, replay Replay) (result stream.R
 		Pipeline: pipeline, Transactions: txn.NewManager(pipeline, n.memory.uncommittedChanges), Accounts: accounts.NewRegistry(n.machine),
 		MemoryLimit: n.memory.statements, PlanCacheSize: n.memory.plans, SpillDirectory: directory, Logger: n.Logger,
 	})
-	options := stream.Options{
-		Source: replay.Source, Evaluator: sqlEngine.NewEvaluator(), PasswordDefaults: sqlEngine.GetPasswordDefaults(), MemoryBudget: n.MemoryBudget, Logger: n.Logger,
-	}
-	return stream.Replay(ctx, epoch, backup, options, replay.ReplayTarget)
+	return use(ctx, epoch, sqlEngine)
 }

@@ -48,7 +48,7 @@ func (n *node) GetStatus() admin.Status {
 		migrationStatus.ReverseStream = &annotated
 	}
 	result := admin.Status{
-		Leader: leader.SQLAddress, Nodes: status.Members, Migration: migrationStatus,
+		Leader: leader.SQLAddress, Nodes: status.Members, Migration: migrationStatus, Archive: n.archive.Load().GetStatus(),
 		Reporter: admin.Reporter{
 			SQLAddress: n.Consensus.SQLAddress, Version: n.Version, ClusterID: status.ClusterID, Role: status.Role, Term: status.Term,
 			WaitingFor: status.WaitingFor, Snapshot: status.Snapshot, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,

@@ -113,6 +113,7 @@ func (d *decoder) appendRows(rows []decodedRow, events []binlog.RowsEvent, optio
 		table, isSelected := schema.Table(name.Database, name.Name), options.IncludesTable(name)
 		var err error
 		switch {
+		case options.omitsRows(name):
 		case !isSelected || (table != nil && table.IsInvalid()):
 			err = checkSkippedEvent(event, schema, options.Selection)
 		case table == nil:

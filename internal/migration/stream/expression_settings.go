@@ -11,6 +11,9 @@ import (
 
 // readExpressionSettings gives session the source's global values of the settings that a binlog omits.
 func (f *Follower) readExpressionSettings(ctx context.Context, session *ddl.Session) error {
+	if get := f.options.GetGlobalVariable; f.options.Files != nil {
+		return setExpressionSettings(session, []string{get("div_precision_increment"), get("default_week_format"), get("block_encryption_mode")})
+	}
 	conn, err := source.Connect(ctx, f.options.Source)
 	if err != nil {
 		return err
@@ -20,8 +23,12 @@ func (f *Follower) readExpressionSettings(ctx context.Context, session *ddl.Sess
 	if err != nil {
 		return err
 	}
-	increment, incrementErr := strconv.Atoi(rows[0][0])
-	weekFormat, weekFormatErr := strconv.Atoi(rows[0][1])
-	session.DivisionScaleIncrement, session.DefaultWeekFormat, session.BlockEncryptionMode = &increment, weekFormat, rows[0][2]
+	return setExpressionSettings(session, rows[0])
+}
+
+func setExpressionSettings(session *ddl.Session, values []string) error {
+	increment, incrementErr := strconv.Atoi(values[0])
+	weekFormat, weekFormatErr := strconv.Atoi(values[1])
+	session.DivisionScaleIncrement, session.DefaultWeekFormat, session.BlockEncryptionMode = &increment, weekFormat, values[2]
 	return errors.Join(incrementErr, weekFormatErr)
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/binlog/binlogfile"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/schemachange"
@@ -58,8 +59,13 @@ type Options struct {
 	UnmigratedPrograms *UnmigratedPrograms
 	// PasswordDefaults is the global policy under which Replay records password changes.
 	PasswordDefaults accounts.PasswordDefaults
+	// Files, if set, replaces Source in a Replay. GetGlobalVariable then returns the backup's settings.
+	Files             *binlogfile.Sequence
+	GetGlobalVariable func(name string) string
+	// RestoredTables, unless it is empty, has the only tables whose rows Replay applies.
+	RestoredTables source.TableNames
 	// replay is nil unless Replay runs the Follower.
-	replay *ReplayTarget
+	replay *binlogfile.Target
 }
 
 // Follower applies the stream during one term of leadership.
@@ -128,6 +134,9 @@ func (f *Follower) openStream(streamContext context.Context, server serverProces
 	if received := f.options.Received.Take(gtidSet); received != nil {
 		return received, nil
 	}
+	if f.options.Files != nil {
+		return openFileStream(streamContext, f.options.Files, f.options.Until.Subtract(gtidSet)), nil
+	}
 	required := gtidSet
 	if f.options.replay != nil { // A discard removes the source's transactions from the original cluster's set.
 		required = gtidSet.Intersect(*f.options.Until)
@@ -163,6 +172,9 @@ func readServerProcess(ctx context.Context, conn *source.Conn) (server serverPro
 
 // inspectServer fails if the server that the source's address leads to has reused GTIDs of position after a reset of its binlog.
 func (f *Follower) inspectServer(ctx context.Context, gtidSet gtid.Set) (server serverProcess, err error) {
+	if f.options.Files != nil {
+		return serverProcess{uuid: f.options.Files.Source.String()}, nil
+	}
 	conn, err := source.Connect(ctx, f.options.Source)
 	if err != nil {
 		return server, err

@@ -75,7 +75,7 @@ func (r *resolver) checkForGap(ctx context.Context, reader *groupReader) error {
 	if !r.awaited.ContainsSet(awaited) {
 		return fmt.Errorf("the source has lost the transactions %s: %w", awaited.Subtract(r.awaited), source.ErrRetry)
 	}
-	if resolved.ContainsSet(awaited) || (awaited.ContainsSet(resolved) && !isIdle) {
+	if r.options.Files != nil || resolved.ContainsSet(awaited) || (awaited.ContainsSet(resolved) && !isIdle) {
 		return nil
 	}
 	if _, err := r.inspectServer(ctx, resolved); err != nil {

@@ -91,7 +91,7 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 			r.heartbeatCount.Add(1)
 			continue
 		}
-		if r.options.replay.isStopTimeReached(transaction) {
+		if isStopTimeReached(r.options.replay, transaction) {
 			return errStopTimeReached
 		}
 		if r.options.replay != nil && transaction.FollowsSource && r.options.Until.Contains(transaction.GTID) {

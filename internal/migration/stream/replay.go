@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/binlog/binlogfile"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -20,29 +21,31 @@ import (
 
 var errStopTimeReached = errors.New("the next transaction is not before the stop time")
 
-// ReplayTarget names the first transaction that a replay omits. The zero value omits none.
-type ReplayTarget struct {
-	StopGTID *gtid.GTID
-	// StopTime selects the first transaction whose commit time is not earlier.
-	StopTime time.Time
-}
-
 // ReplayResult describes the transactions that a replay applied.
 type ReplayResult struct {
 	GTIDs          gtid.Set
 	LastCommitTime time.Time
 }
 
-// Replay applies to a restored backup the binlog of the cluster that it was taken from, which options.Source names.
+// Replay applies to a restored backup the binlog of the cluster that it was taken from, which options.Source or options.Files has.
 // backup is the state before epoch gave it a new identity. No client may use epoch, and after an error its state must be discarded.
 //
 // Unlike a migration, a replay has no later load or cutover that corrects it, so it skips nothing and tracks counters itself.
-func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State, options Options, target ReplayTarget) (ReplayResult, error) {
+func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State, options Options, target binlogfile.Target) (ReplayResult, error) {
 	if backup.AccessPolicy.Mode.AcceptsSource() {
 		return ReplayResult{}, errors.New("the backup was taken while the cluster followed a source, whose transactions are not in the cluster's binlog; " +
 			"use a backup from after the cutover")
 	}
-	until, err := planReplay(ctx, options.Source, backup, target)
+	var until gtid.Set
+	var err error
+	switch stop := target.StopGTID; {
+	case stop != nil && backup.ExecutedGTIDSet().Contains(*stop):
+		err = fmt.Errorf("the backup already has transaction %s; use an earlier backup", stop)
+	case options.Files != nil:
+		until, err = planFileReplay(ctx, options.Files, backup, stop)
+	default:
+		until, err = planReplay(ctx, options.Source, backup, target)
+	}
 	if err != nil {
 		return ReplayResult{}, err
 	}
@@ -51,12 +54,17 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 		return ReplayResult{}, err
 	}
 	options.Until, options.replay, options.Progress, options.Source.StreamConnectionCount = &until, &target, &Progress{}, 1
-	err = runWhileConnected(ctx, New(epoch, options), time.Minute)
+	if options.Files == nil {
+		err = runWhileConnected(ctx, New(epoch, options), time.Minute)
+	} else if err = New(epoch, options).Run(ctx); err == nil && options.Files.EndTime.Before(target.StopTime) {
+		err = errors.New("the binlog files end before the stop time; omit --stop-before-time to replay them all")
+	}
 	if gapTime, isFound := findGapTime(err); isFound && !target.StopTime.IsZero() && !gapTime.Before(target.StopTime) {
 		err = errStopTimeReached
 	}
 	if errors.Is(err, ErrPurged) || isRejection(err) {
-		return ReplayResult{}, fmt.Errorf("the binlog of %s has a gap before the target, from a purge or from the writes of its source; raise its --retention, or use a later backup", options.Source.Address)
+		return ReplayResult{}, fmt.Errorf("the binlog of %s has a gap before the target, from a purge or from the writes of its source; raise its --retention, or use a later backup",
+			cmp.Or(options.Source.Address, "the cluster"))
 	}
 	if err != nil && !errors.Is(err, errStopTimeReached) {
 		return ReplayResult{}, err
@@ -93,7 +101,7 @@ func runWhileConnected(ctx context.Context, follower *Follower, reconnectTimeout
 }
 
 // planReplay returns the transactions that follow backup and precede target.StopGTID, if the server of config can send them all.
-func planReplay(ctx context.Context, config source.Config, backup *statemachine.State, target ReplayTarget) (until gtid.Set, err error) {
+func planReplay(ctx context.Context, config source.Config, backup *statemachine.State, target binlogfile.Target) (until gtid.Set, err error) {
 	conn, err := source.Connect(ctx, config)
 	if err != nil {
 		return until, err
@@ -113,15 +121,13 @@ func planReplay(ctx context.Context, config source.Config, backup *statemachine.
 	}
 	// The transactions of the cluster's own source may follow the target. The server ends the stream where they do not.
 	missing := purged.Subtract(backup.ExecutedGTIDSet())
-	if !missing.IsEmpty() && (target == ReplayTarget{} || !missing.FilterByUUID(last.UUID).IsEmpty()) {
+	if !missing.IsEmpty() && (target == binlogfile.Target{} || !missing.FilterByUUID(last.UUID).IsEmpty()) {
 		return until, fmt.Errorf("the binlog of %s has a gap after the backup: it lacks %s; use another node or a later backup", config.Address, missing)
 	}
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
 	switch stop := target.StopGTID; {
 	case err != nil || stop == nil:
 		return executed, err
-	case backup.ExecutedGTIDSet().Contains(*stop):
-		return until, fmt.Errorf("the backup already has transaction %s; use an earlier backup", stop)
 	case !executed.Contains(*stop) || missing.Contains(*stop):
 		return until, fmt.Errorf("%s has no transaction %s; it has executed %s", config.Address, stop, executed)
 	default:
@@ -163,8 +169,8 @@ func readNextGTIDEvent(ctx context.Context, config source.Config, gtidSet gtid.S
 }
 
 // isStopTimeReached is false for a nil target, which is that of a migration.
-func (t *ReplayTarget) isStopTimeReached(transaction *binlog.Transaction) bool {
-	return t != nil && !t.StopTime.IsZero() && !transaction.IsContinuation && !transaction.CommitTime.Before(t.StopTime)
+func isStopTimeReached(target *binlogfile.Target, transaction *binlog.Transaction) bool {
+	return target != nil && !target.StopTime.IsZero() && !transaction.IsContinuation && !transaction.CommitTime.Before(target.StopTime)
 }
 
 // replayAccountStatement executes text as a client's statement, because a source's statement leaves the cluster's own accounts unchanged.

@@ -310,7 +310,7 @@ func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, statement *classif
 		}
 	}
 	if err == nil {
-		err = r.rejectInexactPlan(statement, result)
+		err = cmp.Or(r.rejectInexactPlan(statement, result), r.rejectOmittedRows(statement, result))
 	}
 	if err == nil {
 		err = r.rejectUnloggedOptions(ctx, statement, result)

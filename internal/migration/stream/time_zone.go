@@ -55,12 +55,18 @@ func (f *Follower) getTimeZone(ctx context.Context, name string) (*time.Location
 	if zone := f.timeZones[name]; zone != nil {
 		return zone, nil
 	}
+	zone, isValid := sqlvalue.ParseTimeZone(name)
+	if f.options.Files != nil {
+		if !isValid {
+			return nil, fmt.Errorf("unknown time zone %q", name)
+		}
+		return zone, nil
+	}
 	conn, err := source.Connect(ctx, f.options.Source)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	zone, isValid := sqlvalue.ParseTimeZone(name)
 	if conn.Capabilities().HasOwnTimeZones || !isValid {
 		zone, err = readTimeZone(ctx, conn, name)
 	}

@@ -9,10 +9,13 @@
 package binlog
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"slices"
 )
 
 // EventType is the type code in an event's header.
@@ -127,4 +130,20 @@ func VerifyChecksum(event []byte) (body []byte, err error) {
 func newChecksumError(header Header, expected, actual uint32) error {
 	return newCorruptError("checksum of the event of type %d that ends at position %d: expected %08x, actual %08x",
 		header.Type, header.NextPosition, expected, actual)
+}
+
+// ReadVerifiedEvent reads an event of at most maxSize bytes into event, which it resizes, and verifies its checksum.
+func ReadVerifiedEvent(input *bufio.Reader, event *[]byte, maxSize int64) (header Header, body []byte, err error) {
+	prefix, err := input.Peek(HeaderSize)
+	if err != nil {
+		return header, nil, err
+	}
+	if header = ParseHeader(prefix); int64(header.Size) > maxSize {
+		return header, nil, io.ErrUnexpectedEOF
+	}
+	*event = slices.Grow((*event)[:0], int(header.Size))[:header.Size]
+	if _, err = io.ReadFull(input, *event); err == nil {
+		body, err = VerifyChecksum(*event)
+	}
+	return header, body, err
 }

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"bytes"
 	"context"
+	"database/sql"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,20 +53,26 @@ func NewClient(endpoints []sqlclient.Endpoint) *Client {
 
 // CallNode makes one attempt at o on endpoint.
 func (o Operation[Request, Response]) CallNode(ctx context.Context, endpoint sqlclient.Endpoint, request Request) (Response, error) {
+	pool := endpoint.Open("")
+	defer pool.Close()
+	return o.callPool(ctx, pool, endpoint, request)
+}
+
+func (o Operation[Request, Response]) callPool(ctx context.Context, pool *sql.DB, endpoint sqlclient.Endpoint, request Request) (Response, error) {
 	var result envelope[Response]
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return result.Response, err
 	}
-	pool := endpoint.Open("")
-	defer pool.Close()
 	// A pool would repeat the statement after a lost connection.
 	connection, err := pool.Conn(ctx)
 	if err == nil {
 		defer connection.Close()
 		err = connection.QueryRowContext(ctx, fmt.Sprintf("TRANSLOAD ADMIN %s %x", o.Name, encoded)).Scan(&encoded)
 	}
-	if err == nil {
+	if data, isBinary := any(&result.Response).(*Binary); isBinary && err == nil && bytes.HasSuffix(encoded, []byte(binarySuffix)) {
+		*data = encoded[:len(encoded)-len(binarySuffix)]
+	} else if err == nil {
 		err = json.Unmarshal(encoded, &result)
 	}
 	if sqlclient.IsCertificateError(err) {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"database/sql"
 	"database/sql/driver"
 	"errors"
 	"fmt"
@@ -27,12 +28,19 @@ const (
 // CallLiveNode runs the idempotent o on endpoint, and repeats it after a lost connection. The call may take any time
 // while the node answers pings.
 func (o Operation[Request, Response]) CallLiveNode(ctx context.Context, endpoint sqlclient.Endpoint, request Request) (Response, error) {
+	pool := endpoint.Open("")
+	defer pool.Close()
+	return o.CallLivePool(ctx, pool, endpoint, request)
+}
+
+// CallLivePool is CallLiveNode with a connection from pool, which belongs to endpoint.
+func (o Operation[Request, Response]) CallLivePool(ctx context.Context, pool *sql.DB, endpoint sqlclient.Endpoint, request Request) (Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() { cancel(waitUntilUnresponsive(ctx, endpoint)) }()
 	backoff := poll.Backoff{Minimum: retryDelay, Maximum: pingInterval}
 	for attemptCount := 1; ; attemptCount++ {
-		response, err := o.CallNode(ctx, endpoint, request)
+		response, err := o.callPool(ctx, pool, endpoint, request)
 		if ctx.Err() == nil && (!isConnectionFailure(err) || attemptCount == maximumAttemptCount) {
 			return response, err
 		}

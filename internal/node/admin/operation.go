@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/node/archive"
 	"github.com/transload/transload/internal/node/backup"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -20,6 +21,11 @@ type Operation[Request, Response any] struct {
 
 // Empty is the request or response of an operation that has none.
 type Empty struct{}
+
+// Binary is a response that travels without an envelope, followed by binarySuffix, which ends no JSON text.
+type Binary []byte
+
+const binarySuffix = "\x00"
 
 // MemberRequest names a member by its peer or SQL address.
 type MemberRequest struct {
@@ -57,16 +63,22 @@ var (
 	WaitForHash = Operation[uint64, statemachine.Hash]{"hash_wait", true}
 
 	BeginBackup     = Operation[Empty, backup.Export]{"backup_begin", true}
-	ReadBackupBlock = Operation[backup.BlockRequest, backup.Block]{"backup_read", true}
-	HashBackupFile  = Operation[backup.HashRequest, string]{"backup_hash", true}
-	// RequestScrub tells a node that a file of its backup was corrupt.
+	ReadBackupBlock = Operation[backup.BlockRequest, Binary]{"backup_read_binary", true}
+	CheckBackupFile = Operation[backup.CheckRequest, string]{"backup_check", true}
+	// RequestScrub makes a node verify its stored data at once.
 	RequestScrub = Operation[Empty, Empty]{"scrub_request", true}
 	// EndBackup takes the id of the export.
 	EndBackup = Operation[string, Empty]{"backup_end", true}
+
+	// ClaimArchive, on the leader, and ProbeArchive, on each node, precede EnableArchive.
+	ClaimArchive   = Operation[archive.Setting, Empty]{"archive_claim", true}
+	ProbeArchive   = Operation[archive.Setting, Empty]{"archive_probe", true}
+	EnableArchive  = Operation[archive.Setting, *archive.Status]{"archive_enable", true}
+	DisableArchive = Operation[Empty, *archive.Status]{"archive_disable", true}
 )
 
 // OperationsWithoutQuorum names the operations that a node runs although it cannot confirm that the caller's password is current.
-var OperationsWithoutQuorum = []string{GetStatus.Name, FoundCluster.Name, ReadBackupBlock.Name, HashBackupFile.Name, RequestScrub.Name, EndBackup.Name}
+var OperationsWithoutQuorum = []string{GetStatus.Name, FoundCluster.Name, ReadBackupBlock.Name, CheckBackupFile.Name, RequestScrub.Name, EndBackup.Name}
 
 // envelope is the result of the statement. Exactly one of Response and Error is set.
 type envelope[Response any] struct {

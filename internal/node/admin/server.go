@@ -29,6 +29,9 @@ func (o Operation[Request, Response]) Handle(server *Server, handler func(contex
 		if err != nil {
 			return json.Marshal(envelope[Response]{Error: err.Error(), Retry: isLeaderChange(err)})
 		}
+		if data, isBinary := any(response).(Binary); isBinary {
+			return append(data, binarySuffix...), nil
+		}
 		return json.Marshal(envelope[Response]{Response: response})
 	}
 }

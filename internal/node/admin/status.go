@@ -5,6 +5,7 @@ import (
 
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/node/archive"
 )
 
 // Status is one node's view of the cluster. It is the output of `status --json`.
@@ -13,7 +14,9 @@ type Status struct {
 	Leader    string                   `json:"leader"`
 	Nodes     []consensus.MemberStatus `json:"nodes"`
 	Migration migration.Status         `json:"migration"`
-	Reporter  Reporter                 `json:"reporter"`
+	// Archive is nil if it is disabled.
+	Archive  *archive.Status `json:"archive,omitempty"`
+	Reporter Reporter        `json:"reporter"`
 }
 
 // Reporter describes the node that produced a Status.

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -14,10 +16,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/store/storage"
 )
 
 const (
-	blockSize = 4 << 20
+	blockSize = 1 << 20
 	// idleTimeout releases the checkpoint of a client that has gone away; it pins disk space.
 	idleTimeout = 2 * time.Minute
 )
@@ -38,30 +45,25 @@ type BlockRequest struct {
 	Offset   int64  `json:"offset"`
 }
 
-// HashRequest names an exported file.
-type HashRequest struct {
+// CheckRequest names an exported file.
+type CheckRequest struct {
 	ExportID string `json:"export_id"`
 	File     File   `json:"file"`
-}
-
-// Block is a part of an exported file. Data is empty at its end.
-type Block struct {
-	Data []byte `json:"data"`
-	CRC  uint32 `json:"crc"`
 }
 
 // Exporter is the node's side of a backup.
 type Exporter struct {
 	directory        string
 	createCheckpoint func(directory string) (logIndex uint64, err error)
+	reportCorruption func()
 
 	mutex      sync.Mutex
 	idleTimers map[string]*time.Timer
 }
 
 // NewExporter keeps checkpoints under directory, and deletes those of an earlier process.
-func NewExporter(directory string, createCheckpoint func(directory string) (logIndex uint64, err error)) (*Exporter, error) {
-	exporter := &Exporter{directory: directory, createCheckpoint: createCheckpoint, idleTimers: map[string]*time.Timer{}}
+func NewExporter(directory string, createCheckpoint func(directory string) (logIndex uint64, err error), reportCorruption func()) (*Exporter, error) {
+	exporter := &Exporter{directory: directory, createCheckpoint: createCheckpoint, reportCorruption: reportCorruption, idleTimers: map[string]*time.Timer{}}
 	return exporter, errors.Join(RemoveCheckpoints(directory), os.MkdirAll(directory, 0o700))
 }
 
@@ -82,7 +84,7 @@ func RemoveCheckpoints(directory string) error {
 // Begin creates a checkpoint.
 func (e *Exporter) Begin() (Export, error) {
 	export := Export{ID: rand.Text(), Manifest: Manifest{FormatVersion: formatVersion}}
-	directory := filepath.Join(e.directory, export.ID)
+	directory := e.GetDirectory(export.ID)
 	var err error
 	if export.Manifest.LogIndex, err = e.createCheckpoint(directory); err == nil {
 		// A point-in-time recovery relies on this time being later than every commit in the checkpoint.
@@ -119,32 +121,44 @@ func (e *Exporter) openFile(exportID, name string) (*os.File, error) {
 		return nil, fmt.Errorf("the node restarted or ran low on disk space, or the backup was idle for %s; start it again", idleTimeout)
 	}
 	timer.Reset(idleTimeout)
-	return os.OpenInRoot(filepath.Join(e.directory, exportID), name)
+	return os.OpenInRoot(e.GetDirectory(exportID), name)
 }
 
-// HashFile returns the SHA-256 of a file.
-func (e *Exporter) HashFile(request HashRequest) (string, error) {
+// CheckFile verifies the checksums inside a file, and returns its SHA-256. A copy that has this SHA-256 is therefore not corrupt.
+func (e *Exporter) CheckFile(request CheckRequest) (string, error) {
 	file, err := e.openFile(request.ExportID, request.File.Name)
 	if err != nil {
 		return "", err
 	}
 	defer file.Close()
-	return copyAndVerify(io.Discard, file, request.File)
+	// The hash comes first, so that the validation finds any corruption that it covers.
+	hash := sha256.New()
+	if _, err = io.Copy(hash, file); err == nil {
+		err = storage.ValidateFile(vfs.Default, file.Name(), request.File.Name)
+	}
+	if errors.Is(err, diskfile.ErrCorrupt) || diskfile.IsUnreadable(err) {
+		e.reportCorruption()
+	}
+	return fmt.Sprintf("%x", hash.Sum(nil)), err
 }
 
-// ReadBlock returns the next part of a file.
-func (e *Exporter) ReadBlock(request BlockRequest) (Block, error) {
+// GetDirectory returns the directory of an export's checkpoint.
+func (e *Exporter) GetDirectory(exportID string) string { return filepath.Join(e.directory, exportID) }
+
+// ReadBlock returns the next part of a file, followed by its CRC-32.
+func (e *Exporter) ReadBlock(request BlockRequest) ([]byte, error) {
 	file, err := e.openFile(request.ExportID, request.Name)
 	if err != nil {
-		return Block{}, err
+		return nil, err
 	}
 	defer file.Close()
-	data := make([]byte, blockSize)
+	const trailerCapacity = 16 // The CRC and the caller's framing then need no copy.
+	data := make([]byte, blockSize-trailerCapacity, blockSize)
 	length, err := file.ReadAt(data, request.Offset)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return Block{}, err
+		return nil, err
 	}
-	return Block{data[:length], crc32.ChecksumIEEE(data[:length])}, nil
+	return binary.LittleEndian.AppendUint32(data[:length], crc32.ChecksumIEEE(data[:length])), nil
 }
 
 // End deletes a checkpoint.
@@ -157,7 +171,7 @@ func (e *Exporter) End(exportID string) error {
 		return nil
 	}
 	timer.Stop()
-	return os.RemoveAll(filepath.Join(e.directory, exportID))
+	return os.RemoveAll(e.GetDirectory(exportID))
 }
 
 // EndAll deletes every checkpoint.
@@ -172,14 +186,14 @@ func (e *Exporter) EndAll() (err error) {
 }
 
 // NewReader returns the content of file, which it fetches through readBlock.
-func (e Export) NewReader(file File, readBlock func(BlockRequest) (Block, error)) io.Reader {
+func (e Export) NewReader(file File, readBlock func(BlockRequest) ([]byte, error)) io.Reader {
 	return &blockReader{request: BlockRequest{ExportID: e.ID, Name: file.Name}, size: file.Size, readBlock: readBlock}
 }
 
 type blockReader struct {
 	request   BlockRequest
 	size      int64
-	readBlock func(BlockRequest) (Block, error)
+	readBlock func(BlockRequest) ([]byte, error)
 	unread    []byte
 }
 
@@ -192,11 +206,12 @@ func (r *blockReader) Read(destination []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if len(block.Data) == 0 || crc32.ChecksumIEEE(block.Data) != block.CRC {
+		dataSize := len(block) - crc32.Size
+		if dataSize <= 0 || crc32.ChecksumIEEE(block[:dataSize]) != binary.LittleEndian.Uint32(block[dataSize:]) {
 			return 0, fmt.Errorf("the block at offset %d was damaged in transit", r.request.Offset)
 		}
-		r.unread = block.Data
-		r.request.Offset += int64(len(block.Data))
+		r.unread = block[:dataSize]
+		r.request.Offset += int64(dataSize)
 	}
 	length := copy(destination, r.unread)
 	r.unread = r.unread[length:]

@@ -1,16 +1,13 @@
-// Package backup copies a checkpoint of one node's database into a directory, and back.
+// Package backup copies a checkpoint of one node's database into an object store, and back.
 //
-// A backup directory holds the checkpoint's files and a manifest. The manifest is written last,
-// so a directory without one is an interrupted backup.
+// A backup holds the checkpoint's files and a manifest. The manifest is written last,
+// so a location without one is an interrupted backup.
 package backup
 
 import (
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 )
@@ -40,7 +37,7 @@ type File struct {
 }
 
 func (f File) validateName() error {
-	if f.Name != filepath.Base(f.Name) {
+	if f.Name != filepath.Base(f.Name) || !filepath.IsLocal(f.Name) {
 		return fmt.Errorf("the manifest has the invalid file name %q", f.Name)
 	}
 	return nil
@@ -58,25 +55,4 @@ func (m Manifest) computeChecksum() (string, error) {
 	m.SHA256 = ""
 	encoded, err := json.Marshal(m)
 	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err
-}
-
-func readManifest(directory string) (Manifest, error) {
-	var manifest Manifest
-	content, err := os.ReadFile(filepath.Join(directory, manifestFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return manifest, fmt.Errorf("%s is not a complete backup: it has no %s", directory, manifestFileName)
-	}
-	if err != nil {
-		return manifest, err
-	}
-	if err := json.Unmarshal(content, &manifest); err != nil {
-		return manifest, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)
-	}
-	if manifest.FormatVersion != formatVersion {
-		return manifest, fmt.Errorf("the backup has format version %d, and this release reads version %d", manifest.FormatVersion, formatVersion)
-	}
-	if checksum, err := manifest.computeChecksum(); err != nil || checksum != manifest.SHA256 {
-		return manifest, fmt.Errorf("the backup is damaged: the checksum of %s does not match", manifestFileName)
-	}
-	return manifest, nil
 }

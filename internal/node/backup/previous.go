@@ -1,68 +1,78 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/objectstore"
 )
 
 // Previous is an earlier backup, whose files a new one shares through hard links.
 type Previous struct {
-	directory   string
-	filesBySize map[int64][]File
+	// ReportFailure is called, concurrently, with the cause for which a file must be copied instead.
+	ReportFailure func(File, error)
+
+	stored                     Stored
+	directory, outputDirectory string
+	// filesByChecksum ignores names, because each node numbers its own files.
+	filesByChecksum map[string]File
 }
 
-// OpenPrevious reads the manifest in directory, and checks that its files can be linked into the existing outputDirectory.
-func OpenPrevious(directory, outputDirectory string) (Previous, error) {
-	manifest, err := readManifest(directory)
+// OpenPrevious reads the manifest in directory, and checks that its files can be linked into outputDirectory.
+func OpenPrevious(ctx context.Context, directory, outputDirectory string, key *objectstore.Key) (*Previous, error) {
+	if objectstore.FindScheme(outputDirectory) != "" {
+		return nil, errors.New("both backups must be directories; `transload archive` takes incremental backups to an object store")
+	}
+	store, err := objectstore.Open(directory, key)
 	if err != nil {
-		return Previous{}, err
+		return nil, err
 	}
-	probePath := filepath.Join(outputDirectory, "link-probe")
-	if err := os.Link(filepath.Join(directory, manifestFileName), probePath); err != nil {
-		return Previous{}, fmt.Errorf("both backups must be on one file system that has hard links: %w", err)
+	stored, err := Open(ctx, store)
+	if err != nil {
+		return nil, err
 	}
-	previous := Previous{filepath.Join(directory, dataDirectory), map[int64][]File{}}
-	for _, file := range manifest.Files {
-		if err := file.validateName(); err != nil {
-			return Previous{}, errors.Join(err, os.Remove(probePath))
-		}
-		previous.filesBySize[file.Size] = append(previous.filesBySize[file.Size], file)
+	probePath := filepath.Join(outputDirectory, incompletePrefix+"link-probe")
+	if err := errors.Join(os.MkdirAll(filepath.Join(outputDirectory, dataDirectory), 0o700), os.Link(filepath.Join(directory, manifestFileName), probePath)); err != nil {
+		return nil, fmt.Errorf("both backups must be on one file system that has hard links: %w", err)
+	}
+	previous := &Previous{stored: stored, directory: directory, outputDirectory: outputDirectory, filesByChecksum: map[string]File{}}
+	for _, file := range stored.Files {
+		previous.filesByChecksum[file.SHA256] = file
 	}
 	return previous, os.Remove(probePath)
 }
 
-// linkFile links into directory the file of p that has the size and checksum of file, if there is one. Names say nothing about
-// content, because each node numbers its own files. The file is first verified like a copy.
-func (p Previous) linkFile(directory string, file File) (isLinked bool, err error) {
-	candidates := p.filesBySize[file.Size]
-	index := slices.IndexFunc(candidates, func(candidate File) bool { return candidate.SHA256 == file.SHA256 })
-	if index < 0 {
-		return false, nil
+// reuseFile reports whether it has linked a file with the checksum of file.
+func (p *Previous) reuseFile(ctx context.Context, file File) bool {
+	original, isFound := p.filesByChecksum[file.SHA256]
+	if !isFound {
+		return false
+	}
+	err := p.linkFile(ctx, original, filepath.Join(p.outputDirectory, getDataName(file)))
+	if err != nil {
+		p.ReportFailure(file, err)
+	}
+	return err == nil
+}
+
+func (p *Previous) linkFile(ctx context.Context, original File, linkPath string) error {
+	if err := p.stored.verifyFile(ctx, original); err != nil {
+		return err
 	}
 	// A link to a symbolic link would leave the new backup dependent on its target.
-	sourcePath, err := filepath.EvalSymlinks(filepath.Join(p.directory, candidates[index].Name))
+	originalPath, err := filepath.EvalSymlinks(filepath.Join(p.directory, getDataName(original)))
 	if err != nil {
-		return false, err
-	}
-	content, err := os.Open(sourcePath)
-	if err != nil {
-		return false, err
-	}
-	defer content.Close()
-	if _, err := copyAndVerify(io.Discard, content, file); err != nil {
-		return false, err
-	}
-	if err := validateFile(sourcePath, file); err != nil {
-		return false, err
+		return err
 	}
 	// The earlier backup may be a copy that its maker did not sync.
-	if err := content.Sync(); err != nil {
-		return false, err
+	if err := diskfile.SyncFile(vfs.Default, originalPath); err != nil {
+		return err
 	}
-	err = os.Link(sourcePath, filepath.Join(directory, file.Name))
-	return err == nil, err
+	return errors.Join(os.Link(originalPath, linkPath), diskfile.SyncDirectory(vfs.Default, filepath.Dir(linkPath)))
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/node/archive"
 )
 
 // statusCollector exports a node's status. Which metrics exist depends on the role and the phase,
@@ -41,6 +42,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("data_corrupt", "Whether this node has found corrupt data and not yet repaired it.", convertBool(reporter.IsCorrupt), nil)
 	sink.addGauge("receiving_snapshot", "Whether this node is receiving a snapshot.", convertBool(reporter.Snapshot != nil), nil)
 	sink.addMigration(status.Migration)
+	sink.addArchive(status.Archive)
 }
 
 type metricSink chan<- prometheus.Metric
@@ -69,6 +71,18 @@ func (s metricSink) addMigration(status migration.Status) {
 		s.addGauge("reverse_stream_running", "Whether the old source follows the cluster.", convertBool(reverse.Running), nil)
 		s.addGauge("reverse_stream_lag_transactions", "Cluster transactions that the old source lacks.", float64(reverse.LagTransactions), nil)
 	}
+}
+
+func (s metricSink) addArchive(status *archive.Status) {
+	s.addGauge("archive_enabled", "Whether the cluster has a continuous archive.", convertBool(status != nil), nil)
+	if status == nil {
+		return
+	}
+	s.addGauge("archive_lag_seconds", "Age of the state to which the archive restores.", status.LagSeconds, nil)
+	s.addGauge("archive_backup_age_seconds", "Age of the archive's last backup, or of the archive until it has one.", status.BackupAgeSeconds, nil)
+	s.addGauge("archive_backup_interval_seconds", "The interval between scheduled backups.", status.BackupInterval.Seconds(), nil)
+	s.addGauge("archive_gap", "Whether the archive has a gap that no backup has ended yet.", convertBool(status.LastGap != nil && status.LastGap.End.IsZero()), nil)
+	s.addGauge("archive_failing", "Whether the last attempt to ship, back up or prune has failed.", convertBool(status.Error != ""), nil)
 }
 
 func convertBool(value bool) float64 {

@@ -169,13 +169,14 @@ func copyTransactions(output *bufio.Writer, content io.Reader, serverUUID [16]by
 
 // prependFile lists backfillName as restored, unless the log has changed meanwhile or would purge it again.
 func (l *Log) prependFile(restored *file) (isListed bool, err error) {
-	limit := l.MeasureUsage().LimitBytes
+	limit, requiredNumber := l.MeasureUsage().LimitBytes, l.options.GetFirstRequiredNumber()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.err != nil || restored.successor.isPurged {
 		return false, nil
 	}
-	if time.Since(time.UnixMicro(restored.LastCommitTime)) > l.options.Retention || sumFileSizes(l.files)+restored.Size > limit {
+	isExpired := time.Since(time.UnixMicro(restored.LastCommitTime)) > l.options.Retention && restored.successor.FirstNumber <= requiredNumber
+	if isExpired || sumFileSizes(l.files)+restored.Size > limit {
 		l.lastExpiredNumber = restored.successor.FirstNumber - 1
 		return false, nil
 	}

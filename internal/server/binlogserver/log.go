@@ -56,6 +56,8 @@ type Options struct {
 	// MaxSize is the total size above which the oldest files are purged whatever their age. Zero selects half of the sum of
 	// that size and the free disk space.
 	MaxSize int64
+	// GetFirstRequiredNumber returns the GTID number from which transactions are kept beyond Retention, within MaxSize.
+	GetFirstRequiredNumber func() uint64
 	// PeerRanges supplies the replacements of corrupt events.
 	PeerRanges PeerRanges
 	FS         vfs.FS
@@ -126,6 +128,9 @@ func Open(directory string, options Options) (*Log, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	if options.PeerRanges == nil {
 		options.PeerRanges = func(context.Context, RangeRequest) iter.Seq[io.Reader] { return slices.Values([]io.Reader{}) }
+	}
+	if options.GetFirstRequiredNumber == nil {
+		options.GetFirstRequiredNumber = func() uint64 { return gtid.MaxNumber }
 	}
 	log := &Log{
 		directory: directory, options: options, stopPurge: make(chan struct{}),

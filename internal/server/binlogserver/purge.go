@@ -40,10 +40,15 @@ func (f *file) isOlderThan(cutoff time.Time) bool {
 }
 
 func (l *Log) dropExpiredFiles(cutoff time.Time) (count int, err error) {
+	requiredNumber := l.options.GetFirstRequiredNumber()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.removeDetachedFiles(func(detached *file) bool { return detached.isOlderThan(cutoff) })
-	for count < len(l.files) && l.files[count].FirstNumber < l.nextNumber && l.files[count].isOlderThan(cutoff) {
+	// isRequiredBefore reports whether a required transaction precedes the file at index, or the end of the log.
+	isRequiredBefore := func(index int) bool {
+		return requiredNumber < l.nextNumber && (index >= len(l.files) || requiredNumber < l.files[index].FirstNumber)
+	}
+	l.removeDetachedFiles(func(detached *file) bool { return detached.isOlderThan(cutoff) && !isRequiredBefore(0) })
+	for count < len(l.files) && l.files[count].FirstNumber < l.nextNumber && l.files[count].isOlderThan(cutoff) && !isRequiredBefore(count+1) {
 		count++
 	}
 	if l.err != nil || count == 0 {

@@ -219,16 +219,5 @@ func newEventReader(input io.Reader) eventReader {
 
 // readVerifiedEvent reads an event of at most maxSize bytes into r.event, and verifies its checksum.
 func (r *eventReader) readVerifiedEvent(maxSize int64) (header binlog.Header, body []byte, err error) {
-	prefix, err := r.input.Peek(binlog.HeaderSize)
-	if err != nil {
-		return header, nil, err
-	}
-	if header = binlog.ParseHeader(prefix); int64(header.Size) > maxSize {
-		return header, nil, io.ErrUnexpectedEOF
-	}
-	r.event = slices.Grow(r.event[:0], int(header.Size))[:header.Size]
-	if _, err = io.ReadFull(r.input, r.event); err == nil {
-		body, err = binlog.VerifyChecksum(r.event)
-	}
-	return header, body, err
+	return binlog.ReadVerifiedEvent(r.input, &r.event, maxSize)
 }

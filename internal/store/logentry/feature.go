@@ -25,4 +25,6 @@ const (
 	FeatureHiddenDefaults Feature = 9
 	// FeatureOwnCollations: every member has latin1_german2_ci and the mysql500 collations.
 	FeatureOwnCollations Feature = 9
+	// FeatureArchive: every member keeps the binlog that the archive lacks, and ships it as the leader.
+	FeatureArchive Feature = 10
 )

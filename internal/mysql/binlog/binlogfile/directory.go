@@ -1,0 +1,88 @@
+package binlogfile
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/gtid"
+)
+
+var fileNamePattern = regexp.MustCompile(`\.\d{6,}`)
+
+// OpenDirectory returns the files that `mysqlbinlog --raw` has copied from the cluster with source.
+func OpenDirectory(ctx context.Context, directory string, source gtid.Source) (Sequence, error) {
+	sequence := Sequence{Source: source, OpenFile: func(_ context.Context, name string) (io.ReadCloser, error) { return os.Open(name) }}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return sequence, err
+	}
+	for _, entry := range entries {
+		if !fileNamePattern.MatchString(entry.Name()) {
+			continue
+		}
+		file := File{Name: filepath.Join(directory, entry.Name())}
+		if file.FirstNumber, err = sequence.readFirstNumber(ctx, file.Name); err != nil {
+			return sequence, fmt.Errorf("read %s: %w", file.Name, err)
+		}
+		sequence.Files = append(sequence.Files, file)
+	}
+	if len(sequence.Files) == 0 {
+		return sequence, fmt.Errorf("%s has no binlog file, such as binlog.000001", directory)
+	}
+	slices.SortFunc(sequence.Files, func(a, b File) int { return cmp.Compare(a.FirstNumber, b.FirstNumber) })
+	for index, next := range sequence.Files[1:] {
+		sequence.Files[index].LastNumber = next.FirstNumber - 1
+	}
+	last := &sequence.Files[len(sequence.Files)-1]
+	last.LastNumber = sequence.findLastNumber(ctx, *last)
+	sequence.LastNumber = last.LastNumber
+	return sequence, nil
+}
+
+func (s Sequence) readFirstNumber(ctx context.Context, name string) (firstNumber uint64, err error) {
+	var mentioned gtid.Set
+	err = s.scanFile(ctx, name, func(event []byte, start *binlog.GTIDEvent) (err error) {
+		if start != nil {
+			mentioned.Add(start.GTID)
+		} else if binlog.ParseHeader(event).Type == binlog.EventPreviousGTIDs {
+			body, _ := binlog.VerifyChecksum(event) // scanFile has verified it.
+			mentioned, err = gtid.DecodeBinary(body)
+			firstNumber = mentioned.Count() + 1
+		}
+		if err == nil && !mentioned.IsEmpty() {
+			return errScanComplete
+		}
+		return err
+	})
+	switch foreign := mentioned.Subtract(mentioned.FilterByUUID(s.Source.UUID)); {
+	case err != nil && !errors.Is(err, errScanComplete):
+		return 0, err
+	case !foreign.IsEmpty():
+		return 0, fmt.Errorf("it is the binlog of another cluster: it names %s, and the backup's server UUID is %s", foreign, s.Source)
+	case firstNumber == 0:
+		return 0, errors.New("it has no Previous-GTIDs event")
+	}
+	return firstNumber, nil
+}
+
+// findLastNumber counts an unreadable remainder of file as a transaction, so that a reader reports it unless it stops earlier.
+func (s Sequence) findLastNumber(ctx context.Context, file File) uint64 {
+	number := file.FirstNumber - 1
+	if s.scanFile(ctx, file.Name, func(_ []byte, start *binlog.GTIDEvent) error {
+		if start != nil {
+			number++
+		}
+		return nil
+	}) != nil {
+		number++
+	}
+	return number
+}

@@ -1,0 +1,172 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/node/backup"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+const maxPruneInterval = 15 * time.Minute
+
+// maintainBackups takes backups and prunes, one at a time.
+func (w *writer) maintainBackups(ctx context.Context) {
+	for backoff := (poll.Backoff{Minimum: settingCheckInterval, Maximum: 6 * w.setting.ShipInterval}); backoff.Wait(ctx) == nil; {
+		progress := decodeRecord[progressRecord](w.GetState(), progressRecordName)
+		hasSucceeded := !progress.isBackupDue(w.setting.Setting, time.Now()) || w.recordResult(ctx, "take a backup", w.takeBackup(ctx))
+		// Pruning follows a failed backup too, since the store may be full.
+		if time.Since(w.lastPruneTime) >= min(w.setting.Retention/4, maxPruneInterval) {
+			hasSucceeded = w.recordResult(ctx, "prune", w.pruneArchive(ctx)) && hasSucceeded
+		}
+		if hasSucceeded {
+			backoff.Reset()
+		}
+	}
+}
+
+// prepareTask returns the committed progress, if the store is still this cluster's archive.
+func (w *writer) prepareTask(ctx context.Context) (progress progressRecord, err error) {
+	if err = checkOwner(ctx, w.store, w.setting.ServerUUID); err == nil {
+		_, progress, err = w.readCommittedState(ctx)
+	}
+	return progress, err
+}
+
+func (w *writer) pruneArchive(ctx context.Context) error {
+	progress, err := w.prepareTask(ctx)
+	if err == nil {
+		err = pruneStore(ctx, w.store, progress, w.setting.Retention, time.Now())
+	}
+	if err == nil {
+		w.lastPruneTime = time.Now()
+	}
+	return err
+}
+
+func (w *writer) takeBackup(ctx context.Context) (err error) {
+	// The timeline is read before the checkpoint, so its segments start at or before that.
+	progress, err := w.prepareTask(ctx)
+	if err != nil {
+		return err
+	}
+	destination, err := newUploader(ctx, w.store, progress)
+	if err != nil {
+		return err
+	}
+	export, err := w.Exporter.Begin()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, w.Exporter.End(export.ID)) }()
+	state, err := statemachine.ReadCheckpoint(vfs.Default, w.Exporter.GetDirectory(export.ID))
+	if err != nil || computeFingerprint(state) != progress.Fingerprint || !progress.isBackupDue(w.setting.Setting, time.Now()) {
+		return err // A new timeline is about to start, and the backup is then due again.
+	}
+	id := BackupID{
+		Generation: progress.Generation, Term: w.epoch.Term(), Time: export.Manifest.CreatedAt.Truncate(time.Microsecond),
+		Timeline: progress.getBackupTimeline(), LastNumber: state.ClientTransactionCount,
+	}
+	export.Manifest.CreatedAt = id.Time
+	copied, err := w.copyExport(ctx, export, destination)
+	if err == nil {
+		err = destination.putManifest(ctx, id, copied)
+	}
+	if err != nil {
+		return err
+	}
+	failpoint.Trigger("archive-manifest-saved")
+	w.Logger.Info("saved a backup in the archive", "generation", id.Generation, "bytes", copied.SumSizes())
+	return w.updateProgress(ctx, func(progress *progressRecord) { progress.LastBackup, progress.Generation = &id, id.Generation+1 })
+}
+
+// fileVersion identifies the content of a checkpoint's file on this node.
+type fileVersion struct {
+	name                    string
+	size, modificationNanos int64
+}
+
+// copyExport reads only the files that the previous call has not. A failure clears that cache, in case a file was corrupt.
+func (w *writer) copyExport(ctx context.Context, export backup.Export, destination backup.Destination) (backup.Manifest, error) {
+	versions, checksums := map[string]fileVersion{}, w.checksums
+	for _, file := range export.Manifest.Files {
+		info, err := os.Stat(filepath.Join(w.Exporter.GetDirectory(export.ID), file.Name))
+		if err != nil {
+			return backup.Manifest{}, err
+		}
+		versions[file.Name] = fileVersion{file.Name, file.Size, info.ModTime().UnixNano()}
+	}
+	w.totalBytes.Store(export.Manifest.SumSizes())
+	defer w.totalBytes.Store(0)
+	defer w.savedBytes.Store(0)
+	copied, err := backup.Source{
+		BytesPerSecond: w.setting.BackupBytesPerSecond,
+		OpenFile: func(_ context.Context, file backup.File) io.Reader {
+			return export.NewReader(file, w.Exporter.ReadBlock)
+		},
+		ReportFile: func(file backup.File, _ bool) { w.savedBytes.Add(file.Size) },
+		CheckFile: func(_ context.Context, file backup.File) (string, error) {
+			if checksum, isKnown := checksums[versions[file.Name]]; isKnown {
+				return checksum, nil
+			}
+			return w.Exporter.CheckFile(backup.CheckRequest{ExportID: export.ID, File: file})
+		},
+	}.CopyFiles(ctx, export.Manifest, destination)
+	if w.checksums = map[fileVersion]string{}; err == nil {
+		for _, file := range copied.Files {
+			w.checksums[versions[file.Name]] = file.SHA256
+		}
+	}
+	return copied, err
+}
+
+// uploader is the backup.Destination of one generation.
+type uploader struct {
+	store      objectstore.Store
+	generation uint64
+	// reusable has the generation of each stored file that the backup may refer to, by SHA-256.
+	reusable map[string]uint64
+}
+
+func newUploader(ctx context.Context, store objectstore.Store, progress progressRecord) (_ *uploader, err error) {
+	var last manifest
+	if progress.LastBackup != nil {
+		if last, err = readDocument[manifest](ctx, store, progress.LastBackup.formatName()); err != nil && !errors.Is(err, backup.ErrDamaged) {
+			return nil, err
+		}
+	}
+	files, err := listIDs(ctx, store, fileDirectory, parseFileName)
+	result := &uploader{store, progress.Generation, map[string]uint64{}}
+	for _, file := range files {
+		if file.generation == progress.Generation || file.generation == last.Generations[file.checksum] {
+			result.reusable[file.checksum] = file.generation
+		}
+	}
+	return result, err
+}
+
+func (u *uploader) ReuseFile(_ context.Context, file backup.File) bool {
+	return u.reusable[file.SHA256] != 0
+}
+
+func (u *uploader) PutFile(ctx context.Context, file backup.File, content io.Reader) error {
+	return u.store.Put(ctx, fileID{u.generation, file.SHA256}.formatName(), content, file.Size)
+}
+
+func (u *uploader) putManifest(ctx context.Context, id BackupID, copied backup.Manifest) error {
+	stored := manifest{copied, map[string]uint64{}}
+	for _, file := range copied.Files {
+		stored.Generations[file.SHA256] = cmp.Or(u.reusable[file.SHA256], u.generation)
+	}
+	return putDocument(ctx, u.store, id.formatName(), stored)
+}

@@ -1,0 +1,208 @@
+// Package archive keeps backups and the binlog of a cluster in an object store, and finds in it what a restore needs.
+//
+//	cluster/UUID.json                      the owner and the format version
+//	files/GENERATION-SHA256                a file of one or more backups
+//	backups/GENERATION-TERM-....json       the manifest of a backup, written after its files
+//	binlog/TIMELINE/FIRST-LAST.zst         a segment: a binlog file with these GTID numbers
+//	heads/TIMELINE-TERM.json               the end of a timeline, written after its segments
+//	fences/TERM-GENERATION                 an empty object for the first backup that a term has committed
+//
+// A timeline is a period in which the binlog has every change of the rows. Each backup can be replayed to the end of its timeline.
+// A generation is the period in which one backup is taken, by however many leaders. Both numbers are replicated, and only grow.
+//
+// A request of a deposed leader may reach the store at any later time. It is harmless, without a lock in the store:
+//
+//   - Only committed data is written. A file's or segment's name determines its content, and the other names contain the term.
+//   - Of the manifests of one generation, that of the highest term counts. A fence keeps it so after that one is pruned.
+//   - A backup refers only to files of its own generation and to those of the last committed backup.
+//     Pruning deletes neither, so what it selects is never needed again.
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/node/backup"
+)
+
+const formatVersion = 1
+
+const (
+	ownerDirectory   = "cluster"
+	fileDirectory    = "files"
+	backupDirectory  = "backups"
+	segmentDirectory = "binlog"
+	headDirectory    = "heads"
+	fenceDirectory   = "fences"
+
+	// The numbers have fixed widths, so that names sort by them.
+	fileNameFormat    = fileDirectory + "/%010d-%s"
+	backupNameFormat  = backupDirectory + "/%010d-%010d-%016d-%016d-%016d.json"
+	segmentNameFormat = segmentDirectory + "/%016d/%016d-%016d.zst"
+	headNameFormat    = headDirectory + "/%016d-%010d.json"
+	fenceNameFormat   = fenceDirectory + "/%010d-%010d"
+)
+
+// BackupID is the name of a manifest. It has all that the selection of a backup needs.
+type BackupID struct {
+	Generation uint64    `json:"generation"`
+	Term       uint64    `json:"term"`
+	Time       time.Time `json:"time"`
+	// Timeline is zero if the cluster followed a source, so that no binlog continues the backup.
+	Timeline uint64 `json:"timeline"`
+	// LastNumber is the cluster's last own GTID number in the backup.
+	LastNumber uint64 `json:"last_number"`
+}
+
+func (id BackupID) formatName() string {
+	return fmt.Sprintf(backupNameFormat, id.Generation, id.Term, id.Time.UnixMicro(), id.Timeline, id.LastNumber)
+}
+
+func parseBackupName(name string) (id BackupID, err error) {
+	var microseconds int64
+	_, err = fmt.Sscanf(name, backupNameFormat, &id.Generation, &id.Term, &microseconds, &id.Timeline, &id.LastNumber)
+	id.Time = time.UnixMicro(microseconds).UTC()
+	return id, err
+}
+
+type segmentID struct{ timeline, firstNumber, lastNumber uint64 }
+
+func (id segmentID) formatName() string {
+	return fmt.Sprintf(segmentNameFormat, id.timeline, id.firstNumber, id.lastNumber)
+}
+
+func parseSegmentName(name string) (id segmentID, err error) {
+	_, err = fmt.Sscanf(name, segmentNameFormat, &id.timeline, &id.firstNumber, &id.lastNumber)
+	return id, err
+}
+
+type headID struct{ timeline, term uint64 }
+
+func (id headID) formatName() string { return fmt.Sprintf(headNameFormat, id.timeline, id.term) }
+
+func parseHeadName(name string) (id headID, err error) {
+	_, err = fmt.Sscanf(name, headNameFormat, &id.timeline, &id.term)
+	return id, err
+}
+
+type fileID struct {
+	generation uint64
+	checksum   string
+}
+
+func (id fileID) formatName() string { return fmt.Sprintf(fileNameFormat, id.generation, id.checksum) }
+
+func parseFileName(name string) (id fileID, err error) {
+	_, err = fmt.Sscanf(name, fileNameFormat, &id.generation, &id.checksum)
+	return id, err
+}
+
+type fenceID struct{ term, generation uint64 }
+
+func (id fenceID) formatName() string { return fmt.Sprintf(fenceNameFormat, id.term, id.generation) }
+
+func parseFenceName(name string) (id fenceID, err error) {
+	_, err = fmt.Sscanf(name, fenceNameFormat, &id.term, &id.generation)
+	return id, err
+}
+
+func isTemporary(name string) bool { return strings.HasSuffix(name, objectstore.TemporarySuffix) }
+
+// listIDs returns the complete objects of a directory, in ascending order.
+func listIDs[ID any](ctx context.Context, store objectstore.Store, directory string, parseName func(string) (ID, error)) (ids []ID, err error) {
+	names, err := store.List(ctx, directory)
+	for _, name := range names {
+		if id, err := parseName(name); err == nil && !isTemporary(name) {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// listBackups returns the manifest that counts of each generation, oldest first.
+func listBackups(ctx context.Context, store objectstore.Store) ([]BackupID, error) {
+	ids, err := listIDs(ctx, store, backupDirectory, parseBackupName)
+	if err != nil {
+		return nil, err
+	}
+	fences, err := listIDs(ctx, store, fenceDirectory, parseFenceName)
+	ids = slices.DeleteFunc(ids, func(id BackupID) bool {
+		return slices.ContainsFunc(fences, func(fence fenceID) bool { return id.Term < fence.term && id.Generation >= fence.generation })
+	})
+	slices.Reverse(ids)
+	ids = slices.CompactFunc(ids, func(a, b BackupID) bool { return a.Generation == b.Generation })
+	slices.Reverse(ids)
+	return ids, err
+}
+
+// listHeads returns the head of the highest term by timeline.
+func listHeads(ctx context.Context, store objectstore.Store) (map[uint64]headID, error) {
+	ids, err := listIDs(ctx, store, headDirectory, parseHeadName)
+	newest := map[uint64]headID{}
+	for _, id := range ids {
+		newest[id.timeline] = id
+	}
+	return newest, err
+}
+
+type manifest struct {
+	Backup backup.Manifest `json:"backup"`
+	// Generations has the generation of each file's object, by SHA-256.
+	Generations map[string]uint64 `json:"generations"`
+}
+
+func (m manifest) getObjectName(file backup.File) string {
+	return fileID{m.Generations[file.SHA256], file.SHA256}.formatName()
+}
+
+// head lets a reader detect that the last segment or backup is missing.
+type head struct {
+	// LastNumber ends the transactions that were acknowledged before Time.
+	LastNumber uint64    `json:"last_number"`
+	Time       time.Time `json:"time"`
+	LastBackup *BackupID `json:"last_backup,omitempty"`
+	// damage is set, instead of the other fields, if the object is corrupt.
+	damage error
+}
+
+// document is the stored form of a manifest, a head or an owner.
+type document struct {
+	SHA256  string          `json:"sha256"`
+	Content json.RawMessage `json:"content"`
+}
+
+func putDocument(ctx context.Context, store objectstore.Store, name string, value any) error {
+	content, err := json.Marshal(value)
+	if err == nil {
+		content, err = json.Marshal(document{fmt.Sprintf("%x", sha256.Sum256(content)), content})
+	}
+	if err != nil {
+		return err
+	}
+	return objectstore.PutBytes(ctx, store, name, content)
+}
+
+func readDocument[Value any](ctx context.Context, store objectstore.Store, name string) (value Value, err error) {
+	var stored document
+	content, err := objectstore.ReadBytes(ctx, store, name)
+	if err == nil {
+		err = json.Unmarshal(content, &stored)
+	}
+	if err == nil && stored.SHA256 != fmt.Sprintf("%x", sha256.Sum256(stored.Content)) {
+		err = errors.New("its checksum does not match")
+	}
+	if err == nil {
+		err = json.Unmarshal(stored.Content, &value)
+	}
+	if errors.Is(err, objectstore.ErrWrongKey) && strings.HasPrefix(name, ownerDirectory) {
+		return value, err
+	}
+	return value, backup.DescribeReadError(name, err)
+}

@@ -1,0 +1,188 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/node/backup"
+	"github.com/transload/transload/internal/server/binlogserver"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+const settingCheckInterval = 200 * time.Millisecond
+
+// Config has the parts of a node that a Manager uses.
+type Config struct {
+	Pipeline *commit.Pipeline
+	GetState func() *statemachine.State
+	Binlog   *binlogserver.Server
+	Exporter *backup.Exporter
+	// Key is nil for an archive without encryption.
+	Key *objectstore.Key
+	// SpillDirectory holds the segments in transfer.
+	SpillDirectory string
+	Logger         *slog.Logger
+}
+
+// Manager writes the archive while its node leads.
+type Manager struct {
+	config Config
+	// writer is nil unless one runs.
+	writer atomic.Pointer[writer]
+}
+
+// NewManager returns a Manager, which is idle until Run.
+func NewManager(config Config) *Manager { return &Manager{config: config} }
+
+// Run runs a writer for each term of leadership and each setting, until ctx ends.
+func (m *Manager) Run(ctx context.Context) {
+	for poll.Sleep(ctx, settingCheckInterval) == nil {
+		epoch, err := m.config.Pipeline.WaitForEpoch(ctx)
+		if err != nil {
+			return
+		}
+		state := m.config.GetState()
+		if setting := decodeRecord[settingRecord](state, settingRecordName); setting.Location != "" && setting.ServerUUID == state.ServerUUID {
+			m.runWriter(ctx, &writer{Config: m.config, epoch: epoch, setting: setting, encodedSetting: state.Record(settingRecordName), errorsByTask: map[string]string{}})
+		}
+	}
+}
+
+func (m *Manager) runWriter(ctx context.Context, current *writer) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	m.writer.Store(current)
+	defer m.writer.Store(nil)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		current.run(ctx)
+	}()
+	for current.epoch.Context().Err() == nil && bytes.Equal(m.config.GetState().Record(settingRecordName), current.encodedSetting) {
+		if poll.Sleep(ctx, settingCheckInterval) != nil {
+			break
+		}
+	}
+	cancel()
+	// A call to a network file system can block forever. Its writer can then only do what a deposed leader can.
+	const stopTimeout = 5 * time.Second
+	select {
+	case <-done:
+	case <-time.After(stopTimeout):
+	}
+}
+
+// Claim validates setting, and makes its location the archive of this cluster without enabling it.
+func (m *Manager) Claim(ctx context.Context, setting Setting) error {
+	_, _, err := m.claimLocation(ctx, setting)
+	return err
+}
+
+func (m *Manager) claimLocation(ctx context.Context, setting Setting) (*commit.Epoch, objectstore.Store, error) {
+	epoch, err := m.config.Pipeline.Epoch()
+	if err := cmp.Or(err, setting.validateValues()); err != nil {
+		return nil, nil, err
+	}
+	if !epoch.SupportsFeature(logentry.FeatureArchive) {
+		return nil, nil, errors.New("a member runs an earlier release, which would purge transactions that the archive lacks; upgrade every member first")
+	}
+	store, err := objectstore.Open(setting.Location, m.config.Key)
+	if err != nil {
+		return nil, nil, err
+	}
+	return epoch, store, claimStore(ctx, store, epoch.State().ServerUUID)
+}
+
+// Probe fails unless this node can read the archive that Claim has created.
+func (m *Manager) Probe(ctx context.Context, setting Setting) error {
+	store, err := objectstore.Open(setting.Location, m.config.Key)
+	if err != nil {
+		return err
+	}
+	return checkOwner(ctx, store, m.config.GetState().ServerUUID)
+}
+
+// Enable starts the archive, or changes its setting.
+func (m *Manager) Enable(ctx context.Context, setting Setting) (*Status, error) {
+	epoch, store, err := m.claimLocation(ctx, setting)
+	if err != nil {
+		return nil, err
+	}
+	backups, err := listBackups(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	state := epoch.State()
+	transaction := &logentry.Transaction{Conditions: logentry.Conditions{Records: []logentry.RecordWrite{{Name: settingRecordName, Value: state.Record(settingRecordName)}}}}
+	record := decodeRecord[settingRecord](state, settingRecordName)
+	if record.Location != setting.Location || record.ServerUUID != state.ServerUUID {
+		progress := progressRecord{Generation: 1}
+		if len(backups) > 0 {
+			progress.Generation += backups[len(backups)-1].Generation
+		}
+		record.ServerUUID, record.EnableTime = state.ServerUUID, time.Now().UTC()
+		transaction.Records = append(transaction.Records, encodeRecord(progressRecordName, progress))
+	}
+	record.Setting = setting
+	transaction.Records = append(transaction.Records, encodeRecord(settingRecordName, record))
+	err = epoch.Commit(ctx, transaction)
+	return m.GetStatus(), err
+}
+
+// Disable stops the archive, and leaves its objects.
+func (m *Manager) Disable(ctx context.Context) (*Status, error) {
+	epoch, err := m.config.Pipeline.Epoch()
+	if err != nil {
+		return nil, err
+	}
+	return nil, epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: settingRecordName}, {Name: progressRecordName}}})
+}
+
+// Status describes an enabled archive.
+type Status struct {
+	Setting
+	IsEncrypted bool `json:"is_encrypted"`
+	// FollowsSource means that the archive advances only by backups.
+	FollowsSource bool `json:"follows_source"`
+	// RecoveryTime is the time to which a restore gets, or zero before the first backup.
+	RecoveryTime time.Time `json:"recovery_time,omitzero"`
+	// LagSeconds is the age of RecoveryTime, and BackupAgeSeconds that of LastBackup. Both count from `archive enable` until that exists.
+	LagSeconds       float64   `json:"lag_seconds"`
+	BackupAgeSeconds float64   `json:"backup_age_seconds"`
+	LastBackup       *BackupID `json:"last_backup,omitempty"`
+	LastGap          *Gap      `json:"last_gap,omitempty"`
+	// Only the leader knows the running backup, and the errors of its last attempts.
+	BackupSavedBytes int64  `json:"backup_saved_bytes,omitempty"`
+	BackupTotalBytes int64  `json:"backup_total_bytes,omitempty"`
+	Error            string `json:"error,omitempty"`
+}
+
+// GetStatus returns nil if the archive is disabled.
+func (m *Manager) GetStatus() *Status {
+	state := m.config.GetState()
+	setting, progress := decodeRecord[settingRecord](state, settingRecordName), decodeRecord[progressRecord](state, progressRecordName)
+	if setting.Location == "" {
+		return nil
+	}
+	status := &Status{
+		Setting: setting.Setting, IsEncrypted: m.config.Key != nil, FollowsSource: progress.isFollowing(),
+		RecoveryTime: progress.RecoveryTime, LastBackup: progress.LastBackup, LastGap: progress.LastGap,
+		LagSeconds:       time.Since(cmp.Or(progress.RecoveryTime, setting.EnableTime)).Seconds(),
+		BackupAgeSeconds: time.Since(cmp.Or(progress.LastBackup, &BackupID{Time: setting.EnableTime}).Time).Seconds(),
+	}
+	if setting.ServerUUID != state.ServerUUID {
+		status.Error = "this cluster was restored or recovered, so it does not write to the original cluster's archive; run `transload archive enable` with a new location"
+	} else if current := m.writer.Load(); current != nil {
+		status.BackupSavedBytes, status.BackupTotalBytes, status.Error = current.savedBytes.Load(), current.totalBytes.Load(), current.formatErrors()
+	}
+	return status
+}

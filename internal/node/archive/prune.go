@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/objectstore"
+)
+
+// maxFollowingRetention applies to the frequent backups of a cluster that follows a source, except for the last of each day.
+const maxFollowingRetention = 3 * time.Hour
+
+// selectRetainedBackups returns those of backups that a restore to any time within retention needs.
+func selectRetainedBackups(backups []BackupID, last BackupID, retention time.Duration, now time.Time) []BackupID {
+	retained := []BackupID{last}
+	for index, id := range backups {
+		if id.Generation < last.Generation && index+1 < len(backups) {
+			next, limit := backups[index+1], retention
+			if id.Timeline == 0 && id.Time.YearDay() == next.Time.YearDay() {
+				limit = min(limit, maxFollowingRetention)
+			}
+			if now.Sub(next.Time) > limit {
+				continue
+			}
+		}
+		retained = append(retained, id)
+	}
+	return retained
+}
+
+// pruneStore deletes each object before those that it refers to, so an interruption leaves only unused objects.
+// progress must be committed, and may be outdated.
+func pruneStore(ctx context.Context, store objectstore.Store, progress progressRecord, retention time.Duration, now time.Time) error {
+	if progress.LastBackup == nil {
+		return nil
+	}
+	backups, err := listBackups(ctx, store)
+	if err == nil {
+		err = putFences(ctx, store, backups, progress.Generation)
+	}
+	if err != nil {
+		return err
+	}
+	// firstNumbers has the first transaction that a retained backup lacks, by timeline.
+	isUsed, firstNumbers := map[string]bool{}, map[uint64]uint64{}
+	for _, id := range selectRetainedBackups(backups, *progress.LastBackup, retention, now) {
+		retained, err := readDocument[manifest](ctx, store, id.formatName())
+		if err != nil {
+			return err
+		}
+		for _, file := range retained.Backup.Files {
+			isUsed[retained.getObjectName(file)] = true
+		}
+		isUsed[id.formatName()] = true
+		firstNumbers[id.Timeline] = min(id.LastNumber+1, cmp.Or(firstNumbers[id.Timeline], math.MaxUint64))
+	}
+	isExpired := func(timeline uint64) bool { return timeline < progress.Timeline && firstNumbers[timeline] == 0 }
+	heads, err := listHeads(ctx, store)
+	if err == nil {
+		err = pruneDirectory(ctx, store, backupDirectory, parseBackupName, isUsed, func(id BackupID) bool { return id.Generation < progress.Generation })
+	}
+	if err == nil {
+		err = pruneDirectory(ctx, store, fileDirectory, parseFileName, isUsed, func(id fileID) bool { return id.generation < progress.Generation })
+	}
+	if err == nil {
+		err = pruneDirectory(ctx, store, headDirectory, parseHeadName, nil, func(id headID) bool {
+			return isExpired(id.timeline) || id.term < heads[id.timeline].term
+		})
+	}
+	if err == nil {
+		err = pruneDirectory(ctx, store, segmentDirectory, parseSegmentName, nil, func(id segmentID) bool {
+			return isExpired(id.timeline) || id.lastNumber < firstNumbers[id.timeline]
+		})
+	}
+	return err
+}
+
+// putFences gives a fence to each term that has a backup before endGeneration.
+func putFences(ctx context.Context, store objectstore.Store, backups []BackupID, endGeneration uint64) error {
+	fences, err := listIDs(ctx, store, fenceDirectory, parseFenceName)
+	for _, id := range backups {
+		if err == nil && id.Generation < endGeneration && !slices.ContainsFunc(fences, func(fence fenceID) bool { return fence.term == id.Term }) {
+			fences = append(fences, fenceID{id.Term, id.Generation})
+			err = objectstore.PutBytes(ctx, store, fences[len(fences)-1].formatName(), nil)
+		}
+	}
+	return err
+}
+
+// pruneDirectory deletes the objects that are obsolete and not used, with their temporary files. It leaves names that it cannot parse.
+func pruneDirectory[ID any](ctx context.Context, store objectstore.Store, directory string,
+	parseName func(string) (ID, error), isUsed map[string]bool, isObsolete func(ID) bool,
+) error {
+	names, err := store.List(ctx, directory)
+	names = slices.DeleteFunc(names, func(name string) bool {
+		id, err := parseName(name)
+		return err != nil || isUsed[name] || !isObsolete(id)
+	})
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	defer failpoint.Trigger("archive-pruned-" + directory)
+	return objectstore.DeleteAll(ctx, store, names)
+}

@@ -1,0 +1,133 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/node/backup"
+)
+
+// memoryStore calls beforeRequest, which may block, before each access to objects.
+type memoryStore struct {
+	objects       map[string][]byte
+	beforeRequest func(name string)
+}
+
+func (s memoryStore) Put(_ context.Context, name string, content io.Reader, _ int64) (err error) {
+	s.beforeRequest(name)
+	s.objects[name], err = io.ReadAll(content)
+	return err
+}
+
+func (s memoryStore) Open(_ context.Context, name string) (io.ReadCloser, error) {
+	s.beforeRequest(name)
+	if content, exists := s.objects[name]; exists {
+		return io.NopCloser(bytes.NewReader(content)), nil
+	}
+	return nil, fs.ErrNotExist
+}
+
+func (s memoryStore) List(_ context.Context, directory string) ([]string, error) {
+	s.beforeRequest(directory)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.objects)), func(name string) bool { return !strings.HasPrefix(name, directory) }), nil
+}
+
+func (s memoryStore) Delete(_ context.Context, name string) error {
+	s.beforeRequest(name)
+	delete(s.objects, name)
+	return nil
+}
+
+// simulation executes one store request at a time, of the leader or of any deposed one.
+type simulation struct {
+	random    *rand.Rand
+	term      uint64
+	committed progressRecord
+	now       time.Time
+}
+
+// runLeader takes backups, whose files often recur, and prunes. It notices its deposition only where a writer does.
+func (s *simulation) runLeader(ctx context.Context, store memoryStore, term uint64) {
+	for s.term == term {
+		progress := s.committed
+		destination, _ := newUploader(ctx, store, progress)
+		id, copied := BackupID{Generation: progress.Generation, Term: term, Time: s.now}, backup.Manifest{}
+		for _, number := range s.random.Perm(4)[:2] {
+			content := fmt.Append(nil, number)
+			file := backup.File{Name: string(content), Size: 1, SHA256: fmt.Sprintf("%x", sha256.Sum256(content))}
+			if copied.Files = append(copied.Files, file); !destination.ReuseFile(ctx, file) {
+				_ = destination.PutFile(ctx, file, bytes.NewReader(content))
+			}
+		}
+		if destination.putManifest(ctx, id, copied) == nil && s.term == term {
+			s.committed.LastBackup, s.committed.Generation = &id, id.Generation+1
+			_ = pruneStore(ctx, store, s.committed, 20*time.Second, s.now) // It may fail in a deposed leader.
+		}
+	}
+}
+
+// The archive is verified after every request, so this also covers a crash at each step of a backup or a pruning.
+func TestDelayedRequestsOfDeposedLeadersDamageNothing(t *testing.T) {
+	for seed := range uint64(8) {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, direct := t.Context(), memoryStore{map[string][]byte{}, func(string) {}}
+			require.NoError(t, claimStore(ctx, direct, uuid.New()))
+			s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), committed: progressRecord{Generation: 1}, now: time.Now().UTC()}
+			var mutex sync.Mutex
+			pending := map[string]chan struct{}{}
+			executeRequest := func(name string) {
+				release := pending[name]
+				delete(pending, name)
+				close(release)
+				synctest.Wait()
+			}
+			defer func() {
+				for s.term++; len(pending) > 0; {
+					executeRequest(slices.Min(slices.Collect(maps.Keys(pending))))
+				}
+			}()
+			for step := range 1500 {
+				if s.now = s.now.Add(time.Second); step == 0 || s.random.IntN(25) == 0 {
+					s.term++
+					term := s.term
+					go s.runLeader(ctx, memoryStore{direct.objects, func(name string) {
+						release := make(chan struct{})
+						mutex.Lock()
+						pending[fmt.Sprintf("%05d %s", term, name)] = release
+						mutex.Unlock()
+						<-release
+					}}, term)
+					synctest.Wait()
+				}
+				names := slices.Sorted(maps.Keys(pending))
+				name := names[len(names)-1]
+				if s.random.IntN(6) == 0 {
+					name = names[s.random.IntN(len(names))]
+				}
+				if executeRequest(name); s.committed.LastBackup != nil {
+					reader, err := Open(ctx, direct)
+					require.NoError(t, err)
+					require.Contains(t, reader.backups, *s.committed.LastBackup)
+					require.NoError(t, reader.Verify(ctx), "seed %d, step %d, request %s", seed, step, name)
+				}
+			}
+			require.Greater(t, s.committed.Generation, uint64(30))
+			require.Less(t, len(direct.objects), 30+int(s.term), "pruning bounds the archive")
+		})
+	}
+}

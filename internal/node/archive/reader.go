@@ -1,0 +1,255 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/binlog/binlogfile"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/node/backup"
+)
+
+// Reader is the content of an archive at one moment.
+type Reader struct {
+	store  objectstore.Store
+	source gtid.Source
+	// backups has at least one element, and the oldest is first.
+	backups  []BackupID
+	heads    map[uint64]head
+	segments []segmentID
+}
+
+// Open lists the archive in store. It fails with ErrNoArchive if there is none.
+func Open(ctx context.Context, store objectstore.Store) (*Reader, error) {
+	serverUUID, err := readOwner(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	// A head names earlier segments and backups, but the first head precedes its timeline's backup. If the cluster writes meanwhile,
+	// no order of the listings is therefore consistent, unless the heads have the same names before and after.
+	const maxAttemptCount = 5
+	headIDs, err := listHeads(ctx, store)
+	for attemptCount := 1; err == nil; attemptCount++ {
+		reader := &Reader{store: store, source: gtid.Source{UUID: serverUUID}, heads: map[uint64]head{}}
+		listingErr, previousIDs := reader.listContent(ctx, headIDs), headIDs
+		if headIDs, err = listHeads(ctx, store); maps.Equal(headIDs, previousIDs) || attemptCount == maxAttemptCount {
+			return reader, cmp.Or(listingErr, err)
+		}
+	}
+	return nil, err
+}
+
+func (r *Reader) listContent(ctx context.Context, headIDs map[uint64]headID) (err error) {
+	for timeline, id := range headIDs {
+		if r.heads[timeline], err = readDocument[head](ctx, r.store, id.formatName()); errors.Is(err, backup.ErrDamaged) {
+			r.heads[timeline] = head{damage: err}
+		} else if err != nil {
+			return err
+		}
+	}
+	if r.backups, err = listBackups(ctx, r.store); err != nil {
+		return err
+	}
+	if len(r.backups) == 0 {
+		return cmp.Or(r.checkLastBackup(), errors.New("the archive has no complete backup yet"))
+	}
+	r.segments, err = listIDs(ctx, r.store, segmentDirectory, parseSegmentName)
+	return err
+}
+
+func (r *Reader) checkLastBackup() error {
+	for _, end := range r.heads {
+		if end.LastBackup != nil && !slices.ContainsFunc(r.backups, func(id BackupID) bool { return id.Generation >= end.LastBackup.Generation }) {
+			return fmt.Errorf("%w: %s is missing", backup.ErrDamaged, end.LastBackup.formatName())
+		}
+	}
+	return nil
+}
+
+// checkHead fails if the end of timeline is unknown.
+func (r *Reader) checkHead(timeline uint64) error {
+	end, exists := r.heads[timeline]
+	if timeline != 0 && !exists {
+		return fmt.Errorf("%w: %s/%016d-TERM.json is missing", backup.ErrDamaged, headDirectory, timeline)
+	}
+	return end.damage
+}
+
+// getSequence returns the binlog after the backup id.
+func (r *Reader) getSequence(id BackupID) binlogfile.Sequence {
+	end := r.heads[id.Timeline]
+	sequence := binlogfile.Sequence{Source: r.source, OpenFile: r.openSegment, LastNumber: max(end.LastNumber, id.LastNumber), EndTime: id.Time}
+	if end.Time.After(id.Time) {
+		sequence.EndTime = end.Time
+	}
+	for _, segment := range r.segments {
+		// Beyond the head, parallel uploads may have left a gap.
+		if segment.timeline == id.Timeline && segment.lastNumber > id.LastNumber && segment.firstNumber <= sequence.LastNumber+1 {
+			sequence.Files = append(sequence.Files, binlogfile.File{Name: segment.formatName(), FirstNumber: segment.firstNumber, LastNumber: segment.lastNumber})
+			sequence.LastNumber = max(sequence.LastNumber, segment.lastNumber)
+		}
+	}
+	return sequence
+}
+
+func (r *Reader) openSegment(ctx context.Context, name string) (io.ReadCloser, error) {
+	stored, err := r.store.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	// Without concurrency, a decoder needs no Close.
+	decoder, err := zstd.NewReader(stored, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(64<<20))
+	if err != nil {
+		return nil, errors.Join(err, stored.Close())
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{decoder, stored}, nil
+}
+
+// Range is a period to any moment of which the archive can be restored.
+type Range struct {
+	Start time.Time `json:"start"`
+	End   time.Time `json:"end"`
+	// GTIDs are the transactions after the first backup.
+	GTIDs   gtid.Set   `json:"gtids"`
+	Backups []BackupID `json:"backups"`
+}
+
+// FormatTime returns a value for --stop-before-time.
+func FormatTime(value time.Time) string { return value.UTC().Format("2006-01-02T15:04:05.000000Z") }
+
+// ListRanges returns one Range for each timeline, and for each backup without one.
+func (r *Reader) ListRanges() (ranges []Range) {
+	for index, id := range r.backups {
+		if index == 0 || id.Timeline == 0 || id.Timeline != r.backups[index-1].Timeline {
+			sequence := r.getSequence(id)
+			ranges = append(ranges, Range{Start: id.Time, End: sequence.EndTime, GTIDs: sequence.BuildSet(id.LastNumber+1, sequence.LastNumber)})
+		}
+		last := &ranges[len(ranges)-1]
+		last.Backups = append(last.Backups, id)
+		if id.Time.After(last.End) {
+			last.End = id.Time
+		}
+	}
+	return ranges
+}
+
+// Plan is what a restore reads.
+type Plan struct {
+	Backup backup.Stored
+	// Binlog is nil if the cluster followed a source.
+	Binlog *binlogfile.Sequence
+	// Warning is set if the cluster had later writes than the restore reaches.
+	Warning string
+}
+
+const listHint = "`transload archive list` shows what it covers"
+
+// selectBackup returns the last backup before target, or that of generation unless it is zero.
+func (r *Reader) selectBackup(target binlogfile.Target, generation uint64) (BackupID, error) {
+	candidates := slices.DeleteFunc(slices.Clone(r.backups), func(id BackupID) bool {
+		return generation != 0 && id.Generation != generation || !target.StopTime.IsZero() && id.Time.After(target.StopTime) ||
+			target.StopGTID != nil && (id.Timeline == 0 || id.LastNumber >= target.StopGTID.Number)
+	})
+	if len(candidates) == 0 {
+		return BackupID{}, errors.New("the archive has no backup that precedes the target and matches --backup; " + listHint)
+	}
+	return candidates[len(candidates)-1], nil
+}
+
+// OpenBackup returns the backup of PlanRestore, for a replay from elsewhere.
+func (r *Reader) OpenBackup(ctx context.Context, target binlogfile.Target, generation uint64) (backup.Stored, error) {
+	id, err := r.selectBackup(target, generation)
+	if err != nil {
+		return backup.Stored{}, err
+	}
+	return r.readManifest(ctx, id)
+}
+
+// PlanRestore starts from the last backup before target, or from that of generation unless it is zero.
+func (r *Reader) PlanRestore(ctx context.Context, target binlogfile.Target, generation uint64) (plan Plan, err error) {
+	id, err := r.selectBackup(target, generation)
+	if err != nil {
+		return plan, err
+	}
+	sequence := r.getSequence(id)
+	if target.StopTime.After(sequence.EndTime) {
+		return plan, cmp.Or(r.checkHead(id.Timeline), fmt.Errorf("the archive ends or has a gap at %s, before the stop time; %s", FormatTime(sequence.EndTime), listHint))
+	}
+	if target == (binlogfile.Target{}) && generation == 0 {
+		if err := errors.Join(r.checkLastBackup(), r.checkHead(id.Timeline)); err != nil {
+			return plan, fmt.Errorf("%w; pass --backup %d to restore what remains", err, id.Generation)
+		}
+	}
+	for timeline, end := range r.heads {
+		if target == (binlogfile.Target{}) && timeline != id.Timeline && end.Time.After(sequence.EndTime) {
+			plan.Warning = fmt.Sprintf("The archive has a gap at %s, so the cluster's later writes are not restored.", FormatTime(sequence.EndTime))
+		}
+	}
+	if id.Timeline != 0 {
+		plan.Binlog = &sequence
+	}
+	plan.Backup, err = r.readManifest(ctx, id)
+	return plan, err
+}
+
+func (r *Reader) readManifest(ctx context.Context, id BackupID) (backup.Stored, error) {
+	stored, err := readDocument[manifest](ctx, r.store, id.formatName())
+	return backup.Stored{Manifest: stored.Backup, Store: r.store, GetObjectName: stored.getObjectName}, err
+}
+
+// Verify reads once every object that any restore needs, and names each that is missing or corrupt.
+func (r *Reader) Verify(ctx context.Context) error {
+	failures, isVerified := []error{r.checkLastBackup()}, map[string]bool{}
+	for _, id := range r.backups {
+		stored, err := r.readManifest(ctx, id)
+		stored.Files = slices.DeleteFunc(stored.Files, func(file backup.File) bool { return isVerified[stored.GetObjectName(file)] })
+		for _, file := range stored.Files {
+			isVerified[stored.GetObjectName(file)] = true
+		}
+		if err = cmp.Or(err, stored.Verify(ctx)); ctx.Err() != nil || errors.Is(err, objectstore.ErrUnavailable) {
+			return cmp.Or(err, ctx.Err())
+		}
+		failures = append(failures, err)
+	}
+	for _, covered := range r.ListRanges() {
+		id := covered.Backups[0]
+		sequence, nextNumber := r.getSequence(id), id.LastNumber+1
+		failures = append(failures, r.checkHead(id.Timeline))
+		for _, file := range append(slices.Clone(sequence.Files), binlogfile.File{LastNumber: sequence.LastNumber}) {
+			err := sequence.WriteEvents(ctx, io.Discard, nextNumber, file.LastNumber)
+			if ctx.Err() != nil || errors.Is(err, objectstore.ErrUnavailable) {
+				return cmp.Or(err, ctx.Err())
+			}
+			failures, nextNumber = append(failures, err), max(nextNumber, file.LastNumber+1)
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// WriteBinlog writes one binlog file with the transactions after the backup of generation, or after the oldest if that is zero.
+func (r *Reader) WriteBinlog(ctx context.Context, output io.Writer, generation uint64) error {
+	if generation != 0 && !slices.ContainsFunc(r.backups, func(id BackupID) bool { return id.Generation == generation }) {
+		return fmt.Errorf("the archive has no backup %d", generation)
+	}
+	_, err := io.WriteString(output, binlog.FileMagic)
+	for _, covered := range r.ListRanges() {
+		if index := slices.IndexFunc(covered.Backups, func(id BackupID) bool { return id.Generation >= generation }); index >= 0 && err == nil {
+			sequence := r.getSequence(covered.Backups[index])
+			err = sequence.WriteEvents(ctx, output, covered.Backups[index].LastNumber+1, sequence.LastNumber)
+		}
+	}
+	return err
+}

@@ -1,0 +1,156 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"math"
+	"path/filepath"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+const (
+	settingRecordName  = "archive/setting"
+	progressRecordName = "archive/progress"
+
+	minShipInterval = 100 * time.Millisecond
+	maxShipInterval = 30 * time.Second
+)
+
+// Setting is the request of `archive enable`. It has no credentials.
+type Setting struct {
+	Location             string        `json:"location"`
+	ShipInterval         time.Duration `json:"ship_interval_ns"`
+	BackupInterval       time.Duration `json:"backup_interval_ns"`
+	Retention            time.Duration `json:"retention_ns"`
+	BackupBytesPerSecond int64         `json:"backup_bytes_per_second"`
+}
+
+func (s Setting) validateValues() error {
+	switch {
+	case objectstore.FindScheme(s.Location) == "" && !filepath.IsAbs(s.Location):
+		return fmt.Errorf("--to: expected an s3:// URL or the absolute path of a directory that all nodes share, got %q", s.Location)
+	case s.ShipInterval < minShipInterval || s.ShipInterval > maxShipInterval:
+		return fmt.Errorf("--ship-interval must be between %s and %s, got %s", minShipInterval, maxShipInterval, s.ShipInterval)
+	case s.BackupInterval < time.Second:
+		return fmt.Errorf("--backup-interval must be at least 1s, got %s", s.BackupInterval)
+	case s.Retention < time.Second:
+		return fmt.Errorf("--archive-retention must be at least 1s, got %s", s.Retention)
+	}
+	return nil
+}
+
+type settingRecord struct {
+	Setting
+	// ServerUUID keeps a restored copy of the cluster from writing to the original's archive.
+	ServerUUID uuid.UUID `json:"server_uuid"`
+	EnableTime time.Time `json:"enable_time"`
+}
+
+// Gap is a period to which the archive cannot be restored.
+type Gap struct {
+	Cause string    `json:"cause"`
+	Start time.Time `json:"start"`
+	// End is zero until the next backup is complete.
+	End time.Time `json:"end,omitzero"`
+}
+
+type progressRecord struct {
+	// Timeline is the log index at which the state got Fingerprint, or at which the binlog had a gap.
+	Timeline    uint64 `json:"timeline"`
+	Fingerprint string `json:"fingerprint"`
+	// ShippedNumber and ShippedTime are those of the timeline's head. ShippedTime is zero until that exists.
+	ShippedNumber uint64    `json:"shipped_number"`
+	ShippedTime   time.Time `json:"shipped_time,omitzero"`
+	// Generation is that of the next backup.
+	Generation uint64    `json:"generation"`
+	LastBackup *BackupID `json:"last_backup,omitempty"`
+	// RecoveryTime is the time to which a restore gets.
+	RecoveryTime time.Time `json:"recovery_time,omitzero"`
+	LastGap      *Gap      `json:"last_gap,omitempty"`
+}
+
+// followingFingerprint is that of a cluster that follows a source, whose transactions are not in its binlog.
+const followingFingerprint = "following"
+
+// computeFingerprint returns a value that changes when the cluster applies transactions of a source.
+func computeFingerprint(state *statemachine.State) string {
+	if state.AccessPolicy.Mode.AcceptsSource() {
+		return followingFingerprint
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(state.SourceGTIDSet().AppendBinary(nil)))
+}
+
+func (p *progressRecord) isFollowing() bool { return p.Fingerprint == followingFingerprint }
+
+// getBackupTimeline returns the BackupID.Timeline of a backup that starts now.
+func (p *progressRecord) getBackupTimeline() uint64 {
+	if p.isFollowing() {
+		return 0
+	}
+	return p.Timeline
+}
+
+func (p *progressRecord) hasCurrentBackup() bool {
+	return p.LastBackup != nil && p.LastBackup.Timeline == p.getBackupTimeline()
+}
+
+func (p *progressRecord) startTimeline(state *statemachine.State, cause string) {
+	p.Timeline, p.Fingerprint = max(state.AppliedIndex, p.Timeline+1), computeFingerprint(state)
+	p.ShippedNumber, p.ShippedTime = state.ClientTransactionCount, time.Time{}
+	if p.LastBackup != nil {
+		p.LastGap = &Gap{Cause: cause, Start: p.RecoveryTime}
+	}
+}
+
+// advanceRecoveryTime follows each change of p.
+func (p *progressRecord) advanceRecoveryTime() {
+	if p.LastBackup != nil && p.LastBackup.Time.After(p.RecoveryTime) {
+		p.RecoveryTime = p.LastBackup.Time
+	}
+	if !p.hasCurrentBackup() {
+		return
+	}
+	if p.ShippedTime.After(p.RecoveryTime) {
+		p.RecoveryTime = p.ShippedTime
+	}
+	if p.LastGap != nil && p.LastGap.End.IsZero() {
+		p.LastGap.End = p.LastBackup.Time
+	}
+}
+
+// followingIntervalFactor times the ship interval separates the backups of a cluster that follows a source.
+const followingIntervalFactor = 3
+
+func (p *progressRecord) isBackupDue(setting Setting, now time.Time) bool {
+	if p.isFollowing() {
+		return p.LastBackup == nil || now.Sub(p.LastBackup.Time).Abs() >= followingIntervalFactor*setting.ShipInterval
+	}
+	return !p.ShippedTime.IsZero() && (!p.hasCurrentBackup() || now.Sub(p.LastBackup.Time).Abs() >= setting.BackupInterval)
+}
+
+// decodeRecord returns the zero value if the record is absent.
+func decodeRecord[Record any](state *statemachine.State, name string) (record Record) {
+	_ = json.Unmarshal(state.Record(name), &record) // encodeRecord has written it.
+	return record
+}
+
+func encodeRecord(name string, record any) logentry.RecordWrite {
+	value, _ := json.Marshal(record) // Neither record has a field that can fail.
+	return logentry.RecordWrite{Name: name, Value: value}
+}
+
+// GetFirstUnshippedNumber returns the first GTID number that the binlog must keep for the archive.
+func GetFirstUnshippedNumber(state *statemachine.State) uint64 {
+	progress := decodeRecord[progressRecord](state, progressRecordName)
+	if progress.Timeline == 0 || progress.isFollowing() || decodeRecord[settingRecord](state, settingRecordName).ServerUUID != state.ServerUUID {
+		return math.MaxUint64
+	}
+	return progress.ShippedNumber + 1
+}

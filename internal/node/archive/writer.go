@@ -1,0 +1,103 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+// writer maintains the archive for one setting and one term. It derives its work from the replicated progress, so it has no recovery path.
+type writer struct {
+	Config
+	epoch          *commit.Epoch
+	setting        settingRecord
+	encodedSetting []byte
+	store          objectstore.Store
+
+	// checksums and lastPruneTime belong to maintainBackups.
+	checksums     map[fileVersion]string
+	lastPruneTime time.Time
+
+	savedBytes, totalBytes atomic.Int64
+	// progressMutex serializes updateProgress.
+	progressMutex sync.Mutex
+	errorMutex    sync.Mutex
+	errorsByTask  map[string]string
+}
+
+func (w *writer) run(ctx context.Context) {
+	for {
+		var err error
+		w.store, err = objectstore.Open(w.setting.Location, w.Key)
+		if w.recordResult(ctx, "open the store", err) {
+			break
+		}
+		if poll.Sleep(ctx, w.setting.ShipInterval) != nil {
+			return
+		}
+	}
+	var tasks sync.WaitGroup
+	tasks.Go(func() { w.maintainBackups(ctx) })
+	w.shipContinuously(ctx)
+	tasks.Wait()
+}
+
+// recordResult keeps the error of a task's last attempt for the status, and reports whether it is nil.
+func (w *writer) recordResult(ctx context.Context, task string, err error) (hasSucceeded bool) {
+	w.errorMutex.Lock()
+	defer w.errorMutex.Unlock()
+	if err == nil {
+		delete(w.errorsByTask, task)
+	} else if ctx.Err() == nil {
+		w.Logger.Warn("an archive task failed and will be repeated", "task", task, "error", err)
+		w.errorsByTask[task] = task + ": " + err.Error()
+	}
+	return err == nil
+}
+
+func (w *writer) formatErrors() string {
+	w.errorMutex.Lock()
+	defer w.errorMutex.Unlock()
+	return strings.Join(slices.Sorted(maps.Values(w.errorsByTask)), "; ")
+}
+
+// readCommittedState returns a state with every transaction that was submitted before the call.
+func (w *writer) readCommittedState(ctx context.Context) (*statemachine.State, progressRecord, error) {
+	err := w.epoch.Barrier(ctx)
+	if err == nil {
+		err = w.epoch.ConfirmLeadership(ctx)
+	}
+	state := w.GetState()
+	if err == nil && !bytes.Equal(state.Record(settingRecordName), w.encodedSetting) {
+		err = errors.New("the archive's setting has changed")
+	}
+	return state, decodeRecord[progressRecord](state, progressRecordName), err
+}
+
+// updateProgress commits a change, unless the term or the setting has changed.
+func (w *writer) updateProgress(ctx context.Context, change func(*progressRecord)) error {
+	w.progressMutex.Lock()
+	defer w.progressMutex.Unlock()
+	state := w.epoch.State()
+	progress := decodeRecord[progressRecord](state, progressRecordName)
+	change(&progress)
+	progress.advanceRecoveryTime()
+	return w.epoch.Commit(ctx, &logentry.Transaction{
+		Records: []logentry.RecordWrite{encodeRecord(progressRecordName, progress)},
+		Conditions: logentry.Conditions{Records: []logentry.RecordWrite{
+			{Name: settingRecordName, Value: w.encodedSetting}, {Name: progressRecordName, Value: state.Record(progressRecordName)},
+		}},
+	})
+}

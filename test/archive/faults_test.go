@@ -1,0 +1,183 @@
+package archive
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/node/archive"
+	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/s3test"
+)
+
+func TestArchiveAloneRestoresADestroyedCluster(t *testing.T) {
+	runWithEachStore(t, func(t *testing.T, location string) {
+		keyFlag := newKeyFlag(t, "c")
+		cluster, crashAt := startWithFailpoints(t, 3, keyFlag)
+		traffic := startApplication(t, cluster.Endpoints()...)
+		enableArchive(cluster, location, "--backup-interval=1s", "--archive-retention=1s")
+		waitUntilArchived(t, cluster)
+		for _, name := range []string{
+			"archive-segments-saved", "archive-head-saved", "backup-file-saved", "archive-manifest-saved",
+			"archive-pruned-backups", "archive-pruned-files", "archive-pruned-binlog",
+		} {
+			crashAt(name)
+		}
+		// The rest must come from the binlog, of two leaders.
+		enableArchive(cluster, location, "--archive-retention=1s")
+		traffic.waitForCommits(t)
+		paused := cluster.Leader()
+		require.NoError(t, paused.Signal(syscall.SIGSTOP))
+		waitUntilArchived(t, cluster)
+		require.NoError(t, paused.Signal(syscall.SIGCONT))
+		traffic.waitForCommits(t)
+		waitUntilTrue(t, "one head, the last backup and at most an uncommitted one remain", func() bool {
+			return len(listObjects(t, location, "backups")) <= 2 && len(listObjects(t, location, "heads")) == 1
+		})
+		status := waitUntilArchived(t, cluster)
+		require.Less(t, status.LagSeconds, 60.0)
+		require.Nil(t, status.LastGap)
+		require.NotContains(t, cluster.RunCLI("status", "--json"), s3test.SecretKey)
+		require.NoError(t, cluster.Kill(t.Context()))
+		for _, node := range cluster.Nodes {
+			require.NoError(t, os.RemoveAll(node.DataDirectory))
+		}
+
+		clustertest.RunCLI(t, "archive", "verify", "--input", location, keyFlag)
+		restored, output := restoreCluster(t, location, keyFlag)
+		require.Contains(t, output, "Replayed")
+		traffic.requirePrefix(t, restored.Nodes[0], status.RecoveryTime)
+		require.Contains(t, restored.RunCLI("archive", "status"), "does not write to the original cluster's archive")
+	})
+}
+
+func rejectWrites(statusCode int) *storeFault {
+	return new(storeFault(func(response http.ResponseWriter, request *http.Request, server http.Handler) {
+		if request.Method == http.MethodPut {
+			_, _ = io.Copy(io.Discard, request.Body)
+			response.WriteHeader(statusCode)
+		} else {
+			server.ServeHTTP(response, request)
+		}
+	}))
+}
+
+func TestFaultyStoreBlocksNoWriteAndLosesNone(t *testing.T) {
+	t.Parallel()
+	location, fault := startFaultyStore(t)
+	cluster := clustertest.Start(t, 3, "--retention=1s")
+	traffic := startApplication(t, cluster.Endpoints()...)
+	enableArchive(cluster, location, "--backup-interval=2s")
+	waitUntilArchived(t, cluster)
+	isSlow := storeFault(func(response http.ResponseWriter, request *http.Request, server http.Handler) {
+		time.Sleep(500 * time.Millisecond)
+		server.ServeHTTP(response, request)
+	})
+	isDown := storeFault(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
+	losesResponses := storeFault(func(_ http.ResponseWriter, request *http.Request, server http.Handler) {
+		server.ServeHTTP(httptest.NewRecorder(), request)
+		panic(http.ErrAbortHandler)
+	})
+	for _, next := range []*storeFault{&isSlow, &losesResponses, &isDown, rejectWrites(http.StatusInsufficientStorage)} {
+		fault.Store(next)
+		traffic.waitForCommits(t)
+		traffic.waitForCommits(t)
+		fault.Store(nil)
+		waitUntilArchived(t, cluster)
+	}
+	// This outage exceeds --retention, so the next leader must have kept its binlog too.
+	fault.Store(rejectWrites(http.StatusForbidden))
+	status := waitForStatus(t, cluster, func(status *archive.Status) bool { return status.Error != "" && status.LagSeconds > 3 })
+	during, _ := restoreCluster(t, location)
+	cluster.KillLeader()
+	traffic.waitForCommits(t)
+	traffic.requirePrefix(t, during.Nodes[0], status.RecoveryTime)
+
+	fault.Store(newIntermittentFault())
+	require.Nil(t, waitUntilArchived(t, cluster).LastGap)
+	after, _ := restoreCluster(t, location, "--backup=1")
+	traffic.requirePrefix(t, after.Nodes[0], time.Now())
+}
+
+func TestBinlogLimitCausesAReportedGap(t *testing.T) {
+	t.Parallel()
+	location, fault := startFaultyStore(t)
+	cluster := clustertest.Start(t, 1, "--retention=1s", "--binlog-max-size=1MB")
+	pool := clustertest.Connect(t, cluster.Nodes[0].Endpoint, "")
+	clustertest.Execute(t, pool, "CREATE DATABASE d", "CREATE TABLE d.t (id SERIAL, payload LONGTEXT)")
+	enableArchive(cluster, location)
+	waitUntilArchived(t, cluster)
+	fault.Store(rejectWrites(http.StatusForbidden))
+	waitForStatus(t, cluster, func(status *archive.Status) bool { return status.Error != "" })
+	waitUntilTrue(t, "unshipped transactions are purged", func() bool {
+		clustertest.Execute(t, pool, "INSERT INTO d.t (payload) VALUES (REPEAT('x', 400000))")
+		return queryValues(t, cluster, "SELECT GTID_SUBSET(CONCAT(@@server_uuid, ':20'), @@gtid_purged)")[0] == "1"
+	})
+	gapTime := time.Now()
+	// No upload that has read the purged files may outlast the fault.
+	clustertest.Restart(t, cluster.Nodes[0])
+	fault.Store(nil)
+	gap := waitUntilArchived(t, cluster).LastGap
+	require.Contains(t, gap.Cause, "--binlog-max-size")
+	require.WithinRange(t, gapTime, gap.Start, gap.End)
+	require.Contains(t, runFailingRestore(t, location, "--stop-before-time", archive.FormatTime(gapTime)), "has a gap")
+	restored, _ := restoreCluster(t, location)
+	require.Equal(t, queryValues(t, cluster, "SELECT id FROM d.t"), queryValues(t, restored, "SELECT id FROM d.t"))
+}
+
+func TestUnusableLocationIsRejected(t *testing.T) {
+	t.Parallel()
+	owner, other, location := clustertest.Start(t, 1), clustertest.New(t, 2), t.TempDir()
+	other.Nodes[1].Arguments = append(other.Nodes[1].Arguments, newKeyFlag(t, "d"))
+	other.StartNodes()
+	other.RunCLI("member", "transfer-leader", other.Nodes[0].Address)
+	enableArchive(owner, location)
+	waitUntilArchived(t, owner)
+	for to, expected := range map[string]string{
+		location: "archive of another cluster", location + "/files": "neither empty", t.TempDir(): "is not encrypted", "relative": "absolute path",
+		"s3://key:hidden@bucket/x?endpoint=http://" + owner.Nodes[0].Address: "without keys",
+	} {
+		output := runFailingCLI(t, "archive", "enable", "--cluster", other.FormatAddresses(), "--to", to)
+		require.Contains(t, output, expected)
+		require.NotContains(t, output, "hidden")
+	}
+	require.Nil(t, other.Status().Archive)
+
+	require.Contains(t, owner.RunCLI("archive", "disable"), "disabled")
+	clustertest.Execute(t, clustertest.Connect(t, owner.Nodes[0].Endpoint, ""), "CREATE DATABASE later")
+	enableArchive(owner, location)
+	require.EqualValues(t, 2, waitUntilArchived(t, owner).LastBackup.Generation)
+	restored, _ := restoreCluster(t, location)
+	require.Contains(t, queryValues(t, restored, "SHOW DATABASES"), "later")
+}
+
+func TestArchiveCoversLoadRecopyAndCutover(t *testing.T) {
+	t.Parallel()
+	source, cluster, location := clustertest.StartUpstream(t), clustertest.Start(t, 1), t.TempDir()
+	traffic := startApplication(t, source.Endpoint, cluster.Nodes[0].Endpoint)
+	enableArchive(cluster, location)
+	waitUntilArchived(t, cluster)
+	cluster.RunCLI("migrate", "start", "--source", source.FormatURL())
+	cluster.RunCLI("migrate", "wait")
+	cluster.RunCLI("migrate", "recopy", "--tables", "freight.shipments")
+	followedTime := time.Now()
+	cluster.RunCLI("migrate", "wait")
+	cluster.RunCLI("migrate", "verify")
+	require.True(t, waitUntilArchived(t, cluster).FollowsSource)
+	following, _ := restoreCluster(t, location)
+	cluster.RunCLI("migrate", "cutover")
+	waitUntilArchived(t, cluster)
+	traffic.waitForCommits(t)
+	traffic.requirePrefix(t, following.Nodes[0], followedTime)
+	waitUntilArchived(t, cluster)
+	clustertest.RunCLI(t, "archive", "verify", "--input", location)
+	restored, output := restoreCluster(t, location)
+	require.Contains(t, output, "Replayed")
+	traffic.requirePrefix(t, restored.Nodes[0], time.Now())
+}
