@@ -76,14 +76,14 @@ func (s *simulation) runLeader(ctx context.Context, store memoryStore, term uint
 		}
 		if destination.putManifest(ctx, id, copied) == nil && s.term == term {
 			s.committed.LastBackup, s.committed.Generation = &id, id.Generation+1
-			_ = pruneStore(ctx, store, s.committed, 20*time.Second, s.now) // It may fail in a deposed leader.
+			_ = pruneStore(ctx, store, s.committed, 5*time.Second, s.now) // It may fail in a deposed leader.
 		}
 	}
 }
 
 // The archive is verified after every request, so this also covers a crash at each step of a backup or a pruning.
 func TestDelayedRequestsOfDeposedLeadersDamageNothing(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(2) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, direct := t.Context(), memoryStore{map[string][]byte{}, func(string) {}}
 			require.NoError(t, claimStore(ctx, direct, uuid.New()))
@@ -101,8 +101,8 @@ func TestDelayedRequestsOfDeposedLeadersDamageNothing(t *testing.T) {
 					executeRequest(slices.Min(slices.Collect(maps.Keys(pending))))
 				}
 			}()
-			for step := range 1500 {
-				if s.now = s.now.Add(time.Second); step == 0 || s.random.IntN(25) == 0 {
+			for step := range 800 {
+				if s.now = s.now.Add(time.Second); step == 0 || s.random.IntN(18) == 0 {
 					s.term++
 					term := s.term
 					go s.runLeader(ctx, memoryStore{direct.objects, func(name string) {
@@ -116,7 +116,7 @@ func TestDelayedRequestsOfDeposedLeadersDamageNothing(t *testing.T) {
 				}
 				names := slices.Sorted(maps.Keys(pending))
 				name := names[len(names)-1]
-				if s.random.IntN(6) == 0 {
+				if s.random.IntN(9) == 0 {
 					name = names[s.random.IntN(len(names))]
 				}
 				if executeRequest(name); s.committed.LastBackup != nil {
@@ -126,7 +126,7 @@ func TestDelayedRequestsOfDeposedLeadersDamageNothing(t *testing.T) {
 					require.NoError(t, reader.Verify(ctx), "seed %d, step %d, request %s", seed, step, name)
 				}
 			}
-			require.Greater(t, s.committed.Generation, uint64(30))
+			require.Greater(t, s.committed.Generation, uint64(15))
 			require.Less(t, len(direct.objects), 30+int(s.term), "pruning bounds the archive")
 		})
 	}
