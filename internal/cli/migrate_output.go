@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/cli/progress"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/verify"
 )
 
@@ -169,7 +170,7 @@ func printVerifyReport(output io.Writer, report *verify.Report) {
 }
 
 // describeReverseStream omits a lag of zero for a stopped stream, because an unreachable source has no measured lag.
-func describeReverseStream(status migration.ReverseStreamStatus) string {
+func describeReverseStream(status reverse.Status) string {
 	if !status.Running && status.LagTransactions == 0 {
 		return "running: false. " + status.Error
 	}

@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/reverse"
 )
 
 func TestReverseStreamShowsOnlyAMeasuredLag(t *testing.T) {
-	for expected, status := range map[string]migration.ReverseStreamStatus{
+	for expected, status := range map[string]reverse.Status{
 		"running: true, 0 transactions behind.":             {Running: true},
 		"running: false, 7 transactions behind. error 1062": {LagTransactions: 7, Error: "error 1062"},
 		"running: false. connection refused":                {Error: "connection refused"},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/migration/rehearsal"
+	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/server/proxy"
 )
@@ -163,11 +164,11 @@ type Status struct {
 	// WaitingFor names a query that the source, or the replica of a load, has not answered for seconds.
 	WaitingFor string `json:"waiting_for,omitempty"`
 	// RetryError is the last error of an operation that the leader is retrying.
-	RetryError       string               `json:"retry_error,omitempty"`
-	Load             *LoadStatus          `json:"load,omitempty"`
-	Stream           *StreamStatus        `json:"stream,omitempty"`
-	ReverseStream    *ReverseStreamStatus `json:"reverse_stream,omitempty"`
-	ShadowValidation *rehearsal.Report    `json:"rehearsal,omitempty"`
+	RetryError       string            `json:"retry_error,omitempty"`
+	Load             *LoadStatus       `json:"load,omitempty"`
+	Stream           *StreamStatus     `json:"stream,omitempty"`
+	ReverseStream    *reverse.Status   `json:"reverse_stream,omitempty"`
+	ShadowValidation *rehearsal.Report `json:"rehearsal,omitempty"`
 }
 
 // IsCaughtUp reports whether the cluster follows the source with a lag under one second.
@@ -229,13 +230,4 @@ type StreamStatus struct {
 	PurgeMarginSeconds *float64 `json:"purge_margin_seconds,omitempty"`
 	// BlockingConnectionIDs are the holders of the table or global read lock for which the stream waits.
 	BlockingConnectionIDs []uint64 `json:"blocking_connection_ids,omitempty"`
-}
-
-// ReverseStreamStatus is the state of the old source's replication from the cluster.
-type ReverseStreamStatus struct {
-	Running         bool   `json:"running"`
-	LagTransactions uint64 `json:"lag_transactions"`
-	// IsRelaxed says that the source has more applier workers and syncs its binlog less often, in order to keep up.
-	IsRelaxed bool   `json:"relaxed,omitempty"`
-	Error     string `json:"error,omitempty"`
 }

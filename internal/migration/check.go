@@ -31,14 +31,13 @@ const (
 type checkState struct {
 	checkTask task
 	// checkLock admits one round of comparisons at a time.
-	checkLock           *semaphore.Weighted
-	reverseViewRequests chan func(context.Context, controlSession) error
+	checkLock *semaphore.Weighted
 	// verificationCount is the number of running verifications of the source. Their results replace the background scans.
 	verificationCount atomic.Int32
 }
 
 func (s *checkState) initializeChecks() {
-	s.checkLock, s.reverseViewRequests = semaphore.NewWeighted(1), make(chan func(context.Context, controlSession) error)
+	s.checkLock = semaphore.NewWeighted(1)
 }
 
 func (c *leaderController) runBackgroundChecks(ctx context.Context, current state.Record) error {
@@ -72,7 +71,7 @@ func (c *leaderController) checkTablesBeforeFreeze(ctx context.Context, current 
 	for roundCount := 1; ; roundCount++ {
 		startTime := time.Now()
 		var compared []tableCheck
-		err := retry(ctx, stream.IsTransient, func(ctx context.Context) (err error) {
+		err := poll.Retry(ctx, stream.IsTransient, func(ctx context.Context) (err error) {
 			if err := c.applyLatestDDL(ctx, current); err != nil {
 				return err
 			}
@@ -157,5 +156,5 @@ func (c *leaderController) detectSourceFailover(ctx context.Context, config sour
 		return err
 	}
 	c.streamProgress.SetSourceUUID(uuid)
-	return c.commitEvent(nil, state.SourceIdentified{Address: config.Address, ServerUUID: uuid})
+	return c.store.CommitEvent(nil, state.SourceIdentified{Address: config.Address, ServerUUID: uuid})
 }

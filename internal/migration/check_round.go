@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
@@ -61,7 +63,7 @@ func (c *leaderController) runCheckRound(ctx context.Context, current state.Reco
 		}
 		maps.DeleteFunc(rowDifferences, func(id uint32, _ []string) bool { return slices.Contains(unversionedIDs, id) })
 	}
-	return checks, c.commitWrites(nil, func(recorded state.Record, transaction *logentry.Transaction) error {
+	return checks, c.store.CommitWrites(nil, func(recorded state.Record, transaction *logentry.Transaction) error {
 		if !recorded.HasSecondCopy() {
 			return state.ErrSuperseded
 		}
@@ -147,7 +149,7 @@ func (c *leaderController) compareDefinitions(ctx context.Context, current state
 		return nil, err
 	}
 	defer conn.Close()
-	if err := waitUntilSourceHasState(ctx, current, c.machine.State()); err != nil {
+	if err := reverse.WaitUntilSourceHasState(ctx, current, c.machine.State()); err != nil {
 		return nil, err
 	}
 	failpoint.Trigger("check-before-definitions")
@@ -197,7 +199,7 @@ func (c *leaderController) compareRows(ctx context.Context, current state.Record
 	}
 	round.options.Progress = c.machine.State().Record(checkProgressRecordName)
 	round.options.SaveProgress = func(progress []byte) { c.saveComparisonProgress(checkProgressRecordName, json.RawMessage(progress)) }
-	ctx, cancel := cancelWhen(ctx, errRoundOutdated, func() bool {
+	ctx, cancel := poll.CancelWhen(ctx, errRoundOutdated, func() bool {
 		return round.endsWhenOutdated && (c.verificationCount.Load() > 0 || !slices.ContainsFunc(checks, func(check tableCheck) bool {
 			return readLatestCheck(c.machine.State(), check, &current).rowsRevision == check.rowsRevision
 		}))

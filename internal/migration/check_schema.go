@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
@@ -53,7 +55,7 @@ func (c *leaderController) validateSchema(ctx context.Context, current state.Rec
 
 // recordMismatches marks the differing objects of report. It makes the differing tables pending, so that the next round records their differences.
 func (c *leaderController) recordMismatches(report *verify.Report) error {
-	return c.commitWrites(nil, func(_ state.Record, transaction *logentry.Transaction) error {
+	return c.store.CommitWrites(nil, func(_ state.Record, transaction *logentry.Transaction) error {
 		applied := c.machine.State()
 		transaction.Records = txn.MarkDifferingObjects(applied, report.DifferingObjects)
 		for _, name := range report.DifferingTables {
@@ -93,7 +95,7 @@ func (c *leaderController) resolveInconclusiveObjects(ctx context.Context, curre
 func (c *leaderController) reconcileSchema(ctx context.Context, current state.Record, isSelected func(source.Definition) bool) (mismatches []verify.Mismatch, replaced []string, err error) {
 	const maxTryCount = 10
 	tryCount := 0
-	err = retry(ctx, func(err error) bool { return stream.IsTransient(err) && tryCount < maxTryCount }, func(ctx context.Context) (err error) {
+	err = poll.Retry(ctx, func(err error) bool { return stream.IsTransient(err) && tryCount < maxTryCount }, func(ctx context.Context) (err error) {
 		tryCount++
 		var compared *catalog.Catalog
 		mismatches, compared, err = c.compareSchema(ctx, current, isSelected)
@@ -128,7 +130,7 @@ func (c *leaderController) reconcileSchema(ctx context.Context, current state.Re
 func (c *leaderController) compareSchema(ctx context.Context, current state.Record, isSelected func(source.Definition) bool) ([]verify.Mismatch, *catalog.Catalog, error) {
 	for roundCount := 1; ; roundCount++ {
 		before := c.machine.State()
-		if err := waitUntilSourceHasState(ctx, current, before); err != nil {
+		if err := reverse.WaitUntilSourceHasState(ctx, current, before); err != nil {
 			return nil, nil, err
 		}
 		mismatches, err := verify.CompareSchema(ctx, current.Source, current.Selection, before.Catalog, isSelected)

@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
@@ -125,7 +126,7 @@ func listRowsRevisions(applied *statemachine.State, current *state.Record) map[u
 
 func readTableCheck(applied *statemachine.State, table *catalog.Table, current *state.Record) tableCheck {
 	skippedStatement := applied.Record(stream.SkippedStatementRecordPrefix + table.Database)
-	if request := applied.Record(comparisonRequestRecordName); request != nil { // The source may have lost any statement.
+	if request := applied.Record(recordstore.ComparisonRequestRecordName); request != nil { // The source may have lost any statement.
 		skippedStatement = slices.Concat(skippedStatement, request)
 	}
 	if revision := stream.GetCascadeRevision(applied.Record, table); revision != nil {

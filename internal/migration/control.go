@@ -15,7 +15,7 @@ import (
 // Pause returns once nothing more is read from the source. The source keeps purging meanwhile.
 func (m *Manager) Pause(ctx context.Context) (Status, error) {
 	return m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) error {
-		err := c.commitEvent(nil, state.Paused{})
+		err := c.store.CommitEvent(nil, state.Paused{})
 		if err != nil {
 			return err
 		}
@@ -42,7 +42,7 @@ func (m *Manager) SetThrottle(ctx context.Context, request ThrottleRequest) (Sta
 		return m.Status(), err
 	}
 	return m.runAndGetStatus(ctx, func(_ context.Context, c *leaderController) error {
-		return c.commitEvent(nil, state.ThrottleChanged(request))
+		return c.store.CommitEvent(nil, state.ThrottleChanged(request))
 	})
 }
 
@@ -67,12 +67,12 @@ func (m *Manager) Abort(ctx context.Context, request AbortRequest) (Status, erro
 				return err
 			}
 		}
-		return c.commitRecord(nil, discardMigration)
+		return c.store.CommitRecord(nil, discardMigration)
 	})
 }
 
 func (c *leaderController) abort(ctx context.Context, discards bool) error {
-	err := c.commitEvent(nil, state.Aborted{WillDiscard: discards})
+	err := c.store.CommitEvent(nil, state.Aborted{WillDiscard: discards})
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func (c *leaderController) runCopy(ctx context.Context, current state.Record) er
 	if diskfile.IsDeviceFault(cause, c.manager.config.DataDirectory) {
 		return c.machine.ReportDiskFault(cause)
 	}
-	err := c.commitEvent(nil, state.CopyFailed{RunNumber: current.RunNumber, Cause: describeError(cause)})
+	err := c.store.CommitEvent(nil, state.CopyFailed{RunNumber: current.RunNumber, Cause: state.DescribeError(cause)})
 	// The end of the epoch can cancel the load before ctx. Nothing is recorded then, and the next leader continues.
 	if err == nil {
 		c.logger.Error("migration stopped", "error", cause)
@@ -95,7 +95,7 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current state.Reco
 	follower := stream.New(c.epoch, options)
 	c.follower.Store(follower)
 	defer c.follower.Store(nil)
-	err = c.commitEvent(nil, state.LoadCompleted{RunNumber: current.RunNumber})
+	err = c.store.CommitEvent(nil, state.LoadCompleted{RunNumber: current.RunNumber})
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ func TestCutoverWaitsForALowLag(t *testing.T) {
 		{Status{IsFollowing: true, Failure: "purged"}, 0, ""},
 		{Status{Phase: PhaseCuttingOver}, 0, ""},
 	} {
-		actual := describeError(checkLag(test.status, test.waitTime))
+		actual := state.DescribeError(checkLag(test.status, test.waitTime))
 		require.Contains(t, actual, test.expectedError, "case %d", index)
 		require.Equal(t, test.expectedError == "", actual == "", "case %d", index)
 	}

@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
 
 // commitAtFinalSet calls commit with the applied GTID set, unless the fenced source has changed since drained, which is applied.
 // MySQL 5.7 logs each DROP TEMPORARY TABLE despite the fence, so its set may never stop growing.
-func (c *leaderController) commitAtFinalSet(ctx context.Context, session controlSession, drained gtid.Set, commit func(final gtid.Set) error) error {
+func (c *leaderController) commitAtFinalSet(ctx context.Context, session fence.Session, drained gtid.Set, commit func(final gtid.Set) error) error {
 	// This also shows that the source has not restarted, and perhaps lost its fence, in the meantime.
 	latest, err := session.ReadExecutedGTIDSet(ctx)
 	if err != nil {

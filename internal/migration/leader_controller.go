@@ -9,11 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/dump"
+	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/rehearsal"
+	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
@@ -31,9 +33,9 @@ type leaderController struct {
 	machine *statemachine.Machine
 	logger  *slog.Logger
 
-	// updateMutex serializes changes of the record.
-	updateMutex   sync.Mutex
-	recordChanged chan struct{}
+	store   *recordstore.Store
+	reverse *reverse.Stream
+
 	// tasksMutex guards the tasks. A task never takes it, because its holder waits for tasks.
 	tasksMutex                        sync.Mutex
 	copyTask, monitorTask, switchTask task
@@ -43,14 +45,6 @@ type leaderController struct {
 	proxyState
 	lagMonitor    atomic.Pointer[lagMonitor]
 	sourceAddress atomic.Pointer[source.AddressMonitor]
-	reverseStatus atomic.Pointer[ReverseStreamStatus]
-	reverseSource reverseSource
-	// probeLock admits one checkReverseStream at a time.
-	probeLock *semaphore.Weighted
-	// rollbackWaiterCount is the number of rollback requests that are in their checks.
-	rollbackWaiterCount atomic.Int32
-	// needsLowerReverseLag is true while a rollback waits for that.
-	needsLowerReverseLag atomic.Bool
 	// releasedLockNames are the named locks whose holders the last cutover has ended. Only switchTask uses them.
 	releasedLockNames []string
 	// freezeDuration is that of the cutover that this term completed.
@@ -58,9 +52,14 @@ type leaderController struct {
 }
 
 func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Epoch) *leaderController {
-	c := &leaderController{manager: manager, epoch: epoch, machine: manager.config.Machine, logger: manager.config.Logger, recordChanged: make(chan struct{}, 1)}
+	c := &leaderController{manager: manager, epoch: epoch, machine: manager.config.Machine, logger: manager.config.Logger}
 	c.ctx, c.cancel = context.WithCancel(ctx)
-	c.throttle, c.probeLock = rate.NewLimiter(rate.Inf, 1), semaphore.NewWeighted(1)
+	c.store, c.throttle = recordstore.New(c.ctx, epoch, c.machine, c.logger), rate.NewLimiter(rate.Inf, 1)
+	config := manager.config
+	c.reverse = reverse.New(c.store, reverse.Config{
+		Transactions: config.Transactions, SQLAddress: config.SQLAddress, PurgedGTIDSet: config.PurgedGTIDSet, ListPeerSQLAddresses: config.ListPeerSQLAddresses,
+		ReportRetry: c.switchTask.setRetryError,
+	})
 	c.shadowValidation.Store(rehearsal.New())
 	c.initializeChecks()
 	return c
@@ -69,7 +68,7 @@ func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Ep
 func (c *leaderController) run() {
 	defer c.cancel()
 	defer context.AfterFunc(c.epoch.Context(), c.cancel)()
-	if err := retry(c.ctx, stream.IsTransient, func(context.Context) error { return c.detachRestoredRecord() }); err != nil {
+	if err := poll.Retry(c.ctx, stream.IsTransient, func(context.Context) error { return c.detachRestoredRecord() }); err != nil {
 		if c.ctx.Err() == nil {
 			c.logger.Error("migration cannot run", "error", err)
 		}
@@ -80,7 +79,7 @@ func (c *leaderController) run() {
 	defer c.manager.controller.Store(nil)
 	for c.reconcileTasks(); c.ctx.Err() == nil; c.reconcileTasks() {
 		select {
-		case <-c.recordChanged:
+		case <-c.store.Changed:
 		case <-c.ctx.Done():
 		}
 	}
@@ -92,7 +91,7 @@ func (c *leaderController) run() {
 func (c *leaderController) reconcileTasks() {
 	c.tasksMutex.Lock()
 	defer c.tasksMutex.Unlock()
-	current, _ := state.Read(c.machine.State()) // run has decoded it once, and only this term writes it.
+	current, _ := c.store.Read() // run has decoded it once, and only this term writes it.
 	var keys state.Tasks
 	if c.ctx.Err() == nil {
 		keys = current.ListTasks()
@@ -191,7 +190,7 @@ func (c *leaderController) addMeasurements(status *Status, current *state.Record
 		status.Proxy, status.ShadowValidation = measured, c.shadowValidation.Load().GetReport()
 	}
 	if current.Reverse != nil {
-		status.ReverseStream = c.reverseStatus.Load()
+		status.ReverseStream = c.reverse.Status()
 	}
 	if status.RetryError = c.switchTask.getRetryError(); status.RetryError == "" && current.IsMigrating() && !current.Paused && current.Failure == "" {
 		if status.RetryError = measurement.RetryError; status.RetryError == "" {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -16,16 +17,13 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-// markedDefinitionsRecord exists once the definitions from a MySQL 5.7 source have catalog.MySQL57CollationMark.
-var markedDefinitionsRecord = logentry.RecordWrite{Name: state.RecordPrefix + "mysql57_definitions_marked", Value: []byte("true")}
-
 // MarkMySQL57Definitions adds catalog.MySQL57CollationMark, once, to the definitions that release 637b8e9 has cut over from MySQL 5.7.
 // Nothing reaches the binlog.
 func MarkMySQL57Definitions(ctx context.Context, epoch *commit.Epoch, logger *slog.Logger) error {
 	for {
 		applied := epoch.State()
 		current, err := state.Read(applied)
-		if err != nil || !current.SourceIsMySQL57 || current.Phase != state.PhaseCompleted || applied.Record(markedDefinitionsRecord.Name) != nil {
+		if err != nil || !current.SourceIsMySQL57 || current.Phase != state.PhaseCompleted || applied.Record(recordstore.MarkedDefinitionsRecord.Name) != nil {
 			return err
 		}
 		transaction := newMarkingTransaction(applied, current)
@@ -47,7 +45,7 @@ func MarkMySQL57Definitions(ctx context.Context, epoch *commit.Epoch, logger *sl
 
 func newMarkingTransaction(applied *statemachine.State, current state.Record) *logentry.Transaction {
 	change := &catalog.Change{BaseVersion: applied.Catalog.Version}
-	transaction := &logentry.Transaction{Catalog: change, Records: []logentry.RecordWrite{markedDefinitionsRecord}}
+	transaction := &logentry.Transaction{Catalog: change, Records: []logentry.RecordWrite{recordstore.MarkedDefinitionsRecord}}
 	transaction.Conditions.Records = []logentry.RecordWrite{{Name: state.RecordName, Value: applied.Record(state.RecordName)}}
 	if hasMarkedDefinition(applied.Catalog) { // A later release than 637b8e9 has made the cutover.
 		return transaction

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
@@ -62,7 +63,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 		if err := checked.CheckPromotionIsPossible(applied.AccessPolicy.Mode); err != nil {
 			return err
 		}
-		if checked.GetFenceGuarantee() != state.FencedContinuously && (!checked.HasUnfinishedRollback || !isSourceFenced(ctx, checked.Source)) {
+		if checked.GetFenceGuarantee() != state.FencedContinuously && (!checked.HasUnfinishedRollback || !fence.IsSourceFenced(ctx, checked.Source)) {
 			if err := checkSourceIsUnreachable(ctx, checked.Source); err != nil {
 				return fmt.Errorf("cannot promote: %w", err)
 			}
@@ -75,7 +76,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			return fmt.Errorf("cannot promote: %w", err)
 		}
 		mayHaveProxiedSessions := c.mayHaveProxiedSessions(ctx, checked)
-		return c.commitRecord(&checked, func(current state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+		return c.store.CommitRecord(&checked, func(current state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
 			promoted := state.Promoted{Request: request, CheckedRunNumber: checked.RunNumber, MayHaveProxiedSessions: mayHaveProxiedSessions, Notes: c.listPromotionNotes(applied)}
 			promoted.LostGTIDSet, _, promoted.LossError = c.readMissingGTIDs(applied)
 			if !request.AcceptsDataLoss {
@@ -117,16 +118,6 @@ func (c *leaderController) checkTablesForPromotion(current *state.Record) error 
 	return fmt.Errorf("cannot promote: %s. Pass --accept-differences to promote the cluster as it is", strings.Join(findings, "; "))
 }
 
-func isSourceFenced(ctx context.Context, config source.Config) bool {
-	conn, err := source.Connect(ctx, config)
-	if err != nil {
-		return false
-	}
-	defer conn.Close()
-	found, err := readFence(ctx, conn)
-	return err == nil && found.WasSuperReadOnly
-}
-
 // checkSourceIsUnreachable cannot prove that the source has stopped, but it catches a wrong confirmation.
 func checkSourceIsUnreachable(ctx context.Context, config source.Config) error {
 	conn, err := source.Connect(ctx, config)
@@ -140,7 +131,7 @@ func checkSourceIsUnreachable(ctx context.Context, config source.Config) error {
 
 // abandonUnfencing ends an attempt that waits only to unfence a stopped source. The cluster stays closed to writes.
 func (c *leaderController) abandonUnfencing(ctx context.Context) error {
-	checked, err := state.Read(c.machine.State())
+	checked, err := c.store.Read()
 	if err != nil {
 		return err
 	}
@@ -150,5 +141,5 @@ func (c *leaderController) abandonUnfencing(ctx context.Context) error {
 	if err := checkSourceIsUnreachable(ctx, checked.Source); err != nil {
 		return fmt.Errorf("cannot abort with --source-is-stopped: %w", err)
 	}
-	return c.commitEvent(&checked, state.UnfencingAbandoned{})
+	return c.store.CommitEvent(&checked, state.UnfencingAbandoned{})
 }

@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -148,4 +149,25 @@ func (c *leaderController) listUnproxiedAccounts(ctx context.Context, conn *sour
 		}
 	}
 	return warnings, nil
+}
+
+// checkSessionInspection rejects a source on which the proxy would fail to read the state of a session.
+func checkSessionInspection(ctx context.Context, conn *source.Conn) error {
+	if conn.Dialect() == source.Transload {
+		if _, err := conn.Query(ctx, proxy.SessionStateQuery); err != nil {
+			return fmt.Errorf("the source does not report the state of its sessions; upgrade it: %w", err)
+		}
+		return nil
+	}
+	if err := conn.Execute(ctx, "SET @probe = 1", "PREPARE probe FROM 'DO 1'", "DO GET_LOCK(CONCAT('transload.probe.', CONNECTION_ID()), 0)"); err != nil {
+		return err
+	}
+	inventories, err := inspectSessions(ctx, conn)
+	if source.IsAccessDenied(err) {
+		return fmt.Errorf("%w; grant PROCESS, and SELECT ON performance_schema.*, to the source account", err)
+	}
+	if own := inventories[conn.ConnectionID()]; err == nil && (own.Obstacle != proxy.PinReasonNamedLock || len(own.UserVariables) == 0 || len(own.NamedStatements) == 0) {
+		return errors.New("the source's performance_schema does not show user variables, prepared statements, metadata locks, files and memory; restore its default settings")
+	}
+	return err
 }

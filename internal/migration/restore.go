@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 )
@@ -16,7 +17,7 @@ func (c *leaderController) addEventHint(ctx context.Context, current state.Recor
 	conn, err := source.Connect(ctx, current.Source)
 	if err == nil {
 		defer conn.Close()
-		restorations, _, err = listEventRestorations(ctx, conn, c.machine.State(), current)
+		restorations, _, err = fence.ListEventRestorations(ctx, conn, c.machine.State(), current)
 	}
 	if err != nil {
 		return fmt.Errorf("%w. Its events may be disabled, and could not be read: %w", cause, err)
@@ -34,5 +35,5 @@ func (c *leaderController) addEventHint(ctx context.Context, current state.Recor
 // detachRestoredRecord keeps a cluster that was restored from a backup from acting on the source of the
 // original, which may have moved on to any later phase. Such a cluster has a new server UUID.
 func (c *leaderController) detachRestoredRecord() error {
-	return c.commitEvent(nil, state.LeaderElected{})
+	return c.store.CommitEvent(nil, state.LeaderElected{})
 }

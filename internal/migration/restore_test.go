@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/commit/committest"
@@ -24,7 +25,7 @@ func TestRestoredClusterLeavesTheSourceAlone(t *testing.T) {
 		var transaction logentry.Transaction
 		var originalState statemachine.State
 		original.ServerUUID = gtid.FormatUUID([16]byte{1})
-		require.NoError(t, addRecordToTransaction(&original, &transaction, &originalState))
+		require.NoError(t, recordstore.AddRecordToTransaction(&original, &transaction, &originalState))
 		require.NoError(t, epoch.Commit(t.Context(), &transaction))
 
 		manager := NewManager(Config{Pipeline: node.Pipeline, Machine: node.Machine, Logger: slog.New(slog.DiscardHandler)})

@@ -3,12 +3,10 @@ package migration
 import (
 	"context"
 	"errors"
-	"fmt"
 
-	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
-	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
@@ -32,20 +30,8 @@ func (m *Manager) ConfirmSource(ctx context.Context) (result SourceConfirmation,
 	return result, err
 }
 
-// rejectOwnCluster detects that the source's address has moved to this cluster, which has a copy of the migration's account.
-func (c *leaderController) rejectOwnCluster(ctx context.Context, conn *source.Conn) error {
-	if conn.Dialect() != source.Transload {
-		return nil
-	}
-	uuid, err := conn.ReadVariable(ctx, "server_uuid")
-	if err == nil && uuid == gtid.FormatUUID(c.machine.State().ServerUUID) {
-		return fmt.Errorf("the source's address leads to this cluster; make it lead to the source for the nodes: %w", source.ErrRetry)
-	}
-	return err
-}
-
 // detectSourceRestore fails if the source has reused applied GTIDs. The stream notices that only at its next connection.
 func (c *leaderController) detectSourceRestore(ctx context.Context, current state.Record) error {
 	follower := stream.New(c.epoch, stream.Options{Source: current.Source, Selection: current.Selection, Logger: c.logger})
-	return retry(ctx, func(err error) bool { return errors.Is(err, statemachine.ErrConditionFailed) }, follower.CheckBinlogEnd)
+	return poll.Retry(ctx, func(err error) bool { return errors.Is(err, statemachine.ErrConditionFailed) }, follower.CheckBinlogEnd)
 }

@@ -4,15 +4,9 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/state"
-)
-
-const (
-	minimumRetryDelay = 20 * time.Millisecond
-	maximumRetryDelay = time.Second
 )
 
 // task is a function that is repeated until it succeeds or its key changes.
@@ -42,11 +36,11 @@ func (k *task) ensure(c *leaderController, key state.TaskKey, run func(context.C
 	}
 	go func() {
 		defer close(done)
-		_ = retry(ctx, func(err error) bool {
+		_ = poll.Retry(ctx, func(err error) bool {
 			if errors.Is(err, state.ErrSuperseded) {
 				return false
 			}
-			if describeError(err) != k.getRetryError() {
+			if state.DescribeError(err) != k.getRetryError() {
 				c.logger.Warn("migration step failed; retrying", "error", err)
 				k.setRetryError(err)
 			}
@@ -59,7 +53,7 @@ func (k *task) setRetryError(err error) {
 	if err == nil {
 		k.retryError.Store(nil)
 	} else {
-		k.retryError.Store(new(describeError(err)))
+		k.retryError.Store(new(state.DescribeError(err)))
 	}
 }
 
@@ -68,36 +62,4 @@ func (k *task) getRetryError() string {
 		return *text
 	}
 	return ""
-}
-
-// retry repeats run while shouldRetry accepts its error. When ctx ends, the result also has the last such error.
-func retry(ctx context.Context, shouldRetry func(error) bool, run func(context.Context) error) error {
-	var previous error
-	backoff := poll.Backoff{Minimum: minimumRetryDelay, Maximum: maximumRetryDelay}
-	for {
-		err := run(ctx)
-		if err != nil && ctx.Err() != nil {
-			return errors.Join(err, previous)
-		}
-		if err == nil || !shouldRetry(err) {
-			return err
-		}
-		if previous = err; backoff.Wait(ctx) != nil {
-			return errors.Join(context.Cause(ctx), err)
-		}
-	}
-}
-
-// cancelWhen returns a context that ends with cause shortly after isMet reports true.
-func cancelWhen(ctx context.Context, cause error, isMet func() bool) (context.Context, context.CancelFunc) {
-	const pollInterval = 10 * time.Millisecond
-	ctx, cancel := context.WithCancelCause(ctx)
-	go func() {
-		for poll.Sleep(ctx, pollInterval) == nil {
-			if isMet() {
-				cancel(cause)
-			}
-		}
-	}()
-	return ctx, func() { cancel(nil) }
 }

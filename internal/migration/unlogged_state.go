@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -35,7 +33,7 @@ type sourceCounter struct {
 
 // readUnloggedState needs a session that has executed source.DisableStatisticsCache.
 func (c *leaderController) readUnloggedState(ctx context.Context, conn *source.Conn, current state.Record) (*unloggedState, error) {
-	databases, err := listMigratedDatabases(ctx, conn, current)
+	databases, err := source.ListMigratedDatabases(ctx, conn, current.Selection)
 	if err != nil {
 		return nil, err
 	}
@@ -92,23 +90,7 @@ func openAutoIncrementTables(ctx context.Context, conn *source.Conn, schema *cat
 			names = append(names, ddl.GetTableName(table))
 		}
 	}
-	return openTables(ctx, conn, names)
-}
-
-func openTables(ctx context.Context, conn *source.Conn, names []ddl.Name) error {
-	const tablesPerQuery = 50
-	var selects []string
-	for _, name := range names {
-		selects = append(selects, "SELECT 1 FROM "+catalog.QuoteQualifiedName(name.Database, name.Name)+" WHERE 0")
-	}
-	for chunk := range slices.Chunk(selects, tablesPerQuery) {
-		if _, err := conn.Query(ctx, strings.Join(chunk, " UNION ALL ")); source.GetErrorNumber(err) == sqlerror.NoSuchTable {
-			return fmt.Errorf("the stream has not applied the last DDL (%s): %w", describeError(err), source.ErrRetry)
-		} else if err != nil {
-			return err
-		}
-	}
-	return nil
+	return source.OpenTables(ctx, conn, names)
 }
 
 // addToTransaction needs the catalog at the source's final GTID set.

@@ -67,7 +67,7 @@ func (m *Manager) Verify(ctx context.Context, request VerifyRequest) (result *ve
 
 // recordVerification records the report of a verification at whose start verifyRecordName was initialResult, and the tables had revisions.
 func (c *leaderController) recordVerification(initialResult []byte, revisions map[uint32]string, report *verify.Report) error {
-	return c.commitWrites(nil, func(current state.Record, transaction *logentry.Transaction) error {
+	return c.store.CommitWrites(nil, func(current state.Record, transaction *logentry.Transaction) error {
 		applied := c.machine.State()
 		if current.Phase == PhaseNone || current.Phase == PhaseLoading {
 			return state.ErrNoChange // The compared data has been discarded.
@@ -138,9 +138,9 @@ func (c *leaderController) newVerifyOptions(current state.Record) verify.Options
 		return usage.AvailBytes, err
 	}
 	if current.Reverse != nil {
-		options.IsReverse, options.ViewAt = true, c.openReverseViewAt
+		options.IsReverse, options.ViewAt = true, c.reverse.OpenViewAt
 		// current may precede the start of the reverse stream, which sets IsUnlogged.
-		if latest, _ := state.Read(c.machine.State()); latest.Reverse != nil && latest.Reverse.IsUnlogged {
+		if latest, _ := c.store.Read(); latest.Reverse != nil && latest.Reverse.IsUnlogged {
 			options.Followed = c.machine
 		}
 	}
@@ -151,7 +151,7 @@ func (c *leaderController) openViewAt(ctx context.Context, openSnapshot func(con
 	// During a recopy, the load runs the stream.
 	follower := c.follower.Load()
 	for ; follower == nil && isRecopying(c.machine.State()) && c.checkCopyIsRunning() == nil; follower = c.follower.Load() {
-		if err := poll.Sleep(ctx, minimumRetryDelay); err != nil {
+		if err := poll.Sleep(ctx, poll.MinimumRetryDelay); err != nil {
 			return nil, err
 		}
 	}

@@ -63,7 +63,7 @@ func (c *leaderController) runResumableVerification(ctx context.Context, current
 
 // saveComparisonProgress stores progress as JSON in the record name. A failure only means that more rows are compared again.
 func (c *leaderController) saveComparisonProgress(name string, progress any) {
-	_ = c.commitWrites(nil, func(recorded state.Record, transaction *logentry.Transaction) error {
+	_ = c.store.CommitWrites(nil, func(recorded state.Record, transaction *logentry.Transaction) error {
 		if !recorded.HasSecondCopy() {
 			return state.ErrNoChange
 		}

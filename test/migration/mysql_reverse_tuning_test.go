@@ -16,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/mysqltest"
@@ -44,7 +45,7 @@ func (k *takeover) relaxSource() {
 	k.makeSourceLag()
 	defer k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
 	k.waitForStatus(func(status migration.Status) bool {
-		return status.ReverseStream != nil && *status.ReverseStream == migration.ReverseStreamStatus{Running: true, IsRelaxed: true}
+		return status.ReverseStream != nil && *status.ReverseStream == reverse.Status{Running: true, IsRelaxed: true}
 	})
 	require.Equal(k.t, "1000,1", queryValue(k.t, k.source, syncSettingsQuery))
 }

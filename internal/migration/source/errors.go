@@ -64,3 +64,9 @@ func IsTransient(err error) bool {
 	}
 	return errors.Is(err, ErrRetry) || errors.Is(err, mysql.ErrBadConn) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
+
+// IsRejection reports whether the source has answered a statement with an error that a retry would get too.
+func IsRejection(err error) bool {
+	number := GetErrorNumber(err)
+	return number == sqlerror.OptionPrevents || number != 0 && !IsTransient(err)
+}

@@ -1,7 +1,5 @@
 package state
 
-import "fmt"
-
 // Phase is the replicated state of the migration.
 type Phase string
 
@@ -40,23 +38,4 @@ var nextPhases = map[Phase][]Phase{
 	PhaseRestoringSource: {PhaseRolledBack, PhaseCompleted},
 	PhaseRolledBack:      {PhaseCuttingOver, PhaseAborted, PhaseCompleted, PhaseNone, PhaseLoading},
 	PhaseAborted:         {PhaseLoading, PhaseNone, PhaseCompleted},
-}
-
-// NewPhaseError says that operation is not possible in phase.
-func NewPhaseError(operation string, phase Phase) error {
-	if phase == PhaseNone {
-		return fmt.Errorf("cannot %s: no migration is recorded; run `transload migrate start`", operation)
-	}
-	if phase == PhaseRestoringSource || phase == PhaseUnfencing {
-		return fmt.Errorf("cannot %s: the migration is in phase %s; %s", operation, phase, DescribeLostSourceHint(phase))
-	}
-	return fmt.Errorf("cannot %s: the migration is in phase %s", operation, phase)
-}
-
-func DescribeLostSourceHint(phase Phase) string {
-	const hint = "if the source is lost, `transload migrate promote` enables writes on the cluster"
-	if phase == PhaseRestoringSource {
-		return hint
-	}
-	return hint + ", and `transload migrate abort --source-is-stopped` only ends the attempt"
 }

@@ -52,7 +52,7 @@ type Record struct {
 	Fence          Fence          `json:"fence,omitzero"`
 	Cutover        *CutoverResult `json:"cutover,omitempty"`
 	Reverse        *ReverseStream `json:"reverse,omitempty"`
-	// ReverseAuthorityPath is the result of selectReverseAuthority at the last cutover.
+	// ReverseAuthorityPath is the result of reverse.SelectAuthority at the last cutover.
 	ReverseAuthorityPath string `json:"reverse_authority_path,omitempty"`
 	// SourceIsMySQL57 describes the source at the last cutover.
 	SourceIsMySQL57 bool `json:"source_is_mysql57,omitempty"`

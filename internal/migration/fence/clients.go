@@ -1,0 +1,96 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/server/proxy"
+)
+
+// sourceClient is an application's session on the source.
+type sourceClient struct {
+	connectionID uint64
+	User, Host   string
+	// node is the SQL address of the node whose proxy has opened the session, or empty.
+	node string
+	// mayBeProxied is also true if the source does not show which node that is.
+	mayBeProxied bool
+}
+
+// ownLibraryName is the connection attribute _client_name of the migration's sessions.
+const ownLibraryName = "go-mysql"
+
+// queryClients runs query, which returns the connection ID, user, host, node and library name of each session.
+func queryClients(ctx context.Context, conn *source.Conn, query, ownUser string) (clients []sourceClient, err error) {
+	rows, err := conn.Query(ctx, query)
+	for _, row := range rows {
+		client := sourceClient{User: row[1], Host: row[2], node: row[3], mayBeProxied: row[3] != ""}
+		if client.connectionID, err = strconv.ParseUint(row[0], 10, 64); err != nil {
+			return nil, fmt.Errorf("parse the source's process list: %w", err)
+		}
+		if client.User != ownUser || row[4] != ownLibraryName {
+			clients = append(clients, client)
+		}
+	}
+	return clients, err
+}
+
+// EndUndrainedSessions keeps the nodes that may not know of the cutover from reading the fenced source after it. Those
+// include removed members, so it is needed even if areAllDrained.
+func (s Session) EndUndrainedSessions(ctx context.Context, ownUser string, drainedNodes map[string]proxy.Response, areAllDrained bool) error {
+	clients, err := newSourceServer(s.Conn).listClients(ctx, ownUser, func() map[string]proxy.Response { return drainedNodes })
+	for _, client := range clients {
+		if _, isDrained := drainedNodes[client.node]; isDrained || !client.mayBeProxied || client.node == "" && areAllDrained {
+			continue
+		}
+		if err := KillSession(ctx, s.Conn, client.connectionID); err != nil {
+			return fmt.Errorf("node %s does not answer, and ending its sessions on the source needs CONNECTION_ADMIN: %w", client.node, err)
+		}
+	}
+	return err
+}
+
+// EndClientSessions ends the applications' sessions whose connection IDs query returns, if the account may run it. They hold heldLock.
+func (s Session) EndClientSessions(ctx context.Context, heldLock, query string) error {
+	rows, err := s.Query(ctx, query)
+	if source.IsAccessDenied(err) {
+		return nil
+	} else if err != nil || len(rows) == 0 {
+		return err
+	}
+	current, err := s.store.Read()
+	if err != nil {
+		return err
+	}
+	clients, err := mysqlServer{s.Conn}.listClients(ctx, current.Source.User, nil)
+	if isInstrumented, _ := s.ReadVariable(ctx, "performance_schema"); isInstrumented != "1" {
+		// This includes the migration's sessions, which hold no row lock.
+		clients, err = queryClients(ctx, s.Conn, "SELECT ID, USER, HOST, '', '' FROM information_schema.PROCESSLIST WHERE USER <> 'system user'", current.Source.User)
+	}
+	holderIDs := slices.Concat(rows...)
+	for _, client := range clients {
+		if !slices.Contains(holderIDs, strconv.FormatUint(client.connectionID, 10)) {
+			continue
+		}
+		if err := KillSession(ctx, s.Conn, client.connectionID); err != nil {
+			return fmt.Errorf("connection %d of the source holds %s; end it with KILL: %w", client.connectionID, heldLock, err)
+		}
+		s.store.Logger.Warn("ended a session of the old source", "connection_id", client.connectionID, "held", heldLock)
+	}
+	return err
+}
+
+// ListDirectClients returns the unproxied clients that two consecutive lists have. One list is no snapshot: a session that ends
+// while it is read appears without the attributes that identify the migration or the proxy, and is absent from the next.
+func ListDirectClients(ctx context.Context, conn *source.Conn, ownUser string, getResponses func() map[string]proxy.Response) ([]sourceClient, error) {
+	server := newSourceServer(conn)
+	earlier, err := server.listClients(ctx, ownUser, getResponses)
+	if err != nil {
+		return nil, err
+	}
+	clients, err := server.listClients(ctx, ownUser, getResponses)
+	return slices.DeleteFunc(clients, func(client sourceClient) bool { return client.node != "" || !slices.Contains(earlier, client) }), err
+}

@@ -1,0 +1,190 @@
+package fence
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+)
+
+// TransactionCacheIdleTime separates reads of INNODB_TRX, a cache that is refreshed only after 100 ms without a reader.
+const TransactionCacheIdleTime = 120 * time.Millisecond
+
+func Read(ctx context.Context, conn *source.Conn) (state.Fence, error) {
+	row, err := conn.QueryRow(ctx, "SELECT @@global.read_only, @@global.super_read_only", 2)
+	if err != nil {
+		return state.Fence{}, err
+	}
+	return state.Fence{WasReadOnly: row[0] == "1", WasSuperReadOnly: row[1] == "1"}, nil
+}
+
+// interruptRowLockWaits interrupts each statement that waits for a row lock.
+//
+// The fence waits for running write statements, and blocks new ones. If a running one waits for a row
+// lock whose holder has been blocked, MySQL detects no deadlock, and all writes stall until the fence
+// times out. With hot rows that is the normal case. The interrupted transactions could not have
+// committed after the fence anyway. Without the privileges for this, the fence relies on retries.
+func interruptRowLockWaits(ctx context.Context, conn *source.Conn) error {
+	query := "SELECT DISTINCT t.PROCESSLIST_ID FROM performance_schema.data_lock_waits w " +
+		"JOIN performance_schema.threads t ON t.THREAD_ID = w.REQUESTING_THREAD_ID WHERE t.PROCESSLIST_ID IS NOT NULL"
+	if conn.Dialect() == source.MySQL57 {
+		query = "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX WHERE trx_state = 'LOCK WAIT'"
+		defer func() { _ = poll.Sleep(ctx, TransactionCacheIdleTime) }()
+	}
+	rows, err := conn.Query(ctx, query)
+	for _, row := range rows {
+		if id, err := strconv.ParseUint(row[0], 10, 64); err == nil {
+			_ = conn.Execute(ctx, fmt.Sprintf("KILL QUERY %d", id))
+		}
+	}
+	return err
+}
+
+// ensureSuperReadOnly follows setSchemaFence.
+func (s Session) ensureSuperReadOnly(ctx context.Context, config source.Config) error {
+	if found, err := Read(ctx, s.Conn); err != nil || found.WasSuperReadOnly {
+		return err
+	}
+	return newSourceServer(s.Conn).setSuperReadOnly(ctx, config)
+}
+
+// Apply returns when no transaction can commit on the source any more, even after a restart,
+// and every committed one is in its gtid_executed.
+func (s Session) Apply(ctx context.Context, current state.Record) error {
+	server := newSourceServer(s.Conn)
+	if current.Fence.IsExternal {
+		if err := s.confirmExternalFence(ctx); err != nil {
+			return err
+		}
+	} else if err := server.setSuperReadOnly(ctx, current.Source); source.IsAccessDenied(err) {
+		return fmt.Errorf("%w; grant %s to the source account, or stop all writes yourself and use --external-fence",
+			err, s.Dialect().Translate("SYSTEM_VARIABLES_ADMIN"))
+	} else if err != nil {
+		return err
+	}
+	return server.completeFence(ctx, s, current)
+}
+
+// confirmExternalFence cannot prove that writes have stopped, but it catches a missing fence.
+func (s Session) confirmExternalFence(ctx context.Context) error {
+	const quietPeriod = time.Second
+	before, err := s.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	if err := poll.Sleep(ctx, quietPeriod); err != nil {
+		return err
+	}
+	after, err := s.ReadExecutedGTIDSet(ctx)
+	if err == nil && !after.Equal(before) {
+		return fmt.Errorf("the source is not fenced: it committed %s within %s; stop all writes before a cutover with --external-fence",
+			after.Subtract(before), quietPeriod)
+	}
+	return err
+}
+
+// Plan returns how to fence the source and how to undo that.
+func Plan(ctx context.Context, conn *source.Conn, current state.Record, isExternal bool) (state.Fence, error) {
+	method, err := Read(ctx, conn)
+	if current.HasLeftoverFence {
+		method.DisabledEvents, method.DisabledCreationTimes = current.Fence.DisabledEvents, current.Fence.DisabledCreationTimes
+	}
+	if method.IsExternal = isExternal; err != nil || isExternal {
+		return method, err
+	}
+	method.Schemas, err = planSchemaFence(ctx, conn, current)
+	// What an earlier attempt has left is not the operator's setting.
+	if leftover := current.Fence; current.HasLeftoverFence && !leftover.IsExternal {
+		method.WasReadOnly, method.WasSuperReadOnly = method.WasReadOnly && leftover.WasReadOnly, method.WasSuperReadOnly && leftover.WasSuperReadOnly
+		method.Schemas, method.StopsEventScheduler = cmp.Or(leftover.Schemas, method.Schemas), leftover.StopsEventScheduler
+	}
+	return method, err
+}
+
+// unfenceScope says whether Lift keeps the persisted super_read_only. A schema fence is lifted in either case.
+type unfenceScope int
+
+const (
+	untilRestart unfenceScope = iota
+	Permanently
+)
+
+// Lift is idempotent.
+func (s Session) Lift(ctx context.Context, current state.Record, scope unfenceScope) error {
+	method := current.Fence
+	if method.IsExternal || (method.WasSuperReadOnly && method.Schemas == nil) {
+		return nil
+	}
+	if err := s.setSchemaFence(ctx, current, false); err != nil {
+		return err
+	}
+	if method.WasSuperReadOnly {
+		return s.ensureSuperReadOnly(ctx, current.Source)
+	}
+	// An attempt that failed before the fence needs no privilege to be aborted. After a restart that
+	// ignored the persisted value, the settings are unchanged too, and the value must still be removed.
+	found, err := Read(ctx, s.Conn)
+	if err != nil {
+		return err
+	}
+	isUnchanged := found.WasReadOnly == method.WasReadOnly && !found.WasSuperReadOnly
+	failpoint.Trigger("before-unfence")
+	statements := newSourceServer(s.Conn).listUnfenceStatements(scope)
+	if !method.WasReadOnly {
+		statements = append(statements, "SET GLOBAL read_only = OFF")
+	}
+	if err := s.Execute(ctx, statements...); !isUnchanged || !source.IsAccessDenied(err) {
+		return err
+	}
+	return nil
+}
+
+// LiftWithoutEvents makes the source writable until its next restart, which would also have started its scheduler.
+func (s Session) LiftWithoutEvents(ctx context.Context, current state.Record) error {
+	// MySQL 5.7 has started such events under the fence already, which hasSchedulerStayedOff must see.
+	if s.Dialect() != source.MySQL57 {
+		if err := s.StopEventScheduler(ctx, current); err != nil {
+			return err
+		}
+	}
+	return s.Lift(ctx, current, untilRestart)
+}
+
+// Restore runs on each new session, because an administrator can lift super_read_only, and so can
+// a restart with --no-defaults. A source that needs the schema fence and lacks it gets it now.
+func (s Session) Restore(ctx context.Context, current state.Record) error {
+	if current.Fence.IsExternal {
+		return nil
+	}
+	found, err := Read(ctx, s.Conn)
+	if err == nil && !found.WasSuperReadOnly {
+		s.store.Logger.Warn("the old source has lost super_read_only; setting it again")
+		if err := s.restoreSchemaFence(ctx, current); err != nil {
+			s.store.Logger.Error("the old source's databases could not be made read-only", "error", err)
+		}
+		err = newSourceServer(s.Conn).setSuperReadOnly(ctx, current.Source)
+	}
+	if err != nil || !s.Capabilities().HasReplication {
+		return err
+	}
+	if err := s.stopForeignChannels(ctx); err != nil {
+		s.store.Logger.Error("a replication channel that bypasses the old source's fence could not be stopped", "error", err)
+	}
+	return nil
+}
+
+func IsSourceFenced(ctx context.Context, config source.Config) bool {
+	conn, err := source.Connect(ctx, config)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	found, err := Read(ctx, conn)
+	return err == nil && found.WasSuperReadOnly
+}

@@ -1,0 +1,69 @@
+package fence
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/migration/source"
+)
+
+// super_read_only also refuses the leader's own maintenance of the old source. It must stay on, because a privileged client
+// could otherwise commit a write that the cluster lacks. A replication applier is exempt from it, and executes a global variable
+// when it starts. The leader therefore puts its statements there, and starts the applier of a channel that has no source.
+
+const applierInitVariable = "init_slave" // MySQL has init_replica only from 8.0.26.
+
+// maintenancePattern matches applierInitVariable until endMaintenance. Its group is the source's own value, in hexadecimal.
+var maintenancePattern = regexp.MustCompile(`^/\* transload ([0-9a-f]*) \*/`)
+
+// ExecuteUnderFence runs statements without a binlog event. The first that fails ends them, and MySQL does not report that.
+func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) error {
+	// Only a failure leaves endMaintenance to the next session.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), StepTimeout)
+	defer cancel()
+	original, err := s.ReadVariable(ctx, applierInitVariable)
+	if err != nil {
+		return err
+	}
+	script := fmt.Sprintf("/* transload %x */ SET NAMES utf8mb4; SET gtid_next = AUTOMATIC; SET sql_log_bin = 0, sql_mode = '', time_zone = '+00:00', "+
+		"lock_wait_timeout = 1; %s", original, strings.Join(statements, "; "))
+	if err := s.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = X'%x'", applierInitVariable, script)); err != nil {
+		return err
+	}
+	err = s.executeOnProbeChannel(ctx, "CHANGE REPLICATION SOURCE TO SOURCE_CONNECT_RETRY = 1", "START REPLICA SQL_THREAD")
+	failpoint.Trigger("during-maintenance")
+	return cmp.Or(err, s.endMaintenance(ctx))
+}
+
+// endMaintenance waits for the statements of ExecuteUnderFence, also those of an earlier session, and undoes its settings.
+func (s Session) endMaintenance(ctx context.Context) error {
+	row, err := s.QueryRow(ctx, "SELECT @@global."+applierInitVariable, 1)
+	if err != nil {
+		return err
+	}
+	match := maintenancePattern.FindStringSubmatch(row[0])
+	if match == nil {
+		return nil
+	}
+	if err := IgnoreMissingChannel(s.executeOnProbeChannel(ctx, "STOP REPLICA", "RESET REPLICA ALL")); err != nil && !source.IsAccessDenied(err) {
+		return err
+	}
+	return s.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = X'%s'", applierInitVariable, match[1]))
+}
+
+// executeOnProbeChannel also supports the versions of MySQL 8 that have no reverse stream.
+func (s Session) executeOnProbeChannel(ctx context.Context, statements ...string) error {
+	for _, statement := range statements {
+		if s.VersionNumber() < FirstVersionWithSourceKeywords {
+			statement = source.MySQL57.Translate(statement)
+		}
+		if err := (Channel{Conn: s.Conn, Name: ProbeChannel}).Execute(ctx, statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,241 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+)
+
+// A server that was started with --no-defaults ignores SET PERSIST, so a restart would lift
+// super_read_only. Such a source also gets ALTER SCHEMA ... READ ONLY, which is stored in its data
+// dictionary and binds every session but replication appliers. The statement needs exclusive metadata
+// locks, and super_read_only refuses it, so it runs inside the freeze, before the final GTID set is read.
+
+const (
+	SchemaFenceNote   = "The source reads no option file, so a restart may lift super_read_only, and " + schemaFenceEffect
+	schemaFenceEffect = "its migrated databases were also made read-only. A rollback undoes that; by hand, run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
+)
+
+// planSchemaFence returns nil if super_read_only survives a restart of the source.
+func planSchemaFence(ctx context.Context, conn *source.Conn, current state.Record) (*state.SchemaFence, error) {
+	if conn.Dialect() == source.MySQL57 {
+		return nil, nil // checkFencePersistence covers it.
+	}
+	if isPersistent, err := conn.ReadsOptionFile(ctx); err != nil || isPersistent {
+		return nil, err
+	}
+	return prepareSchemaFence(ctx, conn, current)
+}
+
+// errNoSchemaFence means that the source's version or the account's privileges rule out a SchemaFence.
+var errNoSchemaFence = errors.New("the source's databases cannot be made read-only")
+
+func prepareSchemaFence(ctx context.Context, conn *source.Conn, current state.Record) (*state.SchemaFence, error) {
+	databases, err := source.ListMigratedDatabases(ctx, conn, current.Selection)
+	if err != nil {
+		return nil, err
+	}
+	if finding, err := preflight.CheckSchemaFence(ctx, conn, databases); err != nil {
+		return nil, err
+	} else if finding != nil {
+		return nil, fmt.Errorf("%w: %s. Remedy: %s", errNoSchemaFence, finding.Problem, finding.Hint)
+	}
+	readOnly, err := listReadOnlyDatabases(ctx, conn)
+	return &state.SchemaFence{AlreadyReadOnly: readOnly}, err
+}
+
+func listReadOnlyDatabases(ctx context.Context, conn *source.Conn) (names []string, err error) {
+	rows, err := conn.Query(ctx, "SELECT SCHEMA_NAME FROM information_schema.SCHEMATA_EXTENSIONS WHERE OPTIONS LIKE '%READ ONLY=1%'")
+	for _, row := range rows {
+		names = append(names, row[0])
+	}
+	return names, err
+}
+
+// completeSchemaFence makes each migrated database of a fenced source read-only, if the fence includes that.
+// A privileged client can write meanwhile, so it must precede the reading of the final GTID set.
+func (s Session) completeSchemaFence(ctx context.Context, current state.Record) error {
+	if current.Fence.Schemas == nil {
+		return nil
+	}
+	return errors.Join(s.setSchemaFence(ctx, current, true), s.ensureSuperReadOnly(ctx, current.Source))
+}
+
+// AddToSchemaFence is completeSchemaFence for the time after the cutover. It keeps super_read_only on.
+func (s Session) AddToSchemaFence(ctx context.Context, current state.Record) error {
+	if current.Fence.Schemas == nil {
+		return nil
+	}
+	if err := s.ensureSuperReadOnly(ctx, current.Source); err != nil {
+		return err
+	}
+	databases, err := s.listDatabasesToAlter(ctx, current, true)
+	if err != nil || len(databases) == 0 {
+		return err
+	}
+	stop, err := s.startEndingLockHolders(ctx, current.Source, databases, "t.NAME RLIKE '^thread/sql/(slave|replica)_sql'")
+	if err != nil {
+		return err
+	}
+	defer stop()
+	var statements []string
+	for _, database := range databases {
+		statements = append(statements, formatSchemaAlteration(database, true))
+	}
+	if err := s.ExecuteUnderFence(ctx, statements...); err != nil {
+		return err
+	}
+	remaining, err := s.listDatabasesToAlter(ctx, current, true)
+	if index := slices.IndexFunc(remaining, func(name string) bool { return slices.Contains(databases, name) }); index >= 0 {
+		return fmt.Errorf("database %s of the old source is not read-only yet: %w", catalog.QuoteIdentifier(remaining[index]), source.ErrRetry)
+	}
+	return err
+}
+
+// listDatabasesToAlter returns the databases of the schema fence whose READ ONLY option differs from isReadOnly.
+func (s Session) listDatabasesToAlter(ctx context.Context, current state.Record, isReadOnly bool) ([]string, error) {
+	databases, err := source.ListMigratedDatabases(ctx, s.Conn, current.Selection)
+	if err != nil {
+		return nil, err
+	}
+	readOnly, err := listReadOnlyDatabases(ctx, s.Conn)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(databases, func(name string) bool {
+		return slices.Contains(readOnly, name) == isReadOnly || slices.Contains(current.Fence.Schemas.AlreadyReadOnly, name)
+	}), nil
+}
+
+func formatSchemaAlteration(database string, isReadOnly bool) string {
+	value := 0
+	if isReadOnly {
+		value = 1
+	}
+	return fmt.Sprintf("ALTER SCHEMA %s READ ONLY = %d", catalog.QuoteIdentifier(database), value)
+}
+
+// startEndingLockHolders repeats endLockHolders until stop is called.
+func (s Session) startEndingLockHolders(ctx context.Context, config source.Config, databases []string, waiterCondition string) (stop func(), err error) {
+	return runInBackground(ctx, config, func(ctx context.Context, conn *source.Conn) error {
+		return endLockHolders(ctx, conn, databases, s.ConnectionID(), waiterCondition)
+	})
+}
+
+// setSchemaFence is idempotent. If it has to change a database, it turns super_read_only off, and
+// leaves read_only as it is. The caller must then turn it on again, if the source is to stay fenced.
+func (s Session) setSchemaFence(ctx context.Context, current state.Record, isReadOnly bool) error {
+	if current.Fence.Schemas == nil {
+		return nil
+	}
+	databases, err := s.listDatabasesToAlter(ctx, current, isReadOnly)
+	if err != nil || len(databases) == 0 {
+		return err
+	}
+	// Sessions that take a lock between here and the request for the exclusive one are ended meanwhile.
+	stop, err := s.startEndingLockHolders(ctx, current.Source, databases, fmt.Sprint("t.PROCESSLIST_ID = ", s.ConnectionID()))
+	if err != nil {
+		return err
+	}
+	defer stop()
+	// Without a binlog event, the source's GTID set stays the one that the cluster has.
+	if err := s.Execute(ctx, "SET SESSION sql_log_bin = 0"); err != nil {
+		return err
+	}
+	// This keeps the time without super_read_only short.
+	if err := endLockHolders(ctx, s.Conn, databases, s.ConnectionID(), ""); err != nil {
+		return err
+	}
+	if err := s.Execute(ctx, "SET GLOBAL super_read_only = OFF"); err != nil {
+		return err
+	}
+	for _, database := range databases {
+		if err := s.Execute(ctx, formatSchemaAlteration(database, isReadOnly)); err != nil {
+			return err
+		}
+		failpoint.Trigger("after-alter-schema")
+	}
+	return s.Execute(ctx, "SET SESSION sql_log_bin = 1")
+}
+
+// endLockHolders gives the client sessions that hold a metadata lock in databases a grace period to
+// release it, and kills those that keep it. A commit is never interrupted, because its client would not
+// learn the outcome. Nor is the session controlID. If waiterCondition is not empty, sessions are killed only while a thread t
+// that meets it waits for a lock.
+func endLockHolders(ctx context.Context, conn *source.Conn, databases []string, controlID uint32, waiterCondition string) error {
+	const gracePeriod, pollInterval = 50 * time.Millisecond, 2 * time.Millisecond
+	const locksOfThreads = "performance_schema.metadata_locks l JOIN performance_schema.threads t ON t.THREAD_ID = l.OWNER_THREAD_ID"
+	query := fmt.Sprintf("SELECT t.PROCESSLIST_ID, l.OBJECT_INSTANCE_BEGIN, l.OWNER_EVENT_ID FROM %s WHERE l.LOCK_STATUS = 'GRANTED' "+
+		"AND l.OBJECT_TYPE IN ('TABLE', 'SCHEMA') AND l.OBJECT_SCHEMA IN (%s) AND t.CONNECTION_TYPE IS NOT NULL AND t.PROCESSLIST_ID <> %d "+
+		"AND t.THREAD_ID NOT IN (SELECT OWNER_THREAD_ID FROM performance_schema.metadata_locks WHERE OBJECT_TYPE = 'COMMIT')",
+		locksOfThreads, source.FormatStringList(databases), controlID)
+	if waiterCondition != "" {
+		query += fmt.Sprintf(" AND EXISTS (SELECT 1 FROM %s WHERE l.LOCK_STATUS = 'PENDING' AND %s)", locksOfThreads, waiterCondition)
+	}
+	// A lock is its session, its address and the statement that took it. The value is the session.
+	listLocks := func() (map[[3]string]string, error) {
+		rows, err := conn.Query(ctx, query)
+		locks := make(map[[3]string]string, len(rows))
+		for _, row := range rows {
+			locks[[3]string(row)] = row[0]
+		}
+		return locks, err
+	}
+	held, err := listLocks()
+	for deadline := time.Now().Add(gracePeriod); err == nil && len(held) > 0 && time.Now().Before(deadline); {
+		if err := poll.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+		var latest map[[3]string]string
+		latest, err = listLocks()
+		maps.DeleteFunc(held, func(lock [3]string, _ string) bool { return latest[lock] == "" })
+	}
+	if err != nil {
+		return err
+	}
+	for _, session := range slices.Compact(slices.Sorted(maps.Values(held))) {
+		if id, err := strconv.ParseUint(session, 10, 64); err == nil {
+			if err := KillSession(ctx, conn, id); err != nil {
+				return fmt.Errorf("connection %d holds a metadata lock that ALTER SCHEMA needs: %w", id, err)
+			}
+		}
+	}
+	return nil
+}
+
+// ExtendSchemaFence covers the databases that the reverse stream has created. After a transient error, the next call tries again.
+func (s Session) ExtendSchemaFence(ctx context.Context) error {
+	current, err := s.store.Read()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, StepTimeout)
+	defer cancel()
+	return s.AddToSchemaFence(ctx, current)
+}
+
+func (s Session) restoreSchemaFence(ctx context.Context, expected state.Record) error {
+	// An earlier session of this task may have added the plan.
+	current, err := s.store.Read()
+	if err == nil && current.Fence.Schemas == nil {
+		if current.Fence.Schemas, err = planSchemaFence(ctx, s.Conn, current); err != nil || current.Fence.Schemas == nil {
+			return err
+		}
+		err = s.store.CommitEvent(&expected, state.SchemaFencePlanned{Schemas: current.Fence.Schemas})
+	}
+	if err != nil {
+		return err
+	}
+	return s.setSchemaFence(ctx, current, true)
+}

@@ -1,0 +1,111 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/server/proxy"
+)
+
+// sourceServer has the steps of a cutover and a rollback that each kind of source does in its own way.
+type sourceServer interface {
+	// setSuperReadOnly and completeFence, which stops the writes that super_read_only permits, need the connection of a Session.
+	setSuperReadOnly(ctx context.Context, config source.Config) error
+	completeFence(ctx context.Context, session Session, current state.Record) error
+	listUnfenceStatements(scope unfenceScope) []string
+	// listClients omits the migration's own sessions. getResponses returns what the nodes report of their proxied sessions.
+	listClients(ctx context.Context, ownUser string, getResponses func() map[string]proxy.Response) ([]sourceClient, error)
+	// listNamedLocks returns the pending requests before the granted ones, or errNamedLocksHidden.
+	listNamedLocks(ctx context.Context) ([]namedLockRequest, error)
+}
+
+func newSourceServer(conn *source.Conn) sourceServer {
+	if conn.Dialect() == source.Transload {
+		return transloadServer{conn}
+	}
+	return mysqlServer{conn}
+}
+
+type mysqlServer struct{ conn *source.Conn }
+
+func (s mysqlServer) setSuperReadOnly(ctx context.Context, config source.Config) error {
+	stop, err := runInBackground(ctx, config, interruptRowLockWaits)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	return s.conn.Execute(ctx, "SET "+GetDurableScope(s.conn)+" super_read_only = ON")
+}
+
+// GetDurableScope returns the scope of SET whose effect on the source lasts longest.
+func GetDurableScope(conn *source.Conn) string {
+	if conn.Dialect() == source.MySQL57 {
+		return "GLOBAL"
+	}
+	return "PERSIST"
+}
+
+func (s mysqlServer) completeFence(ctx context.Context, session Session, current state.Record) error {
+	if err := rejectReplicationChannels(ctx, s.conn, current.Fence.IsExternal); err != nil {
+		return err
+	}
+	if err := session.drainXATransactions(ctx); err != nil {
+		return err
+	}
+	return session.completeSchemaFence(ctx, current)
+}
+
+func (s mysqlServer) listUnfenceStatements(scope unfenceScope) []string {
+	if scope == untilRestart || s.conn.Dialect() == source.MySQL57 {
+		return []string{"SET GLOBAL super_read_only = OFF"}
+	}
+	return []string{"RESET PERSIST IF EXISTS super_read_only", "SET GLOBAL super_read_only = OFF"}
+}
+
+func (s mysqlServer) listClients(ctx context.Context, ownUser string, _ func() map[string]proxy.Response) ([]sourceClient, error) {
+	const attribute = "(SELECT MAX(ATTR_VALUE) FROM performance_schema.session_connect_attrs a WHERE a.PROCESSLIST_ID = t.PROCESSLIST_ID AND ATTR_NAME = '%s')"
+	return queryClients(ctx, s.conn, fmt.Sprintf("SELECT PROCESSLIST_ID, PROCESSLIST_USER, PROCESSLIST_HOST, "+attribute+", "+attribute+
+		" FROM performance_schema.threads t WHERE CONNECTION_TYPE IS NOT NULL AND PROCESSLIST_USER IS NOT NULL", proxy.NodeAttribute, "_client_name"), ownUser)
+}
+
+// transloadServer is the built-in upstream or another cluster.
+type transloadServer struct{ conn *source.Conn }
+
+func (s transloadServer) setSuperReadOnly(ctx context.Context, _ source.Config) error {
+	return s.conn.Execute(ctx, "SET PERSIST super_read_only = ON")
+}
+
+func (transloadServer) completeFence(context.Context, Session, state.Record) error { return nil }
+
+func (transloadServer) listUnfenceStatements(unfenceScope) []string {
+	return []string{"SET PERSIST super_read_only = OFF"}
+}
+
+// listClients counts every unproxied session of ownUser as the migration's. On a release without proxy.ProxiedSessionsQuery, it
+// recognizes only the nodes that respond.
+func (s transloadServer) listClients(ctx context.Context, ownUser string, getResponses func() map[string]proxy.Response) ([]sourceClient, error) {
+	nodeByID := map[uint64]string{}
+	for node, response := range getResponses() {
+		for _, id := range response.SourceIDs {
+			nodeByID[uint64(id)] = node
+		}
+	}
+	clients, err := queryClients(ctx, s.conn, "SELECT ID, USER, HOST, '', '"+ownLibraryName+"' FROM information_schema.PROCESSLIST", ownUser)
+	for index := range clients {
+		clients[index].node, clients[index].mayBeProxied = nodeByID[clients[index].connectionID], true
+	}
+	if err != nil {
+		return nil, err
+	}
+	proxied, err := queryClients(ctx, s.conn, proxy.ProxiedSessionsQuery, ownUser)
+	clients = slices.DeleteFunc(clients, func(client sourceClient) bool {
+		return slices.ContainsFunc(proxied, func(other sourceClient) bool { return other.connectionID == client.connectionID })
+	})
+	for index := range clients {
+		clients[index].mayBeProxied = false
+	}
+	return append(clients, proxied...), err
+}

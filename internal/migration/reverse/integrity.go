@@ -1,0 +1,152 @@
+package reverse
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+)
+
+// A GTID on the old source does not prove that it has the transaction's rows. An applier that fails halfway can record the GTID,
+// a restart empties MEMORY tables, and a power loss can take rows that were not synced. Each such event therefore makes
+// every table pending, so that a rollback compares it first.
+
+// detectSourceRestart must precede any use of the GTID set of a new session.
+func (s *Stream) detectSourceRestart(ctx context.Context, session fence.Session) error {
+	start, err := session.ReadServerStart(ctx)
+	if err != nil {
+		return err
+	}
+	last, err := s.store.Read()
+	if err != nil || last.Reverse == nil || last.Reverse.ServerStart == start {
+		return err
+	}
+	onSource, inCluster, err := s.listMemoryTables(ctx, session.Conn, last)
+	var crashedIDs []uint32
+	if err == nil {
+		crashedIDs, err = s.listCrashedTableIDs(ctx, session.Conn, last)
+	}
+	// MySQL 5.7 recovers parallel workers from its relay log, which is not synced. A new channel needs only the GTID set.
+	if err == nil && last.GetOriginalValues()[state.WorkerCountVariable] != "" {
+		err = fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel}.Remove(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return s.store.CommitEvent(nil, state.SourceRestarted{
+		ServerStart: start, HasMemoryTables: len(onSource)+len(inCluster) > 0, CrashedTableIDs: crashedIDs, AccountsDigest: ComputeAccountsDigest(s.store.Machine.State()),
+	})
+}
+
+// readReverseChannel returns the state of the channel, and records an error of its applier. It must precede each
+// statement that starts the applier or removes the channel, which clears that error.
+func (s *Stream) readReverseChannel(ctx context.Context, channel fence.Channel) (fence.ChannelState, error) {
+	threads, err := channel.ReadState(ctx)
+	if err != nil || threads.ApplierError == "" {
+		return threads, err
+	}
+	return threads, s.store.CommitEvent(nil, state.ApplierFailed{ErrorDigest: xxhash.Sum64String(threads.ApplierError)})
+}
+
+// stopApplier returns once the applier has ended its transactions, and an error in them is recorded.
+func (s *Stream) stopApplier(ctx context.Context, channel fence.Channel) error {
+	if err := channel.Execute(ctx, "STOP REPLICA SQL_THREAD"); err != nil {
+		return err
+	}
+	_, err := s.readReverseChannel(ctx, channel)
+	return err
+}
+
+func (s *Stream) restartApplier(ctx context.Context, channel fence.Channel) error {
+	if err := s.stopApplier(ctx, channel); err != nil {
+		return err
+	}
+	return channel.Execute(ctx, "START REPLICA SQL_THREAD")
+}
+
+// confirmReverseStreamEnd follows the moment at which the source has the GTID of each transaction of the fenced cluster.
+func (s *Stream) confirmReverseStreamEnd(ctx context.Context, session fence.Session) error {
+	applied := s.store.Machine.State()
+	current, err := state.Read(applied)
+	if err != nil {
+		return err
+	}
+	// A write to such a table records the GTID, and the applier may fail only afterward.
+	if slices.ContainsFunc(applied.Catalog.AllTables(), func(table *catalog.Table) bool { return !table.HasTransactionalEngine() }) {
+		if err := fence.IgnoreMissingChannel(s.restartApplier(ctx, fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel})); err != nil {
+			return err
+		}
+	}
+	if err := s.detectSourceWrites(ctx, &memoryResync{stream: s, session: session}, current); err != nil {
+		return err
+	}
+	if err := s.unmarkReplicatedAccounts(ctx, session); err != nil {
+		return err
+	}
+	if current.Reverse != nil && current.Reverse.NeedsAccountComparison {
+		if err := s.compareAccounts(ctx, session); err != nil {
+			return err
+		}
+	}
+	return restoreDurability(ctx, session, current.GetOriginalValues())
+}
+
+// detectSourceWrites records the transactions that the old source has committed by itself since the cutover.
+func (s *Stream) detectSourceWrites(ctx context.Context, resync *memoryResync, expected state.Record) error {
+	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
+	defer cancel()
+	latest, err := s.store.Read()
+	if err != nil {
+		return err
+	}
+	executed, err := resync.session.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	sourceOnly, err := s.store.SubtractCommittedGTIDs(ctx, executed.Subtract(latest.ImplicitTruncations))
+	if sourceOnly == "" || sourceOnly == latest.SourceOnlyGTIDSet {
+		return err
+	}
+	// The applier may open a MEMORY table at any time after memoryResync.begin.
+	if latest.Reverse != nil {
+		if err := resync.recordImplicitTruncations(ctx, expected, nil); err != nil {
+			return err
+		}
+	}
+	return s.store.CommitEvent(&expected, state.SourceWritesDetected{ExecutedGTIDSet: executed})
+}
+
+// listSkipRules returns the settings that make the reverse stream record GTIDs without their changes, or "".
+func listSkipRules(ctx context.Context, conn *source.Conn, isResyncing bool) (string, error) {
+	rules, err := preflight.ListSkipRules(ctx, conn, "CHANNEL_NAME = "+catalog.QuoteString(fence.ReverseChannel))
+	rules = slices.DeleteFunc(rules, func(rule string) bool { return isResyncing && strings.HasSuffix(rule, "_exec_mode=IDEMPOTENT") })
+	return strings.Join(rules, ", "), err
+}
+
+// detectSkippedWrites returns why the source may lack writes whose GTIDs it has, or "". The finding is
+// recorded, because removing the rule does not bring the writes back.
+func (s *Stream) detectSkippedWrites(ctx context.Context, session fence.Session) (cause string, err error) {
+	latest, err := s.store.Read()
+	if err != nil {
+		return "", err
+	}
+	rules, err := listSkipRules(ctx, session.Conn, latest.NeedsResync())
+	if err == nil && rules != "" {
+		err = s.store.CommitEvent(nil, state.SkipRulesDetected{Rules: rules})
+	}
+	if err == nil {
+		latest, err = s.store.Read()
+	}
+	if err != nil || latest.Reverse == nil {
+		return "", cmp.Or(err, state.ErrSuperseded)
+	}
+	return latest.Reverse.Failure, nil
+}

@@ -1,0 +1,374 @@
+package reverse
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/storage"
+	"github.com/transload/transload/internal/txn"
+	"github.com/transload/transload/internal/types/rowcodec"
+)
+
+// A restart empties the old source's MEMORY tables, and a crash can damage its MyISAM tables. While ReverseStream.NeedsResync is set,
+// each leader repeats these steps:
+//
+//  1. The applier becomes idempotent, since the backlog may change rows that the source has lost.
+//  2. The cluster logs each such table again, as TRUNCATE and its rows. Its own rows do not change.
+//  3. Once the source has that, the applier is strict again, and every table is pending for a comparison.
+
+const (
+	// A table that exceeds maxHeapLimit is limited by its MAX_ROWS.
+	maxHeapLimit = 1 << 50
+)
+
+var errResyncing = errors.New("the source's MEMORY or MyISAM tables are being refilled")
+
+// errResyncIsDue ends the session, so that the next one begins the refill.
+var errResyncIsDue = fmt.Errorf("%w: %w", errResyncing, source.ErrRetry)
+
+// checkResyncHasEnded returns errResyncing until the source has the rows of its MEMORY tables again.
+func (s *Stream) checkResyncHasEnded() error {
+	current, err := s.store.Read()
+	if err == nil && (current.NeedsResync() || current.Reverse != nil && current.Reverse.IsResyncDeferred) {
+		if s.store.Machine.State().AccessPolicy.Mode == logentry.AccessReadOnly && current.Phase == state.PhaseCompleted {
+			return fmt.Errorf("%w, which needs read_only = OFF on the cluster", errResyncing)
+		}
+		return errResyncing
+	}
+	return err
+}
+
+// listMemoryTables returns the migrated MEMORY tables by their names on the source, which may lag, and in the cluster.
+func (s *Stream) listMemoryTables(ctx context.Context, conn *source.Conn, current state.Record) (onSource source.TableNames, inCluster []*catalog.Table, err error) {
+	engines, err := source.ReadUnversionedEngines(ctx, conn, current.Selection)
+	for name, engine := range engines {
+		if engine == source.MemoryEngine {
+			onSource = onSource.Union(name)
+		}
+	}
+	for _, table := range s.store.Machine.State().Catalog.AllTables() {
+		if current.IncludesDatabase(table.Database) && (table.Engine == source.MemoryEngine || onSource.Contains(ddl.GetTableName(table))) {
+			inCluster = append(inCluster, table)
+		}
+	}
+	return onSource, inCluster, err
+}
+
+// memoryResync is the progress of the refill on one Session.
+type memoryResync struct {
+	stream          *Stream
+	session         fence.Session
+	isRunning       bool
+	pendingTableIDs []uint32
+	// tableNames are those of the source's MEMORY tables at begin.
+	tableNames source.TableNames
+	// heapLimit is the max_heap_table_size of the applier.
+	heapLimit uint64
+	// required is the cluster's GTID set after the last table that was logged.
+	required gtid.Set
+}
+
+// begin follows detectSourceRestart, and precedes startChannel, which restarts an applier that has missed a row.
+func (r *memoryResync) begin(ctx context.Context, expected state.Record) error {
+	current, err := r.repairTables(ctx, expected)
+	if err == nil && current.Reverse != nil {
+		err = r.resumeDeferred(expected, current.Reverse)
+	}
+	if err != nil {
+		return err
+	} else if !current.NeedsResync() {
+		// The applier may have opened a MEMORY table, and then dropped it.
+		return r.recordImplicitTruncations(ctx, expected, nil)
+	}
+	onSource, inCluster, err := r.stream.listMemoryTables(ctx, r.session.Conn, current)
+	if err != nil {
+		return err
+	}
+	r.isRunning, r.tableNames, r.required = true, onSource, r.stream.store.Machine.State().ExecutedGTIDSet()
+	for _, table := range inCluster {
+		r.pendingTableIDs = append(r.pendingTableIDs, table.ID)
+	}
+	if err := r.recordImplicitTruncations(ctx, expected, onSource); err != nil {
+		return err
+	}
+	if err := r.raiseHeapLimit(ctx, expected, inCluster); err != nil {
+		return err
+	}
+	r.pendingTableIDs = append(r.pendingTableIDs, current.Reverse.CrashedTableIDs...)
+	return r.setVariables(ctx, map[string]string{state.ApplierModeVariable: "IDEMPOTENT"})
+}
+
+// raiseHeapLimit makes room for tables that were created under a session's larger max_heap_table_size, which a restart forgets.
+// It may stop the applier, which reads that variable when it starts.
+func (r *memoryResync) raiseHeapLimit(ctx context.Context, expected state.Record, tables []*catalog.Table) error {
+	text, err := r.session.ReadVariable(ctx, state.HeapLimitVariable)
+	if err == nil {
+		r.heapLimit, err = strconv.ParseUint(text, 10, 64)
+	}
+	if err != nil {
+		return err
+	}
+	requiredLimit := r.heapLimit
+	for _, table := range tables {
+		rowCount, err := r.stream.store.Epoch.CountRows(ctx, table)
+		if err != nil {
+			return err
+		}
+		for exceedsHeapLimit(table, rowCount, requiredLimit) && !exceedsHeapLimit(table, rowCount, maxHeapLimit) {
+			requiredLimit *= 2
+		}
+	}
+	if requiredLimit == r.heapLimit {
+		return nil
+	}
+	err = r.stream.store.CommitEvent(&expected, state.HeapLimitIncreasePlanned{OriginalLimit: r.heapLimit})
+	if err == nil {
+		err = fence.IgnoreMissingChannel(r.stream.stopApplier(ctx, fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel}))
+	}
+	if err == nil {
+		err = r.session.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = %d", state.HeapLimitVariable, requiredLimit))
+	}
+	if source.IsAccessDenied(err) {
+		return nil
+	}
+	r.heapLimit = requiredLimit
+	return err
+}
+
+// resumeDeferred returns errResyncIsDue if it has set NeedsResync.
+func (r *memoryResync) resumeDeferred(expected state.Record, recorded *state.ReverseStream) error {
+	if !recorded.IsResyncDeferred {
+		return nil
+	}
+	err := r.stream.store.CommitEvent(&expected, state.ResyncResumed{})
+	return cmp.Or(err, errResyncIsDue)
+}
+
+func (r *memoryResync) setVariables(ctx context.Context, values map[string]string) error {
+	// After --external-fence the account may lack the privilege. The refill then succeeds unless the applier misses a row.
+	if err := r.session.Execute(ctx, FormatSetGlobal(values)); !source.IsAccessDenied(err) {
+		return err
+	}
+	return nil
+}
+
+// recordImplicitTruncations finds the transactions that MySQL logs when it first opens a MEMORY table. The refill undoes
+// them, so the cluster must not apply them after a rollback.
+func (r *memoryResync) recordImplicitTruncations(ctx context.Context, expected state.Record, names source.TableNames) error {
+	before, err := r.session.ReadExecutedGTIDSet(ctx)
+	if err := errors.Join(err, source.OpenTables(ctx, r.session.Conn, names)); err != nil {
+		return err
+	}
+	executed, err := r.session.ReadExecutedGTIDSet(ctx)
+	if err := errors.Join(err, r.stream.store.Epoch.Barrier(ctx)); err != nil {
+		return err
+	}
+	current, err := r.stream.store.Read()
+	unread := executed.Subtract(r.stream.store.Machine.State().ExecutedGTIDSet()).Subtract(current.ImplicitTruncations)
+	if err != nil || unread.IsEmpty() || unread.String() == current.SourceOnlyGTIDSet {
+		return err
+	}
+	readContext, cancel := context.WithTimeout(ctx, fence.StepTimeout/2)
+	defer cancel()
+	found, statements, err := findImplicitTruncations(readContext, current.Source, executed, unread, r.tableNames)
+	if source.GetErrorNumber(err) == sqlerror.BinlogReadFailed || err != nil && readContext.Err() != nil && ctx.Err() == nil {
+		// The binlog is long, is purged or has an anonymous transaction. Only OpenTables has written to the fenced source since before.
+		if len(names) > 0 {
+			found = found.Union(unread.Subtract(before))
+		}
+	} else if err != nil {
+		return err
+	}
+	return r.stream.store.CommitEvent(&expected, state.ImplicitTruncationsFound{GTIDSet: found, ConvertedTableIDs: r.listConvertedTableIDs(current, statements)})
+}
+
+// listConvertedTableIDs returns the tables of the implicit truncations in statements that are no longer in MEMORY on either side.
+func (r *memoryResync) listConvertedTableIDs(current state.Record, statements []string) (ids []uint32) {
+	for _, table := range r.stream.store.Machine.State().Catalog.AllTables() {
+		name := ddl.GetTableName(table)
+		if table.Engine != source.MemoryEngine && current.IncludesDatabase(table.Database) && !r.tableNames.Contains(name) &&
+			slices.ContainsFunc(statements, func(text string) bool { return isTruncationOf(text, name) }) {
+			ids = append(ids, table.ID)
+		}
+	}
+	return ids
+}
+
+// findImplicitTruncations reads candidates, a subset of executed, from the source's binlog.
+func findImplicitTruncations(ctx context.Context, config source.Config, executed, candidates gtid.Set, names source.TableNames) (found gtid.Set, statements []string, err error) {
+	events, err := source.OpenBinlogStream(ctx, config, executed.Subtract(candidates))
+	if err != nil {
+		return found, nil, err
+	}
+	defer events.Close()
+	for remainingCount := candidates.Count(); remainingCount > 0; {
+		transaction, err := events.Next()
+		if err != nil {
+			return found, statements, err
+		}
+		if candidates.Contains(transaction.GTID) && !transaction.HasMore {
+			remainingCount--
+			if text, isImplicit := parseImplicitTruncation(transaction, names); isImplicit {
+				found.Add(transaction.GTID)
+				statements = append(statements, text)
+			}
+		}
+	}
+	return found, statements, nil
+}
+
+// parseImplicitTruncation returns the statement of transaction without MySQL's comment.
+func parseImplicitTruncation(transaction *binlog.Transaction, names source.TableNames) (text string, isImplicit bool) {
+	statement := transaction.Statement
+	if len(transaction.StatementWrites) == 1 && len(transaction.RowsEvents) == 0 && !transaction.IsContinuation {
+		statement = transaction.StatementWrites[0]
+	}
+	if statement == nil {
+		return "", false
+	}
+	text, hasComment := strings.CutSuffix(statement.SQL, " /* generated by server, implicitly emptying in-memory table */")
+	return text, hasComment || statement.IsTemporaryTableDrop() || slices.ContainsFunc(names, func(name ddl.Name) bool { return isTruncationOf(text, name) })
+}
+
+func isTruncationOf(text string, name ddl.Name) bool {
+	quoted := catalog.QuoteQualifiedName(name.Database, name.Name)
+	return text == "TRUNCATE TABLE "+quoted || text == "DELETE FROM "+quoted
+}
+
+// advance follows each measurement of the reverse stream.
+func (r *memoryResync) advance(ctx context.Context, expected state.Record) error {
+	current, err := r.stream.store.Read()
+	if err != nil || current.Reverse == nil {
+		return err
+	}
+	if repair, _, err := r.planRepair(ctx, current); err != nil || repair != nil {
+		return cmp.Or(err, errResyncIsDue)
+	}
+	if !r.isRunning {
+		return r.resumeDeferred(expected, current.Reverse)
+	}
+	for ; len(r.pendingTableIDs) > 0; r.pendingTableIDs = r.pendingTableIDs[1:] {
+		if err := r.stream.logTableAgain(ctx, r.pendingTableIDs[0], r.heapLimit); err != nil {
+			// The error would restart the channel, which is not its cause.
+			r.stream.config.ReportRetry(fmt.Errorf("%w: %w", errResyncing, err))
+			return nil
+		}
+		r.required = r.stream.store.Machine.State().ExecutedGTIDSet()
+	}
+	if executed, err := r.session.ReadExecutedGTIDSet(ctx); err != nil || !executed.ContainsSet(r.required) {
+		return err
+	}
+	if err := r.stream.detectSourceWrites(ctx, r, expected); err != nil {
+		return err
+	}
+	if err := r.setVariables(ctx, current.Reverse.GetValuesBeforeResync()); err != nil {
+		return err
+	}
+	// The applier of an early MySQL 5.7 logs its first write to such a table without a GTID, and no stream could pass that.
+	if err := r.session.Execute(ctx, "FLUSH NO_WRITE_TO_BINLOG BINARY LOGS"); err != nil {
+		return err
+	}
+	r.isRunning = false
+	return r.stream.store.CommitEvent(&expected, state.ResyncCompleted{})
+}
+
+// logTableAgain commits a transaction that replaces the rows of a table on a replica. The table's writers wait meanwhile.
+func (s *Stream) logTableAgain(ctx context.Context, id uint32, heapLimit uint64) error {
+	const lockTimeout = 200 * time.Millisecond
+	locked := s.store.Machine.State().Catalog.TableByID(id)
+	if locked == nil {
+		return nil
+	}
+	session := s.config.Transactions.NewSession(0)
+	defer session.Close()
+	release, err := session.LockForSchemaChange(ctx, []txn.TableLock{{Database: locked.Database, Name: locked.Name}}, lockTimeout)
+	if err != nil {
+		return err
+	}
+	defer release()
+	view := s.store.Machine.View()
+	defer view.Close()
+	table := view.Catalog.Table(locked.Database, locked.Name)
+	if table == nil || table.ID != id {
+		return fmt.Errorf("table %s: %w", locked.QualifiedName(), source.ErrDefinitionChanged)
+	}
+	if len(view.Catalog.ReferencingForeignKeys(table)) > 0 {
+		return nil // TRUNCATE would stop the applier. The comparison reports the missing rows.
+	}
+	submit := func(ctx context.Context, transaction *logentry.Transaction) (*commit.Future, error) {
+		transaction.Statement = &logentry.Statement{SQL: "TRUNCATE TABLE " + table.QualifiedName(), Database: table.Database}
+		return s.store.Epoch.Submit(ctx, transaction)
+	}
+	var future *commit.Future
+	rowCount, err := s.store.Epoch.CountRows(ctx, table)
+	if err == nil && table.Engine != myISAMEngine && exceedsHeapLimit(table, rowCount, heapLimit) {
+		s.store.Logger.Error("a MEMORY table is not refilled, because it exceeds the old source's max_heap_table_size", "table", table.QualifiedName())
+		return nil
+	}
+	if err == nil && rowCount == 0 {
+		future, err = submit(ctx, &logentry.Transaction{Origin: logentry.OriginClient})
+	} else if err == nil {
+		future, err = s.store.Epoch.SubmitLarge(ctx, commit.LargeTransaction{VisitRows: newInsertSource(view, table), Binlog: &logentry.BinlogDetails{}, Submit: submit})
+	}
+	if err == nil {
+		err = future.Wait(s.store.Epoch.Context())
+	}
+	if err != nil || table.FindAutoIncrementColumn() < 0 {
+		return err
+	}
+	return s.logCounter(ctx, table)
+}
+
+// exceedsHeapLimit reports whether rowCount rows would stop an applier whose max_heap_table_size is heapLimit.
+func exceedsHeapLimit(table *catalog.Table, rowCount int64, heapLimit uint64) bool {
+	onSource := *table
+	onSource.Engine = source.MemoryEngine
+	limit := (&ddl.SourceLimits{MaxHeapTableSize: heapLimit}).GetMaxRowCount(&onSource)
+	return limit > 0 && rowCount > limit
+}
+
+// logCounter restores on a replica the AUTO_INCREMENT value that TRUNCATE has reset.
+func (s *Stream) logCounter(ctx context.Context, table *catalog.Table) error {
+	lastValue, err := s.store.Epoch.Counter(table.AutoIncrementCounterID)
+	if err != nil {
+		return err
+	}
+	return s.store.Epoch.Commit(ctx, &logentry.Transaction{Origin: logentry.OriginClient, Statement: &logentry.Statement{
+		SQL: fmt.Sprintf("ALTER TABLE %s AUTO_INCREMENT = %d", table.QualifiedName(), max(lastValue, lastValue+1)), Database: table.Database, SQLMode: "NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES",
+	}})
+}
+
+// newInsertSource returns an insert for each row of table.
+func newInsertSource(reader storage.Reader, table *catalog.Table) logentry.RowSource {
+	const chunkRowCount = 256
+	return func(visit func([]logentry.RowChange) error) error {
+		iterator, err := reader.NewIterator(rowcodec.IndexBounds(table.Primary.ID))
+		if err != nil {
+			return err
+		}
+		for hasRow := iterator.Next(); hasRow && err == nil; {
+			var rows []logentry.RowChange
+			for ; hasRow && len(rows) < chunkRowCount; hasRow = iterator.Next() {
+				rows = append(rows, logentry.RowChange{TableID: table.ID, Key: slices.Clone(iterator.Key()), After: slices.Clone(iterator.Value())})
+			}
+			err = visit(rows)
+		}
+		return errors.Join(err, iterator.Close())
+	}
+}

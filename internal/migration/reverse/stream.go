@@ -1,0 +1,233 @@
+// Package reverse makes the old source follow the cluster after a cutover, and proves before a rollback that it has every write.
+package reverse
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/recordstore"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/server/binlogserver"
+	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/txn"
+)
+
+// ProbeUser is the cluster's account for ProbeChannel.
+const ProbeUser = "transload_probe"
+
+const (
+	firstVersionWithOpenSSL = 50728
+	errorTLSConnection      = "2026"
+	reverseStatusInterval   = 500 * time.Millisecond
+)
+
+// Config holds the dependencies of a Stream, other than the record.
+type Config struct {
+	// Transactions has the table locks of the clients.
+	Transactions *txn.Manager
+	// SQLAddress is where the old source reaches this node.
+	SQLAddress string
+	// PurgedGTIDSet returns the transactions that this node's binlog lacks, and ListPeerSQLAddresses the other reachable members.
+	PurgedGTIDSet        func() gtid.Set
+	ListPeerSQLAddresses func() []string
+	// ReportRetry gets an error that does not end the session.
+	ReportRetry func(error)
+}
+
+// Stream is what one term of leadership knows of the old source's replication from the cluster.
+type Stream struct {
+	store         *recordstore.Store
+	config        Config
+	status        atomic.Pointer[Status]
+	reverseSource reverseSource
+	// probeLock admits one Probe at a time.
+	probeLock *semaphore.Weighted
+	// rollbackWaiterCount is the number of rollback requests that are in their checks.
+	rollbackWaiterCount atomic.Int32
+	// needsLowerReverseLag is true while a rollback waits for that.
+	needsLowerReverseLag atomic.Bool
+	sessionRequests      chan func(context.Context, fence.Session) error
+}
+
+// New returns a Stream that has not connected to the source.
+func New(store *recordstore.Store, config Config) *Stream {
+	return &Stream{store: store, config: config, probeLock: semaphore.NewWeighted(1), sessionRequests: make(chan func(context.Context, fence.Session) error)}
+}
+
+// Status returns the last measurement, or nil.
+func (s *Stream) Status() *Status { return s.status.Load() }
+
+// SetError replaces the last measurement with the cause of the end of its session.
+func (s *Stream) SetError(cause error) {
+	s.status.Store(&Status{Error: state.DescribeError(cause)})
+}
+
+// AddRollbackWaiter gives the stream priority over the source's own sessions and settings, until remove is called.
+func (s *Stream) AddRollbackWaiter() (remove func()) {
+	s.rollbackWaiterCount.Add(1)
+	return func() { s.rollbackWaiterCount.Add(-1) }
+}
+
+// GeneratePassword stays within the 32 characters that a replication password may have.
+func GeneratePassword() string { return rand.Text() }
+
+// listCreateUserStatements returns the statements that create an account for a replica.
+func listCreateUserStatements(user, password string, dialect source.Dialect) []string {
+	var pluginClause string
+	if dialect == source.MySQL57 {
+		pluginClause = " WITH " + accounts.NativePlugin
+	}
+	return []string{
+		fmt.Sprintf("CREATE USER %s IDENTIFIED%s BY %s", catalog.QuoteString(user), pluginClause, catalog.QuoteString(password)),
+		"GRANT REPLICATION SLAVE ON *.* TO " + catalog.QuoteString(user),
+	}
+}
+
+// startChannel points the source at the node of selectReverseSource. Each leader does so, which moves the channel
+// away from a node that has failed.
+func (s *Stream) startChannel(ctx context.Context, session fence.Session, current state.Record) error {
+	if err := s.detectUnsyncedCommits(ctx, session, current); err != nil {
+		return err
+	}
+	recorded, channel := current.Reverse, fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel}
+	threads, err := s.readReverseChannel(ctx, channel)
+	if err != nil {
+		return err
+	}
+	var options []string
+	if threads.IsConfigured {
+		// Stopping the applier too would wait a minute for the rest of a transaction that the failed node sent in part.
+		err = errors.Join(channel.Execute(ctx, "STOP REPLICA IO_THREAD"), channel.DisablePrimaryKeyCheck(ctx))
+	} else {
+		if options = []string{"SOURCE_AUTO_POSITION = 1"}; session.Dialect() != source.MySQL57 {
+			options = append(options, fence.NoPrimaryKeyCheck)
+		}
+		err = channel.Remove(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	restrictions, err := readSourceRestrictions(ctx, session.Conn, current.Selection)
+	if err != nil {
+		return err
+	}
+	logsUpdates, err := session.ReadVariable(ctx, "log_slave_updates") // MySQL has log_replica_updates only from 8.0.26.
+	if err != nil {
+		return err
+	}
+	err = s.store.CommitRecord(&current, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+		return state.ReverseStreamConfigured{Restrictions: restrictions, IsUnlogged: logsUpdates != "1"},
+			recordstore.ChangeAccounts(transaction, applied, listCreateUserStatements(binlogserver.ReverseUser, recorded.Password, session.Dialect())...)
+	})
+	if err != nil {
+		return err
+	}
+	executed, err := session.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	if missing := recorded.Skipped.Subtract(executed); !missing.IsEmpty() {
+		if err := markExecuted(ctx, session, missing); err != nil {
+			return err
+		}
+	}
+	target := fence.ChannelTarget{
+		Address: s.selectReverseSource(executed.Union(recorded.Skipped)), User: binlogserver.ReverseUser, Password: recorded.Password, AuthorityPath: current.ReverseAuthorityPath,
+	}
+	if err := channel.ChangeSource(ctx, target, options...); err != nil {
+		return err
+	}
+	if _, err := s.readReverseChannel(ctx, channel); err != nil {
+		return err
+	}
+	if err := channel.Execute(ctx, "START REPLICA"); err != nil {
+		return err
+	}
+	if err := s.clearUntilCondition(ctx, channel); err != nil {
+		return err
+	}
+	for {
+		threads, err := channel.ReadState(ctx)
+		if err != nil || threads.GetError() == nil {
+			return err
+		}
+		if threads.ApplierError != "" || poll.Sleep(ctx, poll.MinimumRetryDelay) != nil {
+			return threads.GetError()
+		}
+	}
+}
+
+func (s *Stream) measureLag(ctx context.Context, session fence.Session) (*Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
+	defer cancel()
+	required := s.store.Machine.State().ExecutedGTIDSet()
+	executed, err := session.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return nil, err
+	}
+	threads, err := s.readReverseChannel(ctx, fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel})
+	if err != nil {
+		return nil, err
+	}
+	skipCause, err := s.detectSkippedWrites(ctx, session)
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.store.Read()
+	if err != nil {
+		return nil, err
+	}
+	status := &Status{LagTransactions: required.Subtract(executed).Count(), IsRelaxed: current.IsSourceRelaxed(), Error: skipCause}
+	if err := threads.GetError(); err != nil && skipCause == "" {
+		status.Error = err.Error()
+	}
+	status.Running = status.Error == ""
+	s.status.Store(status)
+	return status, nil
+}
+
+// Status is the state of the old source's replication from the cluster.
+type Status struct {
+	Running         bool   `json:"running"`
+	LagTransactions uint64 `json:"lag_transactions"`
+	// IsRelaxed says that the source has more applier workers and syncs its binlog less often, in order to keep up.
+	IsRelaxed bool   `json:"relaxed,omitempty"`
+	Error     string `json:"error,omitempty"`
+}
+
+// markExecuted adds set to the source's gtid_executed. It commits empty transactions, which super_read_only allows, because
+// the source refuses each replica that lacks a part of its gtid_purged. MySQL 5.7 cannot extend that variable.
+func markExecuted(ctx context.Context, session fence.Session, set gtid.Set) error {
+	// Each needs three round trips and a sync, which delay the reverse stream.
+	const maxCountWithoutReplicas, maxCountWithReplicas = 100, 10_000
+	if session.Dialect() != source.MySQL57 && set.Count() > maxCountWithoutReplicas {
+		replicas, err := session.Query(ctx, "SHOW REPLICAS")
+		if err != nil && !source.IsRejection(err) {
+			return err
+		}
+		if len(replicas) == 0 || set.Count() > maxCountWithReplicas {
+			return session.Execute(ctx, "SET GLOBAL gtid_purged = "+catalog.QuoteString("+"+set.String()))
+		}
+	}
+	for origin, interval := range set.Intervals() {
+		for id := (gtid.GTID{Source: origin, Number: interval.First}); id.Number <= interval.Last; id.Number++ {
+			if err := session.Execute(ctx, "SET gtid_next = "+catalog.QuoteString(id.String()), "BEGIN", "COMMIT"); err != nil {
+				return err
+			}
+		}
+	}
+	return session.Execute(ctx, "SET gtid_next = AUTOMATIC")
+}

@@ -1,0 +1,57 @@
+package source
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
+)
+
+// MemoryEngine is the engine whose tables a restart empties.
+const MemoryEngine = "MEMORY"
+
+func ListMigratedDatabases(ctx context.Context, conn *Conn, selection Selection) ([]string, error) {
+	databases, err := conn.ListDatabases(ctx, nil)
+	return slices.DeleteFunc(databases, func(name string) bool { return !selection.IncludesDatabase(name) }), err
+}
+
+// ReadUnversionedEngines returns the engine of each migrated table that the source keeps outside InnoDB. The catalog
+// may name another, because the binlog omits default_storage_engine.
+func ReadUnversionedEngines(ctx context.Context, conn *Conn, selection Selection) (map[ddl.Name]string, error) {
+	if !conn.Capabilities().HasStorageEngines {
+		return nil, nil
+	}
+	databases, err := ListMigratedDatabases(ctx, conn, selection)
+	if err != nil || len(databases) == 0 {
+		return nil, err
+	}
+	rows, err := conn.Query(ctx, "SELECT TABLE_SCHEMA, TABLE_NAME, ENGINE FROM information_schema.TABLES "+
+		"WHERE ENGINE <> 'InnoDB' AND TABLE_SCHEMA IN ("+FormatStringList(databases)+")")
+	engines := map[ddl.Name]string{}
+	for _, row := range rows {
+		if name := (ddl.Name{Database: row[0], Name: row[1]}); selection.IncludesTable(name) {
+			engines[name] = row[2]
+		}
+	}
+	return engines, err
+}
+
+func OpenTables(ctx context.Context, conn *Conn, names []ddl.Name) error {
+	const tablesPerQuery = 50
+	var selects []string
+	for _, name := range names {
+		selects = append(selects, "SELECT 1 FROM "+catalog.QuoteQualifiedName(name.Database, name.Name)+" WHERE 0")
+	}
+	for chunk := range slices.Chunk(selects, tablesPerQuery) {
+		if _, err := conn.Query(ctx, strings.Join(chunk, " UNION ALL ")); GetErrorNumber(err) == sqlerror.NoSuchTable {
+			return fmt.Errorf("the stream has not applied the last DDL (%s): %w", err.Error(), ErrRetry)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
