@@ -19,6 +19,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/switchover"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -100,35 +101,14 @@ func (c *leaderController) reconcileTasks() {
 		keys.ShadowValidation.Number = c.shadowValidation.Load().ID ^ keys.ShadowValidation.Number<<1
 	}
 	c.setThrottle(current.MaxBytesPerSecond)
-	c.switchTask.ensure(c, keys.Switch, func(ctx context.Context) error { return c.runSwitchPhase(ctx, current) })
+	c.switchTask.ensure(c, keys.Switch, func(ctx context.Context) error {
+		return switchover.RunPhase(ctx, &switchLeader{Store: c.store, controller: c}, current)
+	})
 	c.copyTask.ensure(c, keys.Copy, func(ctx context.Context) error { return c.runCopy(ctx, current) })
 	c.monitorTask.ensure(c, keys.LagMonitor, func(ctx context.Context) error { return c.monitorLag(ctx, current) })
 	c.proxyTask.ensure(c, keys.ProxyMonitor, c.monitorProxies)
 	c.shadowValidationTask.ensure(c, keys.ShadowValidation, func(ctx context.Context) error { return c.runShadowValidation(ctx, current) })
 	c.checkTask.ensure(c, keys.Comparison, func(ctx context.Context) error { return c.runBackgroundChecks(ctx, current) })
-}
-
-// runSwitchPhase does the work of one phase of a cutover or rollback.
-func (c *leaderController) runSwitchPhase(ctx context.Context, current state.Record) error {
-	if current.IsCleanupDue() {
-		return c.runCleanup(ctx, current)
-	}
-	switch current.Phase {
-	case PhaseCuttingOver:
-		return c.runCutoverAttempt(ctx, current)
-	case PhaseUnfencing:
-		return c.finishAbortedCutover(ctx, current)
-	case PhaseCompleted:
-		return c.runCompletedPhase(ctx, current)
-	case PhaseRollingBack:
-		return c.runRollbackAttempt(ctx, current)
-	case PhaseRestoringSource:
-		return c.restoreSource(ctx, current)
-	case PhaseRolledBack:
-		return c.finishRollback(ctx, current)
-	default:
-		return nil
-	}
 }
 
 // waitForState returns when check reports true, or fails, for an applied state.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/transload/transload/internal/migration/state"
@@ -96,9 +97,12 @@ func ignoreNoChange(err error) error {
 	return err
 }
 
-// CommitEvent is CommitRecord for an event without other writes.
-func (s *Store) CommitEvent(expected *state.Record, event state.Event) error {
-	return s.CommitRecord(expected, func(state.Record, *statemachine.State, *logentry.Transaction) (state.Event, error) { return event, nil })
+// CommitEvent is CommitRecord for an event and writes that are already known.
+func (s *Store) CommitEvent(expected *state.Record, event state.Event, writes ...logentry.RecordWrite) error {
+	return s.CommitRecord(expected, func(_ state.Record, _ *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+		transaction.Records = slices.Clone(writes)
+		return event, nil
+	})
 }
 
 // CommitWrites is CommitRecord for writes that depend on the record and do not change it.

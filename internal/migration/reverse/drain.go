@@ -83,13 +83,9 @@ func (s *Stream) WaitForLowLag(ctx context.Context, current state.Record) {
 	}
 }
 
-func (s *Stream) Drain(ctx context.Context, current state.Record) error {
+// Drain returns when the source has every transaction of the fenced cluster, and can be unfenced.
+func (s *Stream) Drain(ctx context.Context, session fence.Session, current state.Record) error {
 	const pollInterval = 2 * time.Millisecond
-	session, err := fence.OpenSession(ctx, s.store, current)
-	if err != nil {
-		return err
-	}
-	defer session.Close()
 	failpoint.Trigger("rollback-before-drain")
 	if err := s.detectSourceRestart(ctx, session); err != nil {
 		return err

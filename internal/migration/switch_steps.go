@@ -1,0 +1,168 @@
+package migration
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/recordstore"
+	"github.com/transload/transload/internal/migration/reverse"
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/switchover"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/server/proxy"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+// switchLeader implements switchover.Leader for one run of a phase.
+type switchLeader struct {
+	*recordstore.Store
+	controller *leaderController
+	// freezeStart is set by the first try to fence the source, so that the reported freeze includes retries.
+	freezeStart time.Time
+}
+
+func (l *switchLeader) OpenSession(ctx context.Context, current state.Record) (switchover.Session, error) {
+	session, err := fence.OpenSession(ctx, l.Store, current)
+	if err != nil {
+		return nil, err
+	}
+	return &switchSession{Session: session, leader: l, current: current}, nil
+}
+
+func (l *switchLeader) RetryUntilTimeout(ctx context.Context, attempt *state.Attempt, run func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, min(time.Until(attempt.Deadline), attempt.Timeout), fmt.Errorf("timeout of %s expired", attempt.Timeout))
+	defer cancel()
+	return poll.Retry(ctx, func(err error) bool {
+		l.Logger.Warn("a step of the attempt has failed", "error", err)
+		return stream.IsTransient(err)
+	}, run)
+}
+
+func (l *switchLeader) ReadSchedulerChange(current state.Record) *bool {
+	applied := l.Machine.State()
+	if _, hasChanged := reverse.ListChangedSettings(current.Reverse, applied)[reverse.EventSchedulerVariable]; !hasChanged {
+		return nil
+	}
+	return new(l.controller.manager.config.Engine.IsEventSchedulerOn(applied))
+}
+
+func (l *switchLeader) MaintainOldSource(ctx context.Context, current state.Record) error {
+	return l.controller.runCompletedPhase(ctx, current)
+}
+
+func (l *switchLeader) CleanUpSource(ctx context.Context, current state.Record) error {
+	return l.controller.runCleanup(ctx, current)
+}
+
+// switchSession implements switchover.Session.
+type switchSession struct {
+	fence.Session
+	leader  *switchLeader
+	current state.Record
+	// unlogged is set by DrainStream.
+	unlogged *unloggedState
+	// The ends of the steps of a cutover's freeze are only logged.
+	fenceEnd, handoverEnd, drainEnd time.Time
+	// lastEventTime is set by RestoreEvents in a rollback.
+	lastEventTime int64
+}
+
+func (s *switchSession) StopWrites(ctx context.Context) error {
+	current := s.current
+	if err := s.DrainEvents(ctx, current); err != nil {
+		return err
+	}
+	if err := s.DisableSourceEvents(ctx, current); err != nil {
+		return err
+	}
+	drainedNodes, areAllDrained := s.leader.controller.drainProxies(ctx, current, proxy.DrainRequest{AttemptNumber: current.AttemptNumber, IsCommitted: true})
+	failpoint.Trigger("cutover-before-fence")
+	if s.leader.freezeStart.IsZero() {
+		s.leader.freezeStart = time.Now()
+	}
+	if err := s.Apply(ctx, current); err != nil {
+		return err
+	}
+	failpoint.Trigger("cutover-after-fence")
+	s.fenceEnd = time.Now()
+	if current.HasUsedProxy || !areAllDrained {
+		return s.EndUndrainedSessions(ctx, current.Source.User, drainedNodes, areAllDrained)
+	}
+	return nil
+}
+
+func (s *switchSession) DrainStream(ctx context.Context, final gtid.Set) (err error) {
+	c := s.leader.controller
+	if s.unlogged, err = c.readUnloggedState(ctx, s.Conn, s.current); err != nil {
+		return err
+	}
+	s.handoverEnd = time.Now()
+	if err := c.drainStream(ctx, s.Session, s.current, final); err != nil {
+		return err
+	}
+	c.releasedLockNames, err = s.EndNamedLockHolders(ctx, s.current)
+	s.drainEnd = time.Now()
+	return err
+}
+
+func (s *switchSession) CompleteCutover(ctx context.Context, final gtid.Set) error {
+	c, freezeStart := s.leader.controller, s.leader.freezeStart
+	if err := c.commitAtFinalSet(ctx, s.Session, final, func(final gtid.Set) error { return c.commitCutover(s.current, final, s.unlogged) }); err != nil {
+		return err
+	}
+	c.freezeDuration.Store(int64(time.Since(freezeStart)))
+	c.logger.Info("write freeze ended", "fence", s.fenceEnd.Sub(freezeStart), "handover", s.handoverEnd.Sub(s.fenceEnd),
+		"drain", s.drainEnd.Sub(s.handoverEnd), "commit", time.Since(s.drainEnd))
+	failpoint.Trigger("cutover-after-enable")
+	return nil
+}
+
+func (s *switchSession) DrainReverseStream(ctx context.Context) error {
+	c := s.leader.controller
+	if err := c.reverse.Drain(ctx, s.Session, s.current); err != nil {
+		return err
+	}
+	return c.checkTablesInFreeze(ctx, s.current)
+}
+
+func (s *switchSession) CopySettings(ctx context.Context) ([]string, error) {
+	return reverse.CopyChangedSettings(ctx, s.Session, reverse.ListChangedSettings(s.current.Reverse, s.leader.Machine.State()))
+}
+
+func (s *switchSession) EndReverseStream(ctx context.Context) error {
+	return reverse.EndReverseStream(ctx, s.Session, s.current.Attempt.OriginalValues)
+}
+
+func (s *switchSession) LiftFenceUntilRestart(ctx context.Context) error {
+	return s.LiftWithoutEvents(ctx, s.current)
+}
+
+func (s *switchSession) LiftFence(ctx context.Context) error {
+	return s.Lift(ctx, s.current, fence.Permanently)
+}
+
+func (s *switchSession) RestoreEvents(ctx context.Context) (warnings []string, err error) {
+	if s.current.Phase == PhaseUnfencing {
+		return s.EnableSourceEvents(ctx, s.current)
+	}
+	warnings, s.lastEventTime, err = s.Session.RestoreEvents(ctx, s.leader.Machine.State(), s.current)
+	return warnings, err
+}
+
+func (s *switchSession) ResumeEvents(ctx context.Context) (warnings []string, writes []logentry.RecordWrite, err error) {
+	isRollback := s.current.Phase == PhaseRolledBack
+	if isRollback {
+		if err := s.WaitForClock(ctx, s.lastEventTime); err != nil {
+			return nil, nil, err
+		}
+	}
+	if warnings, err = s.ResumeSourceEvents(ctx, s.current); err == nil && (isRollback || !s.current.Fence.WasSuperReadOnly) {
+		writes, err = s.SkipUnrecordedEventRuns(ctx, s.leader.Machine.State(), s.current)
+	}
+	return warnings, writes, err
+}
