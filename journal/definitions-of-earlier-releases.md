@@ -50,3 +50,7 @@ In four, MySQL had named an item of a union `Name_exp_1`, and the comparison dro
 In two, MySQL's trace had the outer block with a subquery from before its joins were simplified. The comparison now also tries each subquery's final text.
 
 Test: `TestStreamedViewsWithNestedCommaJoinsVerifyAsEqual`.
+
+**A further sibling.** A view that selects a derived table's expression with a name of over 64 characters was stored without qualifiers, because they change
+that name. It returned other rows after `ADD COLUMN`. The view replaces either name with `Name_exp_N`, so the change is now allowed, and the comparison ignores
+qualifiers within such names. `view_names.txt` has the case.

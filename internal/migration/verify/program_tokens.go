@@ -86,6 +86,10 @@ func replaceExistsColumns(query, sqlMode string) string {
 	return lexer.ApplyEdits(query, edits)
 }
 
+const maxAliasLength = 64
+
+var qualifierPattern = regexp.MustCompile("`[^`]+`\\.")
+
 // listQueryTokens takes the result of source.Conn.ExpandQuery. It omits introducers, and the qualifiers that depend on the default database.
 func listQueryTokens(blocks []string, view *catalog.Object) (kept []textToken) {
 	var tokens []textToken
@@ -104,6 +108,9 @@ func listQueryTokens(blocks []string, view *catalog.Object) (kept []textToken) {
 		case next.is(".") && (strings.EqualFold(token.text, view.Database) || strings.EqualFold(token.text, view.DefaultDatabase)),
 			token.is("as") && next.kind == lexer.QuotedIdentifier && len(view.ColumnNames) > 0:
 			index++
+		// No alias can keep so long a name of an expression, so it has the qualifiers that the cluster adds.
+		case token.kind == lexer.QuotedIdentifier && expressionAliasPattern.MatchString(token.text) && len(token.text) > maxAliasLength:
+			kept = append(kept, textToken{token.kind, qualifierPattern.ReplaceAllString(token.text, "")})
 		case token.kind != lexer.Word || !strings.HasPrefix(token.text, "_"):
 			kept = append(kept, token)
 		}

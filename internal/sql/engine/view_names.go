@@ -61,9 +61,10 @@ func (b definitionBinder) qualifyNames(view *catalog.Object) string {
 	}
 	body := parser.RestoreItemNames(view.Body, lexer.ApplyEdits(view.Body, edits), mode)
 	qualified, _, err := b.resolveNames(view, body, mode)
-	// A view generates the name of an expression with a repeated or long text. The name of a derived table's column must not change.
+	// A view generates the name of an expression with a repeated or long text. A derived table's column may only exchange one long name for another.
+	isLong := func(field *wire.Field) bool { return utf8.RuneCountInString(field.Name) > maxNameLength }
 	hasSameName := func(a, b *wire.Field) bool {
-		return a.Name == b.Name || a.Table == "" && (strings.HasPrefix(b.Name, "Name_exp_") || utf8.RuneCountInString(a.Name) > maxNameLength)
+		return a.Name == b.Name || a.Table == "" && (strings.HasPrefix(b.Name, "Name_exp_") || isLong(a)) || isLong(a) && isLong(b)
 	}
 	if err != nil || (qualified.DeferredError == nil) != (original.DeferredError == nil) ||
 		!slices.EqualFunc(b.session.newResultColumns(original.Columns).fields, b.session.newResultColumns(qualified.Columns).fields, hasSameName) {
