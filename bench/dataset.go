@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,37 +23,51 @@ func newDataset(schemaName string, seed uint64, sizeBytes int64) dataset {
 		return workload.NewDataset(seed, sizeBytes)
 	}
 	shapes := shapesBySchema[schemaName]
-	return &shapedDataset{shapes, seed, sizeBytes / int64(len(shapes))}
+	weights := slices.Repeat([]float64{1}, len(shapes))
+	if schemaName == manySchemaName {
+		shapes, weights = slices.Repeat(shapes, manyTableCount/len(shapes)), nil
+		for index := range shapes {
+			shapes[index].name += fmt.Sprint("_", index)
+			weights = append(weights, 1/float64(index+1))
+		}
+	}
+	totalWeight := 0.0
+	for _, weight := range weights {
+		totalWeight += weight
+	}
+	d := &shapedDataset{seed: seed}
+	for index, shape := range shapes {
+		rowCount := max(2, int64(float64(sizeBytes)*weights[index]/totalWeight)/shape.rowBytes)
+		d.tables, d.rowCount = append(d.tables, shapedTable{shape, rowCount}), d.rowCount+rowCount
+	}
+	return d
 }
 
 // generatorSetup prepares a session for the values of a tableShape.
 const generatorSetup = "SET block_encryption_mode = 'aes-128-cbc'"
 
+type shapedTable struct {
+	tableShape
+	rowCount int64
+}
+
 // shapedDataset has MySQL compute its rows.
 type shapedDataset struct {
-	shapes     []tableShape
-	seed       uint64
-	tableBytes int64
+	tables   []shapedTable
+	seed     uint64
+	rowCount int64
 }
 
-func (d *shapedDataset) countRows(shape tableShape) int64 { return max(2, d.tableBytes/shape.rowBytes) }
-
-func (d *shapedDataset) FirstTransactionID() int64 {
-	id := int64(1)
-	for _, shape := range d.shapes {
-		id += d.countRows(shape)
-	}
-	return id
-}
+func (d *shapedDataset) FirstTransactionID() int64 { return d.rowCount + 1 }
 
 // FormatStatements selects a table in proportion to its rows.
 func (d *shapedDataset) FormatStatements(id int64) []string {
 	random := rand.New(rand.NewPCG(d.seed, uint64(id)))
-	shapes := d.shapes
-	for rowIndex := random.Int64N(d.FirstTransactionID() - 1); rowIndex >= d.countRows(shapes[0]); shapes = shapes[1:] {
-		rowIndex -= d.countRows(shapes[0])
+	tables := d.tables
+	for rowIndex := random.Int64N(d.rowCount); rowIndex >= tables[0].rowCount; tables = tables[1:] {
+		rowIndex -= tables[0].rowCount
 	}
-	return shapes[0].formatTransaction(d.seed, random, d.countRows(shapes[0]), id)
+	return tables[0].formatTransaction(d.seed, random, tables[0].rowCount, id)
 }
 
 func (d *shapedDataset) Populate(ctx context.Context, endpoint sqlclient.Endpoint, _ func(int)) error {
@@ -60,13 +75,14 @@ func (d *shapedDataset) Populate(ctx context.Context, endpoint sqlclient.Endpoin
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, shape := range d.shapes {
-		group.Go(func() error { return d.populateTable(ctx, endpoint, shape) })
+	group.SetLimit(8)
+	for _, table := range d.tables {
+		group.Go(func() error { return d.populateTable(ctx, endpoint, table.tableShape, table.rowCount) })
 	}
 	return group.Wait()
 }
 
-func (d *shapedDataset) populateTable(ctx context.Context, endpoint sqlclient.Endpoint, shape tableShape) error {
+func (d *shapedDataset) populateTable(ctx context.Context, endpoint sqlclient.Endpoint, shape tableShape, rowCount int64) error {
 	const connectionCount, batchBytes = 8, 4 << 20
 	executeUnlogged := func(ctx context.Context, statement string) error {
 		return execute(ctx, endpoint, "USE "+workload.Database, "SET sql_log_bin = 0, cte_max_recursion_depth = 1000000, innodb_ddl_buffer_size = 1 << 28",
@@ -77,7 +93,7 @@ func (d *shapedDataset) populateTable(ctx context.Context, endpoint sqlclient.En
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	// Each connection fills one contiguous range, since interleaved batches would leave pages half empty.
-	rowCount, batchRows := d.countRows(shape), batchBytes/shape.rowBytes
+	batchRows := batchBytes / shape.rowBytes
 	for index := range int64(connectionCount) {
 		group.Go(func() (err error) {
 			last := rowCount * (index + 1) / connectionCount

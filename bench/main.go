@@ -36,6 +36,8 @@ type settings struct {
 
 	sourceHost, templateDirectory string
 	skipsVerification             bool
+	skipsLeaderKill               bool
+	skipsNodeComparison           bool
 
 	roundCount, nodeCount           int
 	sourceMegabytes                 int64
@@ -127,9 +129,11 @@ func parseSettings() (settings, error) {
 	pflag.StringSliceVar(&s.schemas, "schemas", []string{freightSchemaName}, "databases to take over: some of "+strings.Join(schemaNames, ", "))
 	pflag.Int64Var(&s.sourceMegabytes, "source-mb", 2000, "size of each of those databases in MB")
 	pflag.IntVar(&s.sourceCoreCount, "source-cores", min(4, runtime.NumCPU()/2), "cores that only the source uses")
-	pflag.DurationVar(&s.reportDuration, "report-duration", time.Hour, "length of each statement of the report that runs on the source throughout a takeover")
+	pflag.DurationVar(&s.reportDuration, "report-duration", time.Hour, "length of each statement of the report that runs on the source throughout a takeover; 0 runs no report")
 	pflag.DurationVar(&s.takeoverTimeout, "takeover-timeout", 10*time.Minute, "time after which a takeover is reported as unfinished")
-	pflag.BoolVar(&s.skipsVerification, "skip-verification", false, "do not time Transload's own verification after a takeover; every node is still compared with the source")
+	pflag.BoolVar(&s.skipsVerification, "skip-verification", false, "do not time Transload's own verification after a takeover")
+	pflag.BoolVar(&s.skipsNodeComparison, "skip-node-comparison", false, "do not compare every node with the source through SQL after a takeover")
+	pflag.BoolVar(&s.skipsLeaderKill, "skip-leader-kill", false, "do not kill the leader during a takeover")
 	pflag.IntVar(&s.tableCount, "tables", 8, "sysbench tables")
 	pflag.IntVar(&s.tableRows, "table-rows", 250_000, "rows of each sysbench table and of the table that the queries read")
 	pflag.IntVar(&s.backlog, "backlog", 100_000, "transactions to catch up on")

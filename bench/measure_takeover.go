@@ -8,9 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/cli/localcluster"
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/workload"
 )
@@ -18,8 +21,9 @@ import (
 // sourceUtilization is the application's offered rate as a share of the source's capacity.
 const sourceUtilization = 0.6
 
-// measureTakeover times from the start of the export until every node is less than a second behind a busy source, and then
-// the verification. A local Transload's leader is killed halfway through the load; the peer gets no fault.
+// measureTakeover times from the start of the export until a cutover may begin: every table is compared, and every node is less
+// than a second behind a busy source. It then times a full verification. A local Transload's leader is killed halfway through
+// the load. The peer gets no fault and compares nothing.
 func measureTakeover(ctx context.Context, b *benchmark) error {
 	defer b.removeTemplate()
 	rate := b.takeoverRate
@@ -46,14 +50,14 @@ func measureTakeover(ctx context.Context, b *benchmark) error {
 		}
 		defer stopReport()
 		traffic := b.startTraffic(ctx, o, workload.Options{Rate: rate})
-		err = b.timeTakeoverSteps(ctx, name, t, o)
+		err = (&takeoverRun{benchmark: b, name: name, target: t, origin: o}).timeSteps(ctx)
 		traffic.Stop()
 		stopReport()
 		if errors.Is(err, errTakeoverTimeout) {
 			b.addSchemaResult(metric{"takeover, unfinished after", "s", false}, name, b.takeoverTimeout.Seconds())
 			return nil
 		}
-		if err != nil {
+		if err != nil || b.skipsNodeComparison {
 			return err
 		}
 		// The next run's source is copied during the comparison, which is not timed.
@@ -68,58 +72,142 @@ func measureTakeover(ctx context.Context, b *benchmark) error {
 
 var errTakeoverTimeout = errors.New("--takeover-timeout expired")
 
-func (b *benchmark) timeTakeoverSteps(ctx context.Context, name string, t target, o *origin) error {
-	timeStep := func(step string, action func() error) (seconds float64, err error) {
-		start := time.Now()
-		cpuSeconds, err := o.measureCPU(ctx, action)
-		if err != nil {
-			return 0, err
-		}
-		seconds = time.Since(start).Seconds()
-		records := o.ledger.History().Filter(func(record workload.Record) bool { return record.End.After(start) })
-		b.addSchemaResult(metric{step + ", application's rate", "tx/s", true}, name, float64(records.Count(workload.Acknowledged))/seconds)
-		b.addSchemaResult(metric{step + ", application's p99", "ms", false}, name, records.ComputeLatency(0.99).Seconds()*1000)
-		b.addSchemaResult(metric{step + ", busy cores of the source", "", false}, name, cpuSeconds/seconds)
-		return seconds, nil
-	}
-	if _, err := timeStep("before the takeover", func() error { return poll.Sleep(ctx, b.duration) }); err != nil {
+// takeoverRun is one takeover of origin by the system with that name.
+type takeoverRun struct {
+	*benchmark
+	name   string
+	target target
+	origin *origin
+	// baseline is the source's usage by the application alone.
+	baseline sourceUsage
+}
+
+func (r *takeoverRun) addCost(name, unit string, value float64) {
+	r.addSchemaResult(metric{name, unit, false}, r.name, value)
+}
+
+func (r *takeoverRun) addApplicationResults(step string, usage sourceUsage) {
+	r.addSchemaResult(metric{step + ", application's rate", "tx/s", true}, r.name, float64(usage.records.Count(workload.Acknowledged))/usage.seconds)
+	r.addCost(step+", application's p99", "ms", usage.records.ComputeLatency(0.99).Seconds()*1000)
+	r.addCost(step+", busy cores of the source", "", usage.cpuSeconds/usage.seconds)
+}
+
+// timeStep adds the duration of action, and what it costs the source above the baseline.
+func (r *takeoverRun) timeStep(ctx context.Context, step string, action func() error) error {
+	nodesBefore, err := readNodeUsage(r.target)
+	if err != nil {
 		return err
 	}
-	takeoverContext, cancel := context.WithTimeoutCause(ctx, b.takeoverTimeout, errTakeoverTimeout)
-	defer cancel()
-	seconds, err := timeStep("takeover", func() error { return runTakeover(takeoverContext, t, o) })
+	usage, err := r.origin.measureUsage(ctx, action)
 	if err != nil {
-		return errors.Join(err, context.Cause(takeoverContext))
+		return err
 	}
-	b.addSchemaResult(metric{"takeover", "s", false}, name, seconds)
-	b.addSchemaResult(metric{"takeover", "MB/s", true}, name, float64(o.sizeBytes)/1e6/seconds)
-	if b.skipsVerification || slices.Contains(peerNames, name) {
-		// The peer's comparison needs an idle source.
-		return nil
-	}
-	verifySeconds, err := timeStep("verify", func() error { return t.verifyAgainst(ctx, o.Endpoint, workload.Database) })
-	if err == nil {
-		b.addSchemaResult(metric{"verify under traffic", "s", false}, name, verifySeconds)
-		b.addSchemaResult(metric{"takeover and verify", "s", false}, name, seconds+verifySeconds)
+	gigabytes, baselineFactor := float64(r.origin.sizeBytes)/1e9, usage.seconds/r.baseline.seconds
+	r.addCost(step, "s", usage.seconds)
+	r.addSchemaResult(metric{step, "MB/s", true}, r.name, 1000*gigabytes/usage.seconds)
+	r.addApplicationResults(step, usage)
+	r.addSourceCost(step, r.name, r.origin, usage.cpuSeconds-baselineFactor*r.baseline.cpuSeconds)
+	r.addCost(step+", source's page reads", "for each GB", (usage.readPageCount-baselineFactor*r.baseline.readPageCount)/gigabytes)
+	r.addCost(step+", sent by the source", "MB/GB", (usage.sentBytes-baselineFactor*r.baseline.sentBytes)/1e6/gigabytes)
+	nodes, err := readNodeUsage(r.target)
+	if err == nil && nodes.cpuSeconds > 0 {
+		r.addCost(step+", CPU of all nodes", "s/GB", (nodes.cpuSeconds-nodesBefore.cpuSeconds)/gigabytes)
+		r.addCost(step+", disk writes of all nodes", "MB/GB", (nodes.writtenBytes-nodesBefore.writtenBytes)/1e6/gigabytes)
 	}
 	return err
 }
 
-func runTakeover(ctx context.Context, t target, o *origin) error {
-	if err := t.startTakeover(ctx, o.Endpoint, workload.Database); err != nil {
+func (r *takeoverRun) timeSteps(ctx context.Context) (err error) {
+	// The first half warms the source's buffer pool.
+	sleep := func() error { return poll.Sleep(ctx, r.duration/2) }
+	if err := sleep(); err != nil {
 		return err
 	}
-	if cluster, isTransload := t.(*transloadTarget); isTransload {
-		if err := cluster.crashLeaderInLoad(ctx, o.sizeBytes/2); err != nil {
+	if r.baseline, err = r.origin.measureUsage(ctx, sleep); err != nil {
+		return err
+	}
+	r.addApplicationResults("before the takeover", r.baseline)
+	takeoverContext, cancel := context.WithTimeoutCause(ctx, r.takeoverTimeout, errTakeoverTimeout)
+	defer cancel()
+	if err := r.timeStep(ctx, "takeover", func() error { return r.runTakeover(takeoverContext) }); err != nil {
+		return errors.Join(err, context.Cause(takeoverContext))
+	}
+	if err := r.addPeakMemory(r.schema+": takeover", r.name, r.target); err != nil {
+		return err
+	}
+	if r.skipsVerification || slices.Contains(peerNames, r.name) {
+		// The peer's comparison needs an idle source.
+		return nil
+	}
+	return r.timeStep(ctx, "verify", func() error { return r.target.verifyAgainst(ctx, r.origin.Endpoint, workload.Database) })
+}
+
+func (r *takeoverRun) runTakeover(ctx context.Context) error {
+	startTime := time.Now()
+	if err := r.target.startTakeover(ctx, r.origin.Endpoint, workload.Database); err != nil {
+		return err
+	}
+	if cluster, isLocal := r.target.(*transloadTarget); isLocal && !r.skipsLeaderKill {
+		if err := cluster.crashLeaderInLoad(ctx, r.origin.sizeBytes/2); err != nil {
 			return err
 		}
+		r.addCost("takeover, leader killed after", "s", time.Since(startTime).Seconds())
+	}
+	if cluster := findTransload(r.target); cluster != nil {
+		isLoaded := func(status migration.Status) bool { return status.Phase != migration.PhaseLoading }
+		if err := cluster.waitForMigration(ctx, isLoaded); err != nil {
+			return err
+		}
+		r.addCost("takeover, loaded after", "s", time.Since(startTime).Seconds())
+		if err := cluster.waitForMigration(ctx, func(status migration.Status) bool { return isLoaded(status) && len(status.UncheckedTables) == 0 }); err != nil {
+			return err
+		}
+		r.addCost("takeover, compared after", "s", time.Since(startTime).Seconds())
 	}
 	for {
 		sampleTime := time.Now()
-		if err := waitForOrigin(ctx, t, o.Endpoint); err != nil || time.Since(sampleTime) < time.Second {
+		if err := waitForOrigin(ctx, r.target, r.origin.Endpoint); err != nil || time.Since(sampleTime) < time.Second {
 			return err
 		}
 	}
+}
+
+// findTransload returns nil for a peer.
+func findTransload(t target) *transloadTarget {
+	if running, isRunning := t.(*runningTarget); isRunning {
+		t = running.target
+	}
+	cluster, _ := t.(*transloadTarget)
+	return cluster
+}
+
+// nodeUsage is a sum over node processes.
+type nodeUsage struct{ cpuSeconds, writtenBytes float64 }
+
+func (u *nodeUsage) addNode(node *localcluster.Process) error {
+	pid, err := node.FindPID()
+	if err != nil {
+		return err
+	}
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return err
+	}
+	stat, statError := process.Stat()
+	counters, err := process.IO()
+	u.cpuSeconds, u.writtenBytes = u.cpuSeconds+stat.CPUTime(), u.writtenBytes+float64(counters.WriteBytes)
+	return errors.Join(statError, err)
+}
+
+// readNodeUsage returns zero unless t is a local Transload cluster.
+func readNodeUsage(t target) (usage nodeUsage, err error) {
+	if cluster, isLocal := t.(*transloadTarget); isLocal {
+		usage = cluster.killedUsage
+		for _, node := range cluster.cluster.Nodes {
+			err = errors.Join(err, usage.addNode(node))
+		}
+	}
+	return usage, err
 }
 
 func (b *benchmark) startTraffic(ctx context.Context, o *origin, options workload.Options) *workload.Run {
@@ -148,6 +236,9 @@ func (b *benchmark) measureCapacity(ctx context.Context) (float64, error) {
 
 // startReport keeps one query scanning the table with the most rows, in statements that each last statementDuration.
 func (o *origin) startReport(ctx context.Context, statementDuration time.Duration) (stop func(), err error) {
+	if statementDuration == 0 {
+		return func() {}, nil
+	}
 	tables, err := o.listTables(ctx)
 	if err != nil {
 		return nil, err

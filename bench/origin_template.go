@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/transload/transload/internal/testenv/workload"
 )
+
+// dataToBufferPoolRatio keeps most of a takeover's data out of the source's cache.
+const dataToBufferPoolRatio = 8
 
 // templateOptions speed up a server that is shut down cleanly before its data is used.
 var templateOptions = []string{"--sync-binlog=0", "--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=OFF", "--innodb-flush-method=fsync"}
@@ -47,11 +50,20 @@ func (b *benchmark) copyTemplate(ctx context.Context) (err error) {
 	if err := b.createTemplateIfMissing(ctx); err != nil {
 		return err
 	}
-	if b.templateCopy, err = b.newDirectory(); err != nil {
+	if b.templateCopy, err = os.MkdirTemp(filepath.Dir(b.getTemplatePath()), "source-"); err != nil {
 		return err
 	}
-	defer syscall.Sync()
-	return os.CopyFS(b.templateCopy, os.DirFS(b.getTemplatePath()))
+	if err := os.CopyFS(b.templateCopy, os.DirFS(b.getTemplatePath())); err != nil {
+		return err
+	}
+	// Otherwise the source's direct reads would first have to write the copy.
+	return filepath.WalkDir(b.templateCopy, func(path string, _ fs.DirEntry, walkError error) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(walkError, file.Sync(), file.Close())
+	})
 }
 
 func (b *benchmark) removeTemplate() {
@@ -70,14 +82,15 @@ func (b *benchmark) copyOrigin(ctx context.Context) (*origin, error) {
 	if err := b.copyTemplate(ctx); err != nil {
 		return nil, err
 	}
-	o, err := b.launchOrigin(ctx, b.templateCopy)
+	o, err := b.launchOrigin(ctx, b.templateCopy, "--innodb-buffer-pool-chunk-size=8M", "--innodb-buffer-pool-load-at-startup=OFF",
+		fmt.Sprint("--innodb-buffer-pool-size=", max(b.sourceMegabytes*1e6/dataToBufferPoolRatio&^(8<<20-1), 24<<20)))
 	if err != nil {
 		return nil, err
 	}
-	b.templateCopy, o.sizeBytes = "", b.sourceMegabytes*1e6
-	o.dataset = newDataset(b.schema, b.seed, o.sizeBytes)
+	b.templateCopy = ""
+	o.dataset = newDataset(b.schema, b.seed, b.sourceMegabytes*1e6)
 	o.ledger = workload.NewLedger(o.dataset)
-	if err := o.reserveCores(ctx, b.sourceCoreCount); err != nil {
+	if err := b.prepareOrigin(ctx, o); err != nil {
 		o.close()
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
@@ -53,6 +54,39 @@ func (o *origin) measureCPU(ctx context.Context, action func() error) (float64, 
 	}
 	after, err := process.Stat()
 	return after.CPUTime() - before.CPUTime(), err
+}
+
+// sourceUsage is what the source did in an interval.
+type sourceUsage struct {
+	seconds, cpuSeconds, readPageCount, sentBytes float64
+	// records are the application's transactions that ended in it.
+	records workload.History
+}
+
+func (o *origin) measureUsage(ctx context.Context, action func() error) (usage sourceUsage, err error) {
+	pool := o.Open("")
+	defer pool.Close()
+	counters := map[string]*float64{"Innodb_pages_read": &usage.readPageCount, "Bytes_sent": &usage.sentBytes}
+	// The second call leaves each counter's increase.
+	subtractCounters := func() error {
+		return sqlclient.VisitRows(ctx, pool, "SHOW GLOBAL STATUS WHERE Variable_name IN ('Innodb_pages_read', 'Bytes_sent')", func(values []sql.RawBytes) error {
+			value, err := strconv.ParseFloat(string(values[1]), 64)
+			counter := counters[string(values[0])]
+			*counter = value - *counter
+			return err
+		})
+	}
+	if err := subtractCounters(); err != nil {
+		return usage, err
+	}
+	startTime := time.Now()
+	if usage.cpuSeconds, err = o.measureCPU(ctx, action); err != nil {
+		return usage, err
+	}
+	usage.seconds = time.Since(startTime).Seconds()
+	usage.records = o.ledger.History().Filter(func(record workload.Record) bool { return record.End.After(startTime) })
+	err = subtractCounters()
+	return usage, err
 }
 
 // reserveCores confines the source to the first coreCount cores, and this process and its later children to the others.
@@ -108,9 +142,11 @@ func (o *origin) scanTables(ctx context.Context) error {
 	}
 	pool := o.Open(workload.Database)
 	defer pool.Close()
+	pool.SetMaxIdleConns(8)
 	var sizeBytes atomic.Int64
 	o.selectCPUSeconds, err = o.measureCPU(ctx, func() error {
 		var group errgroup.Group
+		group.SetLimit(8)
 		for _, table := range tables {
 			group.Go(func() error {
 				return sqlclient.VisitRows(ctx, pool, "SELECT * FROM "+table, func(values []sql.RawBytes) error {

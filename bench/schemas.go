@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 
 	"github.com/transload/transload/internal/testenv/workload"
@@ -11,7 +12,7 @@ import (
 // tableShape is a generated table with the columns id and version, and the transaction that an application runs on it.
 type tableShape struct {
 	name, columns string
-	// indexes are added after the rows, which is faster.
+	// indexes are added after the rows, which is faster. That does not rebuild the table.
 	indexes string
 	// values are the columns after id and version, as expressions of the id n and of h, a seeded hash of n in 32 hex digits.
 	values string
@@ -21,6 +22,8 @@ type tableShape struct {
 	rowBytes int64
 	// rangeLength, if not 0, makes the transaction an update of that many consecutive rows at a uniformly random position.
 	rangeLength int64
+	// keyCondition selects a row by the expressions of h in its primary key. It is empty if rows are selected by id.
+	keyCondition string
 }
 
 var (
@@ -62,6 +65,16 @@ var (
 		rowBytes:    3750,
 		rangeLength: 50,
 	}
+	// fragmentedShape has a composite case-insensitive key, and is inserted in random key order. A few tenants have most rows.
+	fragmentedShape = tableShape{
+		name:         "articles",
+		columns:      "tenant VARCHAR(32) NOT NULL, slug VARCHAR(64) NOT NULL, view_count INT NOT NULL, content TEXT NOT NULL, PRIMARY KEY (tenant, slug)",
+		indexes:      "ADD UNIQUE KEY by_id (id)",
+		values:       fragmentedKey + ", 0, HEX(AES_ENCRYPT(REPEAT(h, 20 + CRC32(h) % 60), h, h))",
+		assignments:  "view_count = view_count + 1",
+		rowBytes:     3250,
+		keyCondition: "(tenant, slug) = (" + fragmentedKey + ")",
+	}
 	// largeValueShape has values of 4 to 256 kB, and one of 32 MB in 5,000.
 	largeValueShape = tableShape{
 		name:    "attachments",
@@ -73,15 +86,26 @@ var (
 	}
 )
 
-const freightSchemaName = "freight"
+const (
+	freightSchemaName = "freight"
+	// manySchemaName has manyTableCount tables of every shape. The size of table i is proportional to 1/i.
+	manySchemaName = "many"
+	manyTableCount = 300
+
+	// fragmentedKey spells each tenant in two ways that the collation treats as equal.
+	fragmentedKey = "CONCAT(IF(CRC32(h) % 2, 'Tenant-', 'TENANT-'), FLOOR(POW(CRC32(LEFT(h, 8)) % 1000 / 100, 3))), TO_BASE64(UNHEX(h))"
+)
 
 var (
-	schemaNames = []string{freightSchemaName, "narrow", "json", "keyless", "wide", "large", "mixed"}
-	// shapesBySchema lists tables that share the schema's bytes equally.
+	schemaNames = []string{freightSchemaName, "narrow", "fragmented", manySchemaName, "json", "keyless", "wide", "large", "mixed"}
+	// shapesBySchema lists tables that share the schema's bytes equally, except for manySchemaName.
 	shapesBySchema = map[string][]tableShape{
 		"narrow": {narrowShape}, "json": {documentShape}, "keyless": {keylessShape}, "wide": {wideShape}, "large": {largeValueShape},
-		"mixed": {narrowShape, documentShape, keylessShape, largeValueShape},
+		"fragmented":   {fragmentedShape},
+		"mixed":        {narrowShape, documentShape, keylessShape, largeValueShape},
+		manySchemaName: {wideShape, narrowShape, fragmentedShape, documentShape, keylessShape, largeValueShape},
 	}
+	hashVariablePattern = regexp.MustCompile(`\bh\b`)
 )
 
 func formatDocumentExpression() string {
@@ -108,8 +132,13 @@ func (s tableShape) formatTransaction(seed uint64, random *rand.Rand, rowCount, 
 		firstID := 1 + random.Int64N(rowCount)
 		return []string{fmt.Sprintf("%s WHERE id BETWEEN %d AND %d", update, firstID, firstID+s.rangeLength-1)}
 	}
+	id := workload.DrawSkewedID(random, rowCount)
+	condition := fmt.Sprint("id = ", id)
+	if s.keyCondition != "" {
+		condition = hashVariablePattern.ReplaceAllString(s.keyCondition, fmt.Sprintf("MD5('%d:%d')", seed, id))
+	}
 	return []string{
-		fmt.Sprintf("%s WHERE id = %d", update, workload.DrawSkewedID(random, rowCount)),
+		update + " WHERE " + condition,
 		generatorSetup,
 		s.formatInsert(seed, fmt.Sprintf("SELECT %d AS n", newID)),
 	}

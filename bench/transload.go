@@ -31,6 +31,8 @@ type transloadTarget struct {
 	cluster     *localcluster.Cluster
 	reservation *ports.Reservation
 	directory   string
+	// killedUsage is that of the processes that crashLeaderInLoad has killed.
+	killedUsage nodeUsage
 }
 
 func (b *benchmark) startTransload(ctx context.Context, label, binaryPath string) (target, error) {
@@ -45,7 +47,10 @@ func (b *benchmark) startTransload(ctx context.Context, label, binaryPath string
 	launcher := localcluster.Launcher{Executable: binaryPath, Password: "benchmark-password"}
 	layout := localcluster.Layout{NodeCount: b.nodeCount, BasePort: reservation.First}
 	cluster := launcher.NewCluster(directory, layout, append(b.listMemoryArguments(), b.nodeArguments...)...)
-	t := &transloadTarget{cluster.Endpoints(), cluster.Admin(), label == unthrottledLabel, cluster, reservation, directory}
+	t := &transloadTarget{
+		endpoints: cluster.Endpoints(), admin: cluster.Admin(), isUnthrottled: label == unthrottledLabel,
+		cluster: cluster, reservation: reservation, directory: directory,
+	}
 	if err := t.cluster.Up(ctx); err != nil {
 		t.close()
 		return nil, err
@@ -120,23 +125,32 @@ func (t *transloadTarget) verifyAgainst(ctx context.Context, _ sqlclient.Endpoin
 	return err
 }
 
-// crashLeaderInLoad kills and restarts the leader once it has read copiedBytes, or has ended the load.
-func (t *transloadTarget) crashLeaderInLoad(ctx context.Context, copiedBytes int64) error {
+// waitForMigration returns once the migration's status satisfies isReached, or the migration has failed.
+func (t *transloadTarget) waitForMigration(ctx context.Context, isReached func(migration.Status) bool) error {
 	for {
 		status, err := t.admin.WaitForLeader(ctx)
 		if err != nil {
 			return err
 		}
-		progress := status.Migration
-		if progress.Failure != "" {
-			return errors.New(progress.Failure)
+		if status.Migration.Failure != "" {
+			return errors.New(status.Migration.Failure)
 		}
-		if progress.Phase != migration.PhaseLoading || (progress.Load != nil && max(progress.Load.CopiedBytes, progress.Load.ReadBytes) >= copiedBytes) {
-			break
+		if isReached(status.Migration) {
+			return nil
 		}
 		if err := poll.Sleep(ctx, 50*time.Millisecond); err != nil {
 			return err
 		}
+	}
+}
+
+// crashLeaderInLoad kills and restarts the leader once it has read copiedBytes, or has ended the load.
+func (t *transloadTarget) crashLeaderInLoad(ctx context.Context, copiedBytes int64) error {
+	err := t.waitForMigration(ctx, func(status migration.Status) bool {
+		return status.Phase != migration.PhaseLoading || (status.Load != nil && max(status.Load.CopiedBytes, status.Load.ReadBytes) >= copiedBytes)
+	})
+	if err != nil {
+		return err
 	}
 	return t.crashLeader(ctx)
 }
@@ -147,7 +161,7 @@ func (t *transloadTarget) crashLeader(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := leader.Kill(ctx); err != nil {
+	if err := errors.Join(t.killedUsage.addNode(leader), leader.Kill(ctx)); err != nil {
 		return err
 	}
 	return leader.Start(ctx)
