@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/store/commit"
@@ -68,10 +69,10 @@ func newChunk(epoch *commit.Epoch, table *catalog.Table, isSorted bool) *chunk {
 
 // getFillRatio returns 1 or more for a full chunk.
 func (c *chunk) getFillRatio() float64 {
-	return max(float64(c.byteCount)/maximumChunkBytes, float64(c.runBytes)/maximumChunkRunBytes)
+	return max(float64(c.byteCount)/float64(scale.Divide(maximumChunkBytes)), float64(c.runBytes)/float64(scale.Divide(maximumChunkRunBytes)))
 }
 
-func (c *chunk) isInline() bool { return c.inlineBytes <= maximumInlineBytes }
+func (c *chunk) isInline() bool { return c.inlineBytes <= scale.Divide(maximumInlineBytes) }
 
 // disableInlining must precede the first row.
 func (c *chunk) disableInlining() { c.inlineBytes = maximumInlineBytes + 1 }

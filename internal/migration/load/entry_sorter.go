@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync"
 
+	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -40,7 +41,7 @@ func newEntrySorter() entrySorter {
 }
 
 func (s *entrySorter) addEntry(key, value []byte) error {
-	if s.unsortedBytes >= maximumUnsortedBytes {
+	if s.unsortedBytes >= scale.Divide(maximumUnsortedBytes) {
 		s.sortEntries()
 	}
 	indexID, _ := rowcodec.DecodeIndexID(key)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
@@ -88,7 +89,7 @@ func planMerges(chunks []*chunk) (runs runsByIndex, ranges []indexRange) {
 		runs.addRuns(c.runs)
 	}
 	for _, indexID := range slices.Sorted(maps.Keys(runs)) {
-		bounds := storage.SplitRuns(runs[indexID], mergeRangeBytes)
+		bounds := storage.SplitRuns(runs[indexID], scale.Divide(mergeRangeBytes))
 		for i := range len(bounds) - 1 {
 			ranges = append(ranges, indexRange{indexID, bounds[i], bounds[i+1]})
 		}

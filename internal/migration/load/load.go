@@ -250,7 +250,7 @@ func (l *loader) openSnapshot(ctx context.Context, currentStage stage) (*source.
 	}
 	// The stream applies the source's binlog, not the replica's.
 	if !l.readsReplica() {
-		options.ReceiveBufferBytes = l.memory.commitBytes
+		options.ReceiveBufferBytes = getUnscaledQueueMemoryBytes() / 2
 	}
 	snapshot, err := source.OpenSnapshot(ctx, l.getSnapshotServer(), options)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
@@ -32,8 +33,12 @@ type queueMemory struct {
 	available   *semaphore.Weighted
 }
 
-// getQueueMemoryBytes returns half as much as reading may use.
 func getQueueMemoryBytes() int64 {
+	return min(getUnscaledQueueMemoryBytes(), scale.Divide[int64](2*maximumCommitBytes))
+}
+
+// getUnscaledQueueMemoryBytes returns half as much as reading may use.
+func getUnscaledQueueMemoryBytes() int64 {
 	const unitBytes = 1 << 20
 	return min(int64(scan.CountAffordableBuffers(2*unitBytes))*unitBytes, 2*maximumCommitBytes)
 }

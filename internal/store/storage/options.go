@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/scale"
 )
 
 const (
@@ -65,7 +66,7 @@ func newFormatOptions() *pebble.Options {
 }
 
 func getMemtableSize(memoryBudget int64) uint64 {
-	return uint64(min(max(memoryBudget/(2*memtableCount), 256<<10), 256<<20))
+	return uint64(min(max(memoryBudget/(2*memtableCount), 256<<10), scale.Divide[int64](256<<20)))
 }
 
 // GetFileCacheSize returns the number of files that a database keeps open at most.
@@ -99,9 +100,9 @@ func newPebbleOptions(o Options) *pebble.Options {
 
 	// A lookup reads a file's whole filter, so files stay small at every level.
 	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = min(int64(16<<20)<<level, targetTableSize)
+		options.TargetFileSizes[level] = scale.Divide(min(int64(16<<20)<<level, targetTableSize))
 	}
-	options.LBaseMaxBytes = 512 << 20
+	options.LBaseMaxBytes = scale.Divide[int64](512 << 20)
 	// Pebble compacts L0 at half this many sublevels. Merging eight at once instead of two rewrites
 	// the level below a quarter as often; see journal/storage-tuning.md.
 	options.L0CompactionThreshold = 16

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/scale"
 )
 
 var getFormatOptions = sync.OnceValue(func() *pebble.Options {
@@ -194,7 +195,7 @@ func (w *SplitWriter) Delete(key []byte) error {
 func (w *SplitWriter) selectFile(key []byte) error {
 	prefix := key[:min(len(key), indexPrefixLength)]
 	if w.current != nil && bytes.Equal(prefix, w.prefix) &&
-		(w.current.keyCount%16 != 0 || w.current.EstimateSize() < targetTableSize) {
+		(w.current.keyCount%16 != 0 || w.current.EstimateSize() < scale.Divide[int64](targetTableSize)) {
 		return nil
 	}
 	if _, err := w.Finish(); err != nil {

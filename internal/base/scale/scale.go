@@ -1,0 +1,23 @@
+// Package scale shrinks chunks, commit groups, memtables, sstables and levels in tests, so that a small database has the
+// numbers of files, sorted runs and levels of a large one. It does nothing unless the binary is built with the tag failpoints.
+package scale
+
+import (
+	"os"
+	"strconv"
+
+	"github.com/transload/transload/internal/base/failpoint"
+)
+
+// DivisorVariable is the environment variable with the divisor. All nodes of a cluster need the same value.
+const DivisorVariable = "TRANSLOAD_SCALE_DIVISOR"
+
+var divisor, _ = strconv.Atoi(os.Getenv(DivisorVariable))
+
+// Divide returns sizeBytes for the scale model.
+func Divide[Size int | int64](sizeBytes Size) Size {
+	if !failpoint.Enabled || divisor <= 1 {
+		return sizeBytes
+	}
+	return max(1, sizeBytes/Size(divisor))
+}
