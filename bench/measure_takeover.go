@@ -94,7 +94,7 @@ func (r *takeoverRun) addApplicationResults(step string, usage sourceUsage) {
 
 // timeStep adds the duration of action, and what it costs the source above the baseline.
 func (r *takeoverRun) timeStep(ctx context.Context, step string, action func() error) error {
-	nodesBefore, err := readNodeUsage(r.target)
+	nodesBefore, err := readClusterUsage(r.target)
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (r *takeoverRun) timeStep(ctx context.Context, step string, action func() e
 	r.addSourceCost(step, r.name, r.origin, usage.cpuSeconds-baselineFactor*r.baseline.cpuSeconds)
 	r.addCost(step+", source's page reads", "for each GB", (usage.readPageCount-baselineFactor*r.baseline.readPageCount)/gigabytes)
 	r.addCost(step+", sent by the source", "MB/GB", (usage.sentBytes-baselineFactor*r.baseline.sentBytes)/1e6/gigabytes)
-	nodes, err := readNodeUsage(r.target)
+	nodes, err := readClusterUsage(r.target)
 	if err == nil && nodes.cpuSeconds > 0 {
 		r.addCost(step+", CPU of all nodes", "s/GB", (nodes.cpuSeconds-nodesBefore.cpuSeconds)/gigabytes)
 		r.addCost(step+", disk writes of all nodes", "MB/GB", (nodes.writtenBytes-nodesBefore.writtenBytes)/1e6/gigabytes)
@@ -181,10 +181,10 @@ func findTransload(t target) *transloadTarget {
 	return cluster
 }
 
-// nodeUsage is a sum over node processes.
-type nodeUsage struct{ cpuSeconds, writtenBytes float64 }
+// clusterUsage is a sum over node processes.
+type clusterUsage struct{ cpuSeconds, writtenBytes float64 }
 
-func (u *nodeUsage) addNode(node *localcluster.Process) error {
+func (u *clusterUsage) addNode(node *localcluster.Process) error {
 	pid, err := node.FindPID()
 	if err != nil {
 		return err
@@ -199,8 +199,8 @@ func (u *nodeUsage) addNode(node *localcluster.Process) error {
 	return errors.Join(statError, err)
 }
 
-// readNodeUsage returns zero unless t is a local Transload cluster.
-func readNodeUsage(t target) (usage nodeUsage, err error) {
+// readClusterUsage returns zero unless t is a local Transload cluster.
+func readClusterUsage(t target) (usage clusterUsage, err error) {
 	if cluster, isLocal := t.(*transloadTarget); isLocal {
 		usage = cluster.killedUsage
 		for _, node := range cluster.cluster.Nodes {

@@ -32,7 +32,7 @@ type transloadTarget struct {
 	reservation *ports.Reservation
 	directory   string
 	// killedUsage is that of the processes that crashLeaderInLoad has killed.
-	killedUsage nodeUsage
+	killedUsage clusterUsage
 }
 
 func (b *benchmark) startTransload(ctx context.Context, label, binaryPath string) (target, error) {
