@@ -58,6 +58,8 @@ type connection struct {
 	loginCollation catalog.Collation
 	// isBeginDeferred is true while the client has an open transaction of which the leader does not know yet.
 	isBeginDeferred bool
+	// firstLockTerm is the applied term before the open READ ONLY transaction took its first lock.
+	firstLockTerm uint64
 	// isAtChainBoundary is true from a chained start of a transaction until its first statement.
 	isAtChainBoundary bool
 	// isAheadOfNode is true if the session has local reads, and may have read a state on the leader that this node lacks.

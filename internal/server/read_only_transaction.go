@@ -20,7 +20,13 @@ import (
 func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *statement) (result engine.Result, forwarded bool, err error) {
 	transaction := c.session.engine.GetReadOnlyTransaction()
 	for deadline := getLeaderDeadline(); ; {
+		if !transaction.HasLocks() && !c.hasRemoteTransaction() {
+			c.firstLockTerm = c.server.config.Pipeline.Machine().State().AppliedTerm
+		}
 		result, forwarded, err = c.executeInReadOnlyTransaction(ctx, parsed)
+		if err == nil && transaction.HasLocks() && c.hasRemoteTransaction() {
+			return result, forwarded, c.validateLockTerm(ctx)
+		}
 		if !errors.Is(err, errNoLeader) || c.encoder.Started || c.session.engine.GetReadOnlyTransaction() != transaction || time.Now().After(deadline) {
 			return result, forwarded, err
 		}
@@ -28,6 +34,17 @@ func (c *connection) routeInReadOnlyTransaction(ctx context.Context, parsed *sta
 			return result, forwarded, err
 		}
 	}
+}
+
+// validateLockTerm ends a transaction whose local and remote parts may have got their locks in different terms.
+// Each part notices a leader change only when it is used, and the other may meanwhile read newer rows.
+func (c *connection) validateLockTerm(ctx context.Context) error {
+	config := &c.server.config
+	if config.Cluster.ReadIndex(context.WithoutCancel(ctx)) == nil && config.Pipeline.Machine().State().AppliedTerm == c.firstLockTerm {
+		return nil
+	}
+	c.session.engine.Rollback()
+	return c.endRemoteTransaction(ctx, newRolledBackError())
 }
 
 // admitReadOnlyLocks reports whether this node leads. If so, and if parsed may take a lock, a planned leader change then waits for the transaction.
@@ -46,13 +63,14 @@ func (s *session) admitReadOnlyLocks(ctx context.Context, parsed *statement) (is
 // executeInReadOnlyTransaction makes one attempt.
 func (c *connection) executeInReadOnlyTransaction(ctx context.Context, parsed *statement) (result engine.Result, forwarded bool, err error) {
 	session := c.session.engine
-	if c.remote != nil && c.remote.isPinned && c.remote.link.ctx.Err() != nil {
-		session.Rollback()
-		result, err = c.recoverFromClosedLink(parsed, c.remote.remoteState, false)
-		return result, false, err
-	}
 	isLeader, err := c.session.admitReadOnlyLocks(ctx, parsed)
 	if err != nil {
+		return result, false, err
+	}
+	if c.remote != nil && c.remote.isPinned && c.isRemoteSessionLost() {
+		session.Rollback()
+		c.session.process.leaderActivity.end()
+		result, err = c.recoverFromClosedLink(parsed, c.remote.remoteState, false)
 		return result, false, err
 	}
 	needsForwarding := c.session.needsLeader(parsed) && !isLeader
@@ -68,8 +86,9 @@ func (c *connection) executeInReadOnlyTransaction(ctx context.Context, parsed *s
 	}
 	transaction := session.GetReadOnlyTransaction()
 	if !needsForwarding || transaction.IsBoundToNode() && !commits {
+		hadLocks := transaction.HasLocks()
 		result, err = c.session.execute(ctx, parsed, &c.encoder)
-		if needsForwarding && errors.Is(err, txn.ErrLeaderChanged) { // A procedure has started a transaction here, and then needed the leader.
+		if needsForwarding && !hadLocks && errors.Is(err, txn.ErrLeaderChanged) { // A procedure has started a transaction here, and then needed the leader.
 			err = engine.ErrProcedureNeedsLeader
 		}
 		if session.GetReadOnlyTransaction() != transaction {
@@ -88,6 +107,12 @@ func (c *connection) executeInReadOnlyTransaction(ctx context.Context, parsed *s
 		session.Rollback()
 	}
 	return result, true, err
+}
+
+// isRemoteSessionLost is true as soon as another leader is known, which is before the link closes.
+func (c *connection) isRemoteSessionLost() bool {
+	leader, isKnown := c.server.config.Cluster.Leader()
+	return isKnown && leader.ID != c.remote.leaderID || c.remote.link.ctx.Err() != nil
 }
 
 func (c *connection) hasRemoteTransaction() bool { return c.remote != nil && c.remote.inTransaction }

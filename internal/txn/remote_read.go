@@ -48,7 +48,10 @@ type RemoteRows struct {
 }
 
 // IsBoundToNode reports whether a READ ONLY transaction has a snapshot or locks that one on another node would lack.
-func (t *Transaction) IsBoundToNode() bool { return t.snapshot != nil || t.remoteLocks != nil }
+func (t *Transaction) IsBoundToNode() bool { return t.snapshot != nil || t.HasLocks() }
+
+// HasLocks reports whether the transaction has locked a table on this node, or has a LockDelegate. The locks may have been lost.
+func (t *Transaction) HasLocks() bool { return len(t.tables) > 0 || t.remoteLocks != nil }
 
 func (t *Transaction) isRemoteRead(options ReadOptions) bool {
 	if options.Lock != LockShared || !t.options.ReadOnly || t.options.Autocommit || t.options.LocalReads || t.options.RejectsSnapshotReads ||

@@ -61,6 +61,9 @@ func (t *Transaction) openScope() (err error) {
 			return err
 		}
 		t.publishedScope.Store(t.scope)
+		if t.remoteLocks != nil { // This node has become the leader, so they belong to an earlier term.
+			return t.loseRemoteLocks()
+		}
 	}
 	if !t.statement.hasCurrentRead {
 		t.statement.hasCurrentRead, t.statement.lastCommitted = true, t.scope.table.epoch.LastCommitted()
