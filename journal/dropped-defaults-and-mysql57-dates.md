@@ -27,3 +27,12 @@ Before the change, 186 of 960 comparisons differed from 5.7.20. They cover three
 - MySQL 8.0.21 gives error 1525 for an invalid date in a user variable, and has its own rules for `CASE` of a `TIME`. The cluster returns 8.4's rows in these 64 of the 960 cases.
 - Against 8.4, 52 of them differ, as before. Most are error 1525 on one side. Twelve give other rows: `CASE` of a `TIME` with a user variable or a fraction, and `>` with the program variables `'100000'` or `'2024-02-30'`.
 - A non-strict index build that truncates keys reports the copied rows in MySQL, and 0 here.
+
+## The same comparisons on MySQL 8.4
+
+Twelve of 960 comparisons gave other rows than MySQL 8.4. `times_beside_text.txt` records each cause.
+
+- `CASE` of a `TIME` compared text as text unless all of it was constant, and rounded a constant. MySQL always reads it as a `TIME(6)`. The binder now adds that cast.
+- A program variable with February 30 is a date only in a condition. Elsewhere it is the zero date.
+- `tm > v` for `'100000'` was no bug. Both servers compare text, and the two test databases had different collations.
+- A sibling: `<` and `>` rounded a parameter to the scale of a `TIME` column. They no longer do.

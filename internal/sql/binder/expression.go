@@ -133,6 +133,7 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 		return s.newCall(e.Name, operands...)
 	case "case of":
 		s.convertTemporalCase(operands)
+		s.convertTimeCase(operands)
 		return s.newCall(e.Name, operands...)
 	case "char as text":
 		call := s.newCall(e.Name, operands...)
@@ -171,6 +172,18 @@ func (s *scope) convertTemporalCase(operands []plan.Expression) {
 	}
 	for _, i := range temporalIndexes {
 		operands[i] = s.newCall("concat", operands[i])
+	}
+}
+
+// convertTimeCase casts the text that CASE compares with a TIME. MySQL keeps its fraction, and text that is no time matches nothing.
+func (s *scope) convertTimeCase(operands []plan.Expression) {
+	if slices.ContainsFunc(operands, expression.IsRow) || operands[0].Type().Kind != catalog.KindTime {
+		return
+	}
+	for i := 1; i < len(operands)-1; i += 2 {
+		if t := operands[i].Type(); t.Class() == sqlvalue.ClassString && t.Kind != sqlvalue.KindNull {
+			operands[i] = s.newCall("cast as time", operands[i], newInteger(6))
+		}
 	}
 }
 

@@ -91,10 +91,13 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	case !left.Type.IsColumn, kind == catalog.KindYear && (right.IsParameter || right.ReadsClock): // Neither is a two-digit year.
 	case kind == catalog.KindYear, kind == catalog.KindBigInt && general.Type.Class() == sqlvalue.ClassDouble,
 		kind.IsTemporal() && general.Type.Class() != left.Type.Class() && !right.Type.Kind.IsTemporal(),
-		kind == catalog.KindTime && right.Type.Kind == kind && right.IsComputed && !right.ReadsClock && right.Type.Scale > left.Type.Scale:
+		kind == catalog.KindTime && right.Type.Kind == kind && right.IsComputed && !right.ReadsClock && right.Type.Scale > left.Type.Scale && operation != "case of":
 		m.column = &catalog.Column{Type: catalog.Type{Kind: kind, Unsigned: left.Type.Unsigned && kind.IsInteger()}}
 		if kind.IsTemporal() {
 			m.column.Type.Scale = left.Type.Scale
+		}
+		if kind == catalog.KindTime && isText && right.IsParameter && settings.DerivesParameterTypes() && slices.Contains(orderOperators, operation) {
+			m.column.Type.Scale = 6 // MySQL does not round a parameter.
 		}
 		m.inColumnType, err = settings.NewComparison(operation, left.Type, left.Type)
 	}
@@ -110,7 +113,10 @@ func (a *Argument) isDecimalParameter() bool {
 	return a.IsParameter && a.Type.Class() == sqlvalue.ClassDecimal
 }
 
-var comparisonOperators = []string{"=", "<>", "<=>", "<", "<=", ">", ">="}
+var (
+	orderOperators      = []string{"<", "<=", ">", ">="}
+	comparisonOperators = append([]string{"=", "<>", "<=>"}, orderOperators...)
+)
 
 // comparesTimeAsBytes reports whether the operands are a TIME and NULLIF of a temporal value. MySQL orders their text as ASCII.
 func comparesTimeAsBytes(time, text Argument) bool {
@@ -300,6 +306,15 @@ func (c *Call) isInvalidTimeText(index int) bool {
 // prepareConstant fails, as MySQL does, if a constant string is compared with a date and is not one.
 func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 	v := m.convertDateVariable(&c.Context, c.get(index))
+	if m.hasDateVariable && !c.function.isCondition && !c.ComparesDatesAsText() && !v.IsNull() { // Only a condition accepts February 30.
+		isValid := false
+		c.Try(func(dryRun *sqlvalue.Context) {
+			_, isValid = dryRun.ToComparedDateTime(c.get(index), sqlvalue.DateTextLiteral)
+		})
+		if !isValid {
+			return Operand{&m.general, m.general.Convert(&c.Context, c.get(index))}
+		}
+	}
 	if m.isInTimeList && c.isInvalidTimeText(index) {
 		c.Reject("comparing a TIME column with several strings of which '%.32s' is no time", c.ToUTF8(v))
 	}
