@@ -52,5 +52,5 @@ In two, MySQL's trace had the outer block with a subquery from before its joins 
 Test: `TestStreamedViewsWithNestedCommaJoinsVerifyAsEqual`.
 
 **A further sibling.** A view that selects a derived table's expression with a name of over 64 characters was stored without qualifiers, because they change
-that name. It returned other rows after `ADD COLUMN`. The view replaces either name with `Name_exp_N`, so the change is now allowed, and the comparison ignores
-qualifiers within such names. `view_names.txt` has the case.
+that name. It returned other rows after `ADD COLUMN`. Commit e9753373 let the name change. That left 4 of 22 views wrong, which spell the name out or join on it.
+Such an expression and its references now get the name `Name_exp_N` first. `view_names.txt` has the cases.

@@ -86,10 +86,6 @@ func replaceExistsColumns(query, sqlMode string) string {
 	return lexer.ApplyEdits(query, edits)
 }
 
-const maxAliasLength = 64
-
-var qualifierPattern = regexp.MustCompile("`[^`]+`\\.")
-
 // listQueryTokens takes the result of source.Conn.ExpandQuery. It omits introducers, and the qualifiers that depend on the default database.
 func listQueryTokens(blocks []string, view *catalog.Object) (kept []textToken) {
 	var tokens []textToken
@@ -108,9 +104,6 @@ func listQueryTokens(blocks []string, view *catalog.Object) (kept []textToken) {
 		case next.is(".") && (strings.EqualFold(token.text, view.Database) || strings.EqualFold(token.text, view.DefaultDatabase)),
 			token.is("as") && next.kind == lexer.QuotedIdentifier && len(view.ColumnNames) > 0:
 			index++
-		// No alias can keep so long a name of an expression, so it has the qualifiers that the cluster adds.
-		case token.kind == lexer.QuotedIdentifier && expressionAliasPattern.MatchString(token.text) && len(token.text) > maxAliasLength:
-			kept = append(kept, textToken{token.kind, qualifierPattern.ReplaceAllString(token.text, "")})
 		case token.kind != lexer.Word || !strings.HasPrefix(token.text, "_"):
 			kept = append(kept, token)
 		}
@@ -201,7 +194,11 @@ var invariantKeywords = lexer.NewWordSet("between desc distinct like limit or")
 // areQueriesEqual takes results of listQueryTokens.
 func areQueriesEqual(onSource, inCluster []textToken) bool {
 	// MySQL generates such a name for a view's column only when it stores the view.
-	return slices.EqualFunc(onSource, inCluster, func(a, b textToken) bool { return a == b || strings.HasPrefix(a.text, "name_exp_") })
+	// The cluster also generates one for an expression whose text is not a valid alias.
+	isGenerated := func(token textToken) bool { return strings.HasPrefix(token.text, "name_exp_") }
+	return slices.EqualFunc(onSource, inCluster, func(a, b textToken) bool {
+		return a == b || isGenerated(a) || isGenerated(b) && a.kind == lexer.QuotedIdentifier && expressionAliasPattern.MatchString(a.text)
+	})
 }
 
 // haveSameJoins reports whether two queries are equal from their first FROM on.

@@ -78,6 +78,7 @@ func (b definitionBinder) listQueryFields(view *catalog.Object, query *ast.Query
 func (e evaluator) ExpandWildcards(ctx context.Context, schema *catalog.Catalog, view *catalog.Object) string {
 	binder := e.engine.newDefinitionBinder(ctx, schema)
 	body := binder.qualifyNames(view)
+	isQualified := body != view.Body
 	for _, wildcard := range slices.Backward(parser.ListWildcards(body, parser.ParseMode(view.SQLMode, schema.NameCase))) {
 		// A wildcard stays if its tables do not bind alone, as in a recursive or lateral reference.
 		fields, err := binder.listQueryFields(view, wildcard.Query)
@@ -94,6 +95,9 @@ func (e evaluator) ExpandWildcards(ctx context.Context, schema *catalog.Catalog,
 		if _, err := binder.listFields(view, expanded); err == nil {
 			body = expanded
 		}
+	}
+	if !isQualified {
+		return binder.shortenAndQualifyNames(view, body)
 	}
 	return body
 }

@@ -61,14 +61,33 @@ func (b definitionBinder) qualifyNames(view *catalog.Object) string {
 	}
 	body := parser.RestoreItemNames(view.Body, lexer.ApplyEdits(view.Body, edits), mode)
 	qualified, _, err := b.resolveNames(view, body, mode)
-	// A view generates the name of an expression with a repeated or long text. A derived table's column may only exchange one long name for another.
-	isLong := func(field *wire.Field) bool { return utf8.RuneCountInString(field.Name) > maxNameLength }
+	// A view generates the name of an expression with a repeated or long text. The name of a derived table's column must not change.
 	hasSameName := func(a, b *wire.Field) bool {
-		return a.Name == b.Name || a.Table == "" && (strings.HasPrefix(b.Name, "Name_exp_") || isLong(a)) || isLong(a) && isLong(b)
+		return a.Name == b.Name || a.Table == "" && (strings.HasPrefix(b.Name, "Name_exp_") || utf8.RuneCountInString(a.Name) > maxNameLength)
 	}
 	if err != nil || (qualified.DeferredError == nil) != (original.DeferredError == nil) ||
 		!slices.EqualFunc(b.session.newResultColumns(original.Columns).fields, b.session.newResultColumns(qualified.Columns).fields, hasSameName) {
 		return view.Body
+	}
+	return body
+}
+
+// shortenAndQualifyNames is qualifyNames for a body without wildcards, in which the text of an expression may be too long to become its alias.
+func (b definitionBinder) shortenAndQualifyNames(view *catalog.Object, body string) string {
+	mode := parser.ParseMode(view.SQLMode, b.session.GetNameCase())
+	bound, _, err := b.resolveNames(view, body, mode)
+	if err != nil {
+		return body
+	}
+	var resultNames []string
+	for _, column := range bound.Columns {
+		resultNames = append(resultNames, column.Name)
+	}
+	shortened := *view
+	if shortened.Body = parser.ShortenItemNames(body, resultNames, mode); shortened.Body != body {
+		if qualified := b.qualifyNames(&shortened); qualified != shortened.Body {
+			return qualified
+		}
 	}
 	return body
 }

@@ -1,7 +1,11 @@
 package parser
 
 import (
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
@@ -35,6 +39,46 @@ func RestoreItemNames(original, rewritten string, mode Mode) string {
 		}
 	}
 	return lexer.ApplyEdits(rewritten, aliases)
+}
+
+// ShortenItemNames returns the query of a view with a generated name for each expression whose text is referred to, but is not
+// a valid alias. That text can then change. resultNames are the names of the query's columns, which keep their names in the view.
+func ShortenItemNames(query string, resultNames []string, mode Mode) string {
+	references := map[string][]lexer.Token{}
+	for tokens := lexer.NewCursor(query, mode.Mode); tokens.Token.Kind != lexer.End; tokens.Advance() {
+		if name := strings.ToLower(tokens.Token.Unquote(mode.Mode)); tokens.Token.Kind == lexer.QuotedIdentifier && !isValidAlias(name) {
+			references[name] = append(references[name], tokens.Token)
+		}
+	}
+	names, edits := slices.Clone(resultNames), map[lexer.Edit]bool{}
+	generateName := func(index int) string { return catalog.QuoteIdentifier("Name_exp_" + strconv.Itoa(index+1)) }
+	for _, items := range listSelectItems(query, mode) {
+		isEarlierName := map[string]bool{}
+		for itemIndex, item := range items {
+			name := strings.ToLower(item.Name)
+			if item.HasAlias || references[name] == nil {
+				continue
+			}
+			if _, isColumn := item.Value.(*ast.ColumnName); !isColumn {
+				names = append(names, name)
+				generated := generateName(slices.IndexFunc(names, func(other string) bool { return strings.EqualFold(other, name) }))
+				edits[lexer.NewInsertion(item.End, " AS "+generated)] = true
+				for _, reference := range references[name] {
+					edits[lexer.Edit{Start: reference.Offset, End: reference.EndOffset(), Text: generated}] = true
+				}
+			} else if isEarlierName[name] {
+				edits[lexer.NewInsertion(item.End, " AS "+generateName(itemIndex))] = true
+			}
+			isEarlierName[name] = true
+		}
+	}
+	return lexer.ApplyEdits(query, slices.Collect(maps.Keys(edits)))
+}
+
+// isValidAlias reports whether MySQL accepts name as an alias in a view.
+func isValidAlias(name string) bool {
+	const maxNameLength = 64
+	return name != "" && utf8.RuneCountInString(name) <= maxNameLength && !strings.HasSuffix(name, " ")
 }
 
 // listSelectItems returns the items of each SELECT in text, in the order of the text. An invalid list is empty.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
@@ -123,10 +122,9 @@ func (r *rewriter) applyEdits(text string, tree ast.Node) string {
 
 // appendAlias appends the edit that makes the derived name of item its alias, unless a view would replace that name as invalid.
 func appendAlias(edits []lexer.Edit, item ast.SelectItem, earlierItems []ast.SelectItem) []lexer.Edit {
-	const maxNameLength = 64
 	_, isColumn := item.Value.(*ast.ColumnName)
 	name := getViewColumnName(item.Name, earlierItems)
-	if item.HasAlias || isColumn || item.Name == "" || utf8.RuneCountInString(name) > maxNameLength || strings.HasSuffix(name, " ") {
+	if item.HasAlias || isColumn || item.Name == "" || !isValidAlias(name) {
 		return edits
 	}
 	return append(edits, lexer.NewInsertion(item.End, " AS "+catalog.QuoteIdentifier(name)))
