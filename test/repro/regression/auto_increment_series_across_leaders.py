@@ -15,7 +15,7 @@ import pymysql
 from harness import Cluster, expect, query, run_scenario, wait_until
 
 
-def insert_rows(cluster: Cluster, seed: int, committed_ids: list[int], stop_event: threading.Event) -> None:
+def insert_rows(cluster: Cluster, seed: int, issued_ids: list[int], committed_ids: list[int], stop_event: threading.Event) -> None:
     generator = random.Random(seed)
     while not stop_event.is_set():
         try:
@@ -25,6 +25,7 @@ def insert_rows(cluster: Cluster, seed: int, committed_ids: list[int], stop_even
                     query(connection, f"SET auto_increment_increment = {increment}, auto_increment_offset = {generator.randint(1, increment)}",
                           "BEGIN", "INSERT d.t VALUES " + ", ".join(["()"] * row_count))
                     row_ids = [connection.insert_id() + i * increment for i in range(row_count)]
+                    issued_ids.extend(row_ids)
                     query(connection, completion := generator.choice(["COMMIT", "ROLLBACK"]))
                     if completion == "COMMIT":
                         committed_ids.extend(row_ids)
@@ -39,11 +40,14 @@ def wait_for_ids(committed_ids: list[int]) -> None:
 
 
 def check_scenario() -> None:
-    cluster, committed_ids, stop_event = Cluster(3), [], threading.Event()
+    cluster, issued_ids, committed_ids, stop_event = Cluster(3), [], [], threading.Event()
     cluster.nodes[0].query("CREATE DATABASE d", "CREATE TABLE d.t (id BIGINT AUTO_INCREMENT PRIMARY KEY)")
     with ThreadPoolExecutor(6) as executor:
-        writers = [executor.submit(insert_rows, cluster, seed, committed_ids, stop_event) for seed in range(6)]
+        writers = [executor.submit(insert_rows, cluster, seed, issued_ids, committed_ids, stop_event) for seed in range(6)]
         try:
+            wait_for_ids(committed_ids)
+            first_leader_ids = issued_ids.copy()
+            expect(len(set(first_leader_ids)) == len(first_leader_ids), "one leader issued an ID twice")
             for _ in range(3):
                 wait_for_ids(committed_ids)
                 cluster.get_leader().kill()
