@@ -47,6 +47,9 @@ func printStatus(output io.Writer, status admin.Status) {
 	fmt.Fprintln(output)
 	printMembers(output, status.Nodes)
 	fmt.Fprintln(output)
+	for _, change := range status.SchemaChanges {
+		fmt.Fprintf(output, "Schema change of %s: %s\n", change.Table, change.State)
+	}
 	printMigrationStatus(output, status.Migration)
 	if status.Archive != nil {
 		fmt.Fprintln(output)

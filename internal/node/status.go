@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/node/admin"
+	"github.com/transload/transload/internal/sql/schemachange"
 )
 
 const (
@@ -49,6 +50,7 @@ func (n *node) GetStatus() admin.Status {
 	}
 	result := admin.Status{
 		Leader: leader.SQLAddress, Nodes: status.Members, Migration: migrationStatus, Archive: n.archive.Load().GetStatus(),
+		SchemaChanges: schemachange.ListProgress(n.machine.State()),
 		Reporter: admin.Reporter{
 			SQLAddress: n.Consensus.SQLAddress, Version: n.Version, ClusterID: status.ClusterID, Role: status.Role, Term: status.Term,
 			WaitingFor: status.WaitingFor, Snapshot: status.Snapshot, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,

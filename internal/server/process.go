@@ -207,6 +207,7 @@ func (s *session) listVisibleProcesses(ctx context.Context) (descriptions []syst
 		}
 	}
 	slices.SortFunc(descriptions, func(left, right systemtable.Process) int { return int(left.ConnectionID) - int(right.ConnectionID) })
+	s.server.setSchemaChangeStates(descriptions)
 	s.setLockWaitStates(ctx, descriptions)
 	return descriptions
 }

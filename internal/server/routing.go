@@ -19,6 +19,7 @@ import (
 //   - A statement is repeated on another leader only if it certainly had no effect and the client has seen nothing of it.
 //   - If the link closes during a statement that can commit, the outcome is unknown (1180). Any other work on a closed
 //     link is rolled back (1213), because the leader commits only when a statement tells it to.
+//   - DDL with a checkpoint is the exception: it continues on the next leader, as schema_change.go describes.
 
 const (
 	// leaderTimeout bounds the time in which a statement looks for a leader that accepts it.
@@ -76,12 +77,16 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result engin
 
 // routeToLeader is route for a statement that needs the leader, in a session that is not pinned.
 func (c *connection) routeToLeader(ctx context.Context, parsed *statement) (result engine.Result, forwarded bool, err error) {
+	var resumedTerm uint64
 	for deadline := getLeaderDeadline(); ; {
 		result, forwarded, err = c.executeOnLeader(ctx, parsed, deadline)
-		if !c.canRepeat(err) || time.Now().After(deadline) {
-			return result, forwarded, err
-		}
-		if err := poll.Sleep(ctx, leaderRetryDelay); err != nil {
+		if c.canRepeat(err) && time.Now().Before(deadline) {
+			if err := poll.Sleep(ctx, leaderRetryDelay); err != nil {
+				return result, forwarded, err
+			}
+		} else if term, canResume := c.waitForResumption(ctx, parsed, err, resumedTerm); canResume {
+			resumedTerm, deadline = term, getLeaderDeadline()
+		} else {
 			return result, forwarded, err
 		}
 	}

@@ -28,15 +28,12 @@ func (f *fixture) listTemporaryFiles() []os.DirEntry {
 
 func TestLargeTransactionIsOrderedLikeAnyOther(t *testing.T) {
 	f := newSpillingFixture(t)
-	var watchedKeys [][]byte
-	defer f.WaitForEpoch(t).WatchTable(f.table.ID, func(key []byte) { watchedKeys = append(watchedKeys, append([]byte{}, key...)) }).Close()
 	first, second := f.begin(repeatableRead), f.begin(repeatableRead)
 	require.NoError(t, first.add(10, 1))
 	require.NoError(t, first.insert(row{id: 70, code: 7}))
 	blocked := f.startBlocked(func() error { return second.add(10, 1) })
 	require.NoError(t, first.commit())
 	require.NoError(t, <-blocked)
-	require.Equal(t, [][]byte{f.getKey(10), f.getKey(70)}, watchedKeys)
 	require.NoError(t, second.commit())
 	require.Equal(t, []row{{10, 102, 1}, {20, 200, 2}, {70, 0, 7}}, f.listRows())
 

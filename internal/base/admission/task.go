@@ -38,6 +38,14 @@ func (s *Scheduler) WithTask(ctx context.Context) context.Context {
 	return context.WithValue(ctx, taskKey{}, &task{scheduler: s})
 }
 
+// WithSiblingTask returns the context for one more goroutine of a statement, which then needs a slot of its own.
+func WithSiblingTask(ctx context.Context) context.Context {
+	if t, hasTask := ctx.Value(taskKey{}).(*task); hasTask {
+		return t.scheduler.WithTask(ctx)
+	}
+	return ctx
+}
+
 // Yield returns ctx.Err(), and first waits for a slot if the statement's time slice has ended. A loop over rows calls it
 // at least once a millisecond, without holding a mutex that another session needs.
 func Yield(ctx context.Context) error {

@@ -349,6 +349,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 		return err
 	}
 	request := schemachange.Request{Session: session, SQL: statement.SQL, Evaluator: r.options.Evaluator}
+	request.IsResumable = plan.Work != nil && !r.isLoading(plan.Work.Old)
 	id, releaseLock := transaction.GTID, func() {}
 	var stopDropSearch func() *logentry.RecordWrite
 	request.Extend = func(transaction *logentry.Transaction, state *statemachine.State) error {

@@ -6,6 +6,7 @@ import (
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/node/archive"
+	"github.com/transload/transload/internal/sql/schemachange"
 )
 
 // Status is one node's view of the cluster. It is the output of `status --json`.
@@ -15,8 +16,9 @@ type Status struct {
 	Nodes     []consensus.MemberStatus `json:"nodes"`
 	Migration migration.Status         `json:"migration"`
 	// Archive is nil if it is disabled.
-	Archive  *archive.Status `json:"archive,omitempty"`
-	Reporter Reporter        `json:"reporter"`
+	Archive       *archive.Status         `json:"archive,omitempty"`
+	SchemaChanges []schemachange.Progress `json:"schema_changes,omitempty"`
+	Reporter      Reporter                `json:"reporter"`
 }
 
 // Reporter describes the node that produced a Status.

@@ -54,6 +54,19 @@ func classifyDDL(session ddl.Session, text string) (ddl.Classification, error) {
 	return classification, err
 }
 
+// FindDDLTarget returns the first table that statement changes, if it is DDL on tables.
+func (s *Session) FindDDLTarget(statement *Statement) (target ddl.Name, isFound bool) {
+	command, isDDL := s.resolveExecute(statement).command.(*ast.DDL)
+	if !isDDL {
+		return target, false
+	}
+	classification, err := ddl.Classify(ddl.Session{Database: s.database, SQLMode: s.settings.sqlMode, NameCase: s.GetNameCase()}, command.Text)
+	if err != nil || !classification.NamesTables() || len(classification.Targets) == 0 {
+		return target, false
+	}
+	return classification.Targets[0], true
+}
+
 func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.DDL) (Result, error) {
 	session := s.newDDLSession(ctx)
 	classification, err := classifyDDL(session, statement.Text)
@@ -143,7 +156,7 @@ func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.R
 	checkSourceSyntax := s.newSourceSyntaxCheck(ctx, epoch, classification.Object)
 	request := schemachange.Request{
 		Session: statement.Session, SQL: statement.SQL, InsertRows: statement.InsertRows, Evaluator: s.engine.NewEvaluator(), Locks: schemaLocks{s},
-		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records},
+		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records}, IsResumable: true, ConnectionID: s.options.ConnectionID,
 		Extend: func(transaction *logentry.Transaction, state *statemachine.State) error {
 			access, err := s.getAccess()
 			return cmp.Or(err, s.checkChangedObjects(classification, state.Catalog), AddRoutineGrants(transaction, state, s.account, access))

@@ -130,6 +130,9 @@ func (h *harness) readRows() map[string][]rowcodec.Row {
 	view := h.Machine.View()
 	defer view.Close()
 	require.Empty(h.t, view.Catalog.ReservedIDs)
+	for name := range view.ScanRecords("") {
+		require.NotRegexp(h.t, "^(schema_change|change_log)/", name)
+	}
 	stored := map[string]string{}
 	iterator, err := view.NewIterator(rowcodec.IndexPrefix(0), nil)
 	require.NoError(h.t, err)

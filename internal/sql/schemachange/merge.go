@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/transload/transload/internal/base/admission"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -55,8 +56,8 @@ func (s *entrySorter) add(e entry, uniquePrefix, oldKey []byte) error {
 	return s.Set(s.key, s.value)
 }
 
-// mergeIndex commits the entries of flushed sorters, merging key ranges in parallel.
-func (e *execution) mergeIndex(ctx context.Context, index *catalog.Index, inputs []*entrySorter, sorterBudget int) error {
+// mergeIndex writes the entries of flushed sorters, merging key ranges in parallel.
+func (r *round) mergeIndex(ctx context.Context, index *catalog.Index, inputs []*entrySorter) error {
 	var sorters []*storage.Sorter
 	var samples [][]byte
 	size := 0
@@ -64,7 +65,7 @@ func (e *execution) mergeIndex(ctx context.Context, index *catalog.Index, inputs
 		sorters, samples, size = append(sorters, input.Sorter), append(samples, input.samples...), size+input.size
 	}
 	slices.SortFunc(samples, bytes.Compare)
-	runCount := len(inputs) + 2*size/max(sorterBudget, 1)
+	runCount := len(inputs) + 2*size/max(r.sorterBudget, 1)
 	rangeCount := max(1, min(getWorkerCount(), size/minMergeSize, maxOpenRunCount/runCount))
 	bounds := make([][]byte, rangeCount+1)
 	for i := 1; i < rangeCount; i++ {
@@ -73,7 +74,9 @@ func (e *execution) mergeIndex(ctx context.Context, index *catalog.Index, inputs
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range rangeCount {
 		group.Go(func() error {
-			return e.ingest(ctx, func(output storage.Writer) error {
+			ctx := admission.WithSiblingTask(ctx)
+			return r.addFiles(ctx, func(output storage.Writer) error {
+				output = &yieldingWriter{Writer: output, ctx: ctx}
 				if index.Unique {
 					output = &uniqueWriter{Writer: output}
 				}
@@ -82,6 +85,21 @@ func (e *execution) mergeIndex(ctx context.Context, index *catalog.Index, inputs
 		})
 	}
 	return group.Wait()
+}
+
+// yieldingWriter lets the traffic of the node take precedence over a merge.
+type yieldingWriter struct {
+	storage.Writer
+	ctx        context.Context
+	entryCount int
+}
+
+// Set implements storage.Writer.
+func (w *yieldingWriter) Set(key, value []byte) error {
+	if w.entryCount++; w.entryCount%rowsPerLimitCheck == 0 && admission.Yield(w.ctx) != nil {
+		return context.Cause(w.ctx)
+	}
+	return w.Writer.Set(key, value)
 }
 
 // uniqueWriter receives the sorted entries of a unique index in the form of entrySorter.

@@ -9,7 +9,6 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/commit"
-	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -21,7 +20,7 @@ type numberingInput struct {
 }
 
 // readNumberingInput sets e.numbering. The caller excludes the writers of the table.
-func (e *execution) readNumberingInput(ctx context.Context, p plan, view *statemachine.View) (err error) {
+func (e *execution) readNumberingInput(ctx context.Context, p plan) (err error) {
 	if e.numbering = (numberingInput{}); !p.Work.NumbersRows {
 		return nil
 	}
@@ -32,6 +31,11 @@ func (e *execution) readNumberingInput(ctx context.Context, p plan, view *statem
 	if err != nil {
 		return err
 	}
+	view, err := e.openView(ctx, p.Work.Old)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
 	e.numbering.partitionRowCounts = map[int64]int64{}
 	return visitSpan(ctx, view, getIndexSpan(p.Work.Old.Primary), func(_, encoded []byte) (err error) {
 		if t.oldRow, err = rowcodec.DecodeRow(t.oldRow, p.Work.Old, encoded); err != nil {

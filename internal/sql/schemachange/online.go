@@ -3,232 +3,163 @@ package schemachange
 import (
 	"bytes"
 	"context"
-	"maps"
 	"math"
-	"slices"
-	"sync"
+	"time"
 
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// An online build fills the new indexes from a view while writers go on, and records the keys that
-// they change. Each catch-up round then moves the indexes from the previous view to a newer one, by
-// replacing the entries of those keys. Writers wait only for the last round and the commit.
+// During an online statement, writers add the key and before image of each changed row to the job's change log (see commit.DecodeChange).
+// The statement applies that log in batches, until one batch is enough. Writers wait only for the remaining batches and the commit.
 const (
-	// finalKeyCount is the count of changed keys that is small enough for the last round.
-	finalKeyCount = 500
-	// changedKeyOverhead is the memory of one recorded key besides its bytes.
-	changedKeyOverhead = 64
-	writeBatchSize     = 1 << 20
+	maxBatchChangeCount = 2048
+	maxBatchSize        = 4 << 20
+	// initialLockedBatchCount is the number of batches after which the statement releases its locks and tries again. It doubles each time,
+	// because every transaction that the lock waits for may be larger.
+	initialLockedBatchCount = 4
+	// The delay of writers for each changed row is zero, or within these bounds.
+	minWriterDelay = 4 * time.Microsecond
+	maxWriterDelay = 250 * time.Millisecond
 )
+
+// changeBatch receives entries of a change log, in any order, and compares them with one view that is not older than they are.
+type changeBatch interface {
+	// addChange must copy its arguments. before is nil for an insert.
+	addChange(key, before []byte) error
+	// getSize returns the bytes of listWrites.
+	getSize() int
+	listWrites() []logentry.Write
+}
+
+// changeLogReader applies the change log of a job.
+type changeLogReader struct {
+	*execution
+	plan     plan
+	newBatch func(context.Context, *statemachine.View) changeBatch
+	// unread is the part of the log that this execution has not applied.
+	unread logentry.Span
+	// lastPassTime is the start of the previous call of catchUp.
+	lastPassTime time.Time
+	writerDelay  time.Duration
+}
 
 // canRunOnline reports whether the entries of each row depend on that row alone.
 func canRunOnline(work *ddl.Work) bool {
 	return work != nil && !isSequential(work) && len(work.ForeignKeys) == 0
 }
 
-// changedKeys is the set of primary keys that writers have submitted.
-type changedKeys struct {
-	mutex         sync.Mutex
-	keys          map[string]struct{}
-	size, maxSize int
-}
-
-func (c *changedKeys) add(key []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if _, isKnown := c.keys[string(key)]; !isKnown && c.size <= c.maxSize {
-		c.keys[string(key)] = struct{}{}
-		c.size += len(key) + changedKeyOverhead
-	}
-}
-
-// list returns the keys, and whether none was lost to the size limit. With reset it empties the set.
-func (c *changedKeys) list(reset bool) (keys []string, isComplete bool) {
-	c.mutex.Lock()
-	set, isComplete := c.keys, c.size <= c.maxSize
-	if reset {
-		c.keys, c.size = map[string]struct{}{}, 0
-	} else {
-		set = maps.Clone(set)
-	}
-	c.mutex.Unlock()
-	return slices.Collect(maps.Keys(set)), isComplete
-}
-
-// onlineBuild is the state between catch-up rounds.
-type onlineBuild struct {
-	*execution
-	work        *ddl.Work
-	changes     changedKeys
-	watchers    []*commit.TableWatcher
-	transformer *transformer
-	// view is the state that the new indexes reflect.
-	view *statemachine.View
-}
-
 func (e *execution) runOnline(ctx context.Context, p plan) (*ddl.Result, error) {
-	b := &onlineBuild{execution: e, changes: changedKeys{keys: map[string]struct{}{}, maxSize: e.MemoryBudget}}
-	for _, table := range p.Work.ListOldTables() {
-		watcher := e.epoch.WatchTable(table.ID, b.changes.add)
-		defer watcher.Close()
-		b.watchers = append(b.watchers, watcher)
-	}
-	var err error
-	if b.view, err = e.openView(ctx, p.Work.ListOldTables()...); err != nil {
+	if isEmpty, err := e.hasNoRows(ctx, p.Work.Old); err != nil {
 		return nil, err
-	}
-	defer func() { b.view.Close() }()
-	// The tombstones of dropped partitions usually precede the first row, so the last is cheaper to find.
-	if last, _, err := readEdge(b.view, getIndexSpan(p.Work.Old.Primary), true); err != nil {
-		return nil, err
-	} else if last == nil {
+	} else if isEmpty {
 		// An empty table is changed in one transaction.
 		e.isOffline = true
 		return nil, errRestart
 	}
-	listCounters, err := e.build(ctx, p, b.view)
+	if err := e.startJob(ctx, p); err != nil {
+		return nil, err
+	}
+	defer e.epoch.SetWriterDelay(e.job.LogID, 0)
+	reader := &changeLogReader{execution: e, plan: p, lastPassTime: time.Now()}
+	reader.unread.Start, reader.unread.End = rowcodec.IndexBounds(e.job.LogID)
+	if p.Work.Removal != nil {
+		return e.removeOnline(ctx, p, reader)
+	}
+	b, err := e.newBuilder(ctx, p)
 	if err != nil {
 		return nil, err
 	}
-	b.work = p.Work
-	if b.transformer, err = e.newTransformer(ctx, p); err != nil {
+	reader.newBatch = b.newIndexChanges
+	err = b.buildIndexes(ctx, func() error {
+		_, err := reader.catchUp(ctx)
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	if err := e.waitForReaders(ctx, p); err != nil {
+	return reader.finishStatement(ctx, b.listCounters)
+}
+
+// finishStatement applies the rest of the log and commits the statement.
+func (r *changeLogReader) finishStatement(ctx context.Context, listCounters counterFunction) (*ddl.Result, error) {
+	if err := r.waitForReaders(ctx, r.plan); err != nil {
 		return nil, err
 	}
-	// More rounds help only while they shrink.
-	for previousCount := math.MaxInt; ; {
-		keyCount, err := b.catchUp(ctx)
-		if err != nil {
+	for lockedBatchCount := initialLockedBatchCount; ; {
+		if batchCount, err := r.catchUp(ctx); err != nil {
 			return nil, err
+		} else if batchCount > 1 {
+			continue
 		}
-		if keyCount <= finalKeyCount || keyCount > previousCount-previousCount/4 {
-			break
+		if result, isComplete, err := r.tryPublish(ctx, lockedBatchCount, listCounters); isComplete || err != nil {
+			return result, err
 		}
-		previousCount = keyCount
+		lockedBatchCount *= 2
 	}
-	release, err := e.lockTables(ctx, p)
+}
+
+// tryPublish excludes the writers, and commits the statement unless the log has more than maxBatchCount batches.
+func (r *changeLogReader) tryPublish(ctx context.Context, maxBatchCount int, listCounters counterFunction) (result *ddl.Result, isComplete bool, err error) {
+	release, err := r.lockTables(ctx, r.plan)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer release()
-	if _, err := b.catchUp(ctx); err != nil {
-		return nil, err
+	if _, err := r.applyBatches(ctx, r.unread.End, maxBatchCount); err != nil || !bytes.Equal(r.unread.Start, r.unread.End) {
+		return nil, false, err
 	}
-	return e.publish(ctx, p, listCounters)
+	result, err = r.publish(ctx, r.plan, listCounters)
+	return result, true, err
 }
 
-// catchUp moves the new indexes to a new view, and returns the count of keys that it visited.
-func (b *onlineBuild) catchUp(ctx context.Context) (keyCount int, err error) {
-	// The view has every change of earlier keys. It may have changes of later keys, so this round
-	// visits those too, and they stay recorded for the next.
-	earlier, isEarlierComplete := b.changes.list(true)
-	next, err := b.openView(ctx, b.work.ListOldTables()...)
+// catchUp applies and deletes the entries so far. It slows the writers while that takes over half of the time in which they wrote them,
+// so the passes shrink at any write rate.
+func (r *changeLogReader) catchUp(ctx context.Context) (batchCount int, err error) {
+	startTime := time.Now()
+	applied := logentry.Span{Start: r.unread.Start, End: r.epoch.GetChangeLogBound(r.job.LogID)}
+	if batchCount, err = r.applyBatches(ctx, applied.End, math.MaxInt); err != nil || batchCount == 0 {
+		return 0, err
+	}
+	switch duration, writeDuration := time.Since(startTime), startTime.Sub(r.lastPassTime); {
+	case batchCount > 1 && duration > writeDuration/2:
+		r.writerDelay = min(max(2*r.writerDelay, minWriterDelay), maxWriterDelay)
+	case duration < writeDuration/4:
+		r.writerDelay = (r.writerDelay / 2).Truncate(minWriterDelay)
+	}
+	r.lastPassTime = startTime
+	r.epoch.SetWriterDelay(r.job.LogID, r.writerDelay)
+	_, err = r.epoch.Submit(ctx, &logentry.Transaction{DeleteSpans: []logentry.Span{applied}})
+	return batchCount, err
+}
+
+// applyBatches applies the unread entries below end, in at most maxBatchCount batches.
+func (r *changeLogReader) applyBatches(ctx context.Context, end []byte, maxBatchCount int) (batchCount int, err error) {
+	for ; err == nil && batchCount < maxBatchCount && bytes.Compare(r.unread.Start, end) < 0; batchCount++ {
+		err = r.applyBatch(ctx, end)
+	}
+	return batchCount, err
+}
+
+func (r *changeLogReader) applyBatch(ctx context.Context, end []byte) error {
+	view, err := r.openView(ctx, r.plan.Work.ListOldTables()...)
 	if err != nil {
-		return 0, err
-	}
-	previous := b.view
-	defer previous.Close()
-	b.view = next
-	for _, watcher := range b.watchers {
-		if err := watcher.WaitForKeys(); err != nil {
-			return 0, err
-		}
-	}
-	later, isLaterComplete := b.changes.list(false)
-	if !isEarlierComplete || !isLaterComplete {
-		b.isOffline = true
-		return 0, errRestart
-	}
-	keys := append(earlier, later...)
-	slices.Sort(keys)
-	keys = slices.Compact(keys)
-	if b.work.Removal != nil {
-		return len(keys), b.checkRemovedRows(keys, previous, next)
-	}
-	// All stale entries go first, so that a unique value that moved between rows is no duplicate.
-	if err := b.writeDifference(ctx, keys, previous, next, true); err != nil {
-		return 0, err
-	}
-	return len(keys), b.writeDifference(ctx, keys, next, previous, false)
-}
-
-// writeDifference deletes or sets the entries that the rows with keys have in view and not in other.
-func (b *onlineBuild) writeDifference(ctx context.Context, keys []string, view, other *statemachine.View, isDelete bool) error {
-	for len(keys) > 0 {
-		batch := writeBatch{isDelete: isDelete, uniquePrefixes: map[string]bool{}}
-		err := b.fillBatch(&batch, &keys, view, other)
-		if err == nil && len(batch.writes) > 0 {
-			err = commitInternal(ctx, b.epoch, &logentry.Transaction{Writes: batch.writes})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-type writeBatch struct {
-	isDelete       bool
-	writes         []logentry.Write
-	size           int
-	uniquePrefixes map[string]bool
-}
-
-// fillBatch consumes keys until batch is full. Every earlier batch is applied.
-func (b *onlineBuild) fillBatch(batch *writeBatch, keys *[]string, view, other *statemachine.View) error {
-	latest := b.epoch.Machine().View()
-	defer latest.Close()
-	var unchanged []entry
-	collect := func(e entry) error {
-		unchanged = append(unchanged, entry{e.index, bytes.Clone(e.key), bytes.Clone(e.value)})
-		return nil
-	}
-	add := func(e entry) error {
-		if slices.ContainsFunc(unchanged, func(u entry) bool { return bytes.Equal(u.key, e.key) && bytes.Equal(u.value, e.value) }) {
-			return nil
-		}
-		write := logentry.Write{Key: bytes.Clone(e.key), Delete: batch.isDelete}
-		if !batch.isDelete {
-			write.Value = bytes.Clone(e.value)
-			prefix, err := b.transformer.getUniquePrefix(e)
-			isDuplicate := batch.uniquePrefixes[string(prefix)]
-			if prefix != nil && !isDuplicate {
-				batch.uniquePrefixes[string(prefix)] = true
-				isDuplicate, err = hasPrefix(latest, prefix)
-			}
-			if err != nil {
-				return err
-			}
-			if isDuplicate {
-				return b.transformer.newDuplicateError(e.index)
-			}
-		}
-		batch.writes, batch.size = append(batch.writes, write), batch.size+len(write.Key)+len(write.Value)
-		return nil
-	}
-	for ; len(*keys) > 0 && batch.size < writeBatchSize; *keys = (*keys)[1:] {
-		key := []byte((*keys)[0])
-		unchanged = unchanged[:0]
-		if err := b.visitRow(other, key, collect); err != nil {
-			return err
-		}
-		if err := b.visitRow(view, key, add); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (b *onlineBuild) visitRow(view *statemachine.View, key []byte, visit func(entry) error) error {
-	encoded, isFound, err := view.Get(nil, key)
-	if err != nil || !isFound {
 		return err
 	}
-	return b.transformer.visitEntries(key, encoded, visit)
+	defer view.Close()
+	batch, changeCount, nextKey := r.newBatch(ctx, view), 0, end
+	err = visitSpan(ctx, view, logentry.Span{Start: r.unread.Start, End: end}, func(key, value []byte) error {
+		if changeCount++; changeCount > maxBatchChangeCount || batch.getSize() >= min(maxBatchSize, r.MemoryBudget) {
+			nextKey = bytes.Clone(key)
+			return errLimitReached
+		}
+		return batch.addChange(commit.DecodeChange(key, value))
+	})
+	if r.unread.Start = nextKey; err != nil || batch.getSize() == 0 {
+		return err
+	}
+	return commitInternal(ctx, r.epoch, &logentry.Transaction{Writes: batch.listWrites()})
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -218,27 +217,54 @@ func (w *removalWorker) visitRowKeys(table *catalog.Table, primaryKey, encoded [
 	return err
 }
 
-// checkRemovedRows restarts the statement without writers if a leaving row with one of keys differs between the views.
-func (b *onlineBuild) checkRemovedRows(keys []string, previous, next *statemachine.View) error {
-	for _, table := range b.work.ListOldTables() {
-		prefix := string(rowcodec.IndexPrefix(table.Primary.ID))
-		for _, key := range keys {
-			if !strings.HasPrefix(key, prefix) {
-				continue
-			}
-			before, _, beforeErr := previous.Get(nil, []byte(key))
-			after, _, err := next.Get(nil, []byte(key))
-			if err = errors.Join(beforeErr, err); err != nil {
-				return err
-			}
-			for _, encoded := range [][]byte{before, after} {
-				if len(encoded) == 0 || bytes.Equal(before, after) {
-					continue
-				}
-				if b.isOffline, err = b.transformer.isLeaving(table, encoded); b.isOffline || err != nil {
-					return cmp.Or(err, errRestart)
-				}
-			}
+// removeOnline builds the files of a removal while writers continue, and commits them unless a leaving row has changed.
+func (e *execution) removeOnline(ctx context.Context, p plan, reader *changeLogReader) (*ddl.Result, error) {
+	original, err := e.openView(ctx, p.Work.ListOldTables()...)
+	if err != nil {
+		return nil, err
+	}
+	defer original.Close()
+	listCounters, err := e.buildRemoval(ctx, p, original)
+	if err != nil {
+		return nil, err
+	}
+	t, err := e.newTransformer(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	reader.newBatch = func(_ context.Context, current *statemachine.View) changeBatch {
+		return removalCheck{execution: e, transformer: t, original: original, current: current}
+	}
+	return reader.finishStatement(ctx, listCounters)
+}
+
+// removalCheck is a changeBatch that restarts the statement without writers if a leaving row differs between the views.
+type removalCheck struct {
+	*execution
+	transformer       *transformer
+	original, current *statemachine.View
+}
+
+func (removalCheck) getSize() int { return 0 }
+
+func (removalCheck) listWrites() []logentry.Write { return nil }
+
+func (c removalCheck) addChange(key, _ []byte) error {
+	table := c.transformer.work.Old
+	if indexID, _ := rowcodec.DecodeIndexID(key); indexID != table.Primary.ID {
+		table = c.transformer.work.Removal.Exchanged
+	}
+	before, _, beforeErr := c.original.Get(nil, key)
+	after, _, err := c.current.Get(nil, key)
+	if err = errors.Join(beforeErr, err); err != nil || bytes.Equal(before, after) {
+		return err
+	}
+	for _, encoded := range [][]byte{before, after} {
+		if len(encoded) == 0 {
+			continue
+		}
+		if c.isOffline, err = c.transformer.isLeaving(table, encoded); c.isOffline || err != nil {
+			return cmp.Or(err, errRestart)
 		}
 	}
 	return nil

@@ -34,6 +34,38 @@ func getIndexSpan(index *catalog.Index) logentry.Span {
 	return logentry.Span{Start: start, End: end}
 }
 
+func newScanSpan(span logentry.Span) scanSpan { return scanSpan{Start: span.Start, End: span.End} }
+
+func (s scanSpan) getBounds() logentry.Span { return logentry.Span{Start: s.Start, End: s.End} }
+
+// isUnscanned reports whether s has key, and no round has stored entries for it.
+func (s scanSpan) isUnscanned(key []byte) bool {
+	return bytes.Compare(key, s.End) < 0 && bytes.Compare(key, s.Start) >= 0 && bytes.Compare(key, s.IngestedEnd) >= 0
+}
+
+func (e *execution) estimateSize(spans ...scanSpan) (totalSize uint64, _ error) {
+	for _, span := range spans {
+		size, err := e.epoch.Machine().EstimateSize(span.Start, span.End)
+		if err != nil {
+			return 0, err
+		}
+		totalSize += size
+	}
+	return totalSize, nil
+}
+
+func (e *execution) hasNoRows(ctx context.Context, table *catalog.Table) (bool, error) {
+	view, err := e.openView(ctx, table)
+	if err != nil {
+		return false, err
+	}
+	defer view.Close()
+	// The tombstones of dropped partitions usually precede the first row, so the last is cheaper to find.
+	last, _, err := readEdge(view, getIndexSpan(table.Primary), true)
+	return last == nil, err
+}
+
+// visitSpan calls visit with each entry of span. errLimitReached from visit ends it without an error.
 func visitSpan(ctx context.Context, reader storage.Reader, span logentry.Span, visit func(key, value []byte) error) error {
 	iterator, err := reader.NewIterator(span.Start, span.End)
 	if err != nil {
@@ -48,7 +80,7 @@ func visitSpan(ctx context.Context, reader storage.Reader, span logentry.Span, v
 			err = context.Cause(ctx)
 		}
 	}
-	if closeErr := iterator.Close(); err == nil {
+	if closeErr := iterator.Close(); err == nil || errors.Is(err, errLimitReached) {
 		return closeErr
 	}
 	return err

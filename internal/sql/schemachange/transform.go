@@ -2,6 +2,7 @@ package schemachange
 
 import (
 	"context"
+	"encoding/binary"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -29,6 +30,8 @@ type transformer struct {
 	deleteCondition, partitionIndex compiledExpression
 	// keyLengthChecks is aligned with work.Conditions.
 	keyLengthChecks [][]compiledExpression
+	// keyMap, unless nil, gets one more entry for each row; see unique.go.
+	keyMap *catalog.Index
 
 	rowCount int64
 	// lastValues has the largest AUTO_INCREMENT value so far, by the result of findPartitionIndex.
@@ -125,7 +128,15 @@ func (t *transformer) visitEntries(key, encoded []byte, visit func(entry) error)
 			return err
 		}
 	}
-	return nil
+	if t.keyMap == nil {
+		return nil
+	}
+	// The entry has the layout of rowcodec.AppendIndexEntry.
+	oldParts := key[rowcodec.IndexPrefixSize:]
+	t.scratch = append(append(rowcodec.AppendIndexPrefix(t.scratch[:0], work.New, t.keyMap), t.primaryKey[rowcodec.IndexPrefixSize:]...), oldParts...)
+	keyLength := len(t.scratch)
+	t.scratch = binary.AppendUvarint(t.scratch, uint64(len(oldParts)))
+	return visit(entry{t.keyMap, t.scratch[:keyLength], t.scratch[keyLength:]})
 }
 
 // transformRow sets t.row from a row of table, which has the columns of Work.Old, and reports whether it lacks Work.DeleteCondition.

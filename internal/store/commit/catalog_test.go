@@ -7,10 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/commit/committest"
 	"github.com/transload/transload/internal/store/logentry"
-	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 func commitNumberedTables(t *testing.T, node *committest.Node, count uint32) *catalog.Table {
@@ -34,26 +32,4 @@ func TestLargeCatalogIsStoredIncrementally(t *testing.T) {
 	view.Close()
 	require.NoError(t, err)
 	require.True(t, isIncremental)
-}
-
-func TestTransactionsCommitWhileAWatcherReceivesTheKeysOfALargeOne(t *testing.T) {
-	node := committest.Start(t)
-	table, epoch := commitNumberedTables(t, node, 1), node.WaitForEpoch(t)
-	isWaitDone, keyCount := make(chan error, 1), 0
-	var waitForKeys func() error
-	watcher := epoch.WatchTable(table.ID, func([]byte) {
-		go func() { isWaitDone <- waitForKeys() }()
-		require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{}))
-		require.Empty(t, isWaitDone)
-		keyCount++
-	})
-	defer watcher.Close()
-	waitForKeys = watcher.WaitForKeys
-	visitRows := func(visit func([]logentry.RowChange) error) error {
-		return visit([]logentry.RowChange{{TableID: table.ID, Key: rowcodec.AppendRowIDKey(nil, table, 1), After: rowcodec.AppendRow(nil, table, nil)}})
-	}
-	_, err := epoch.SubmitLarge(t.Context(), commit.LargeTransaction{VisitRows: visitRows, Submit: epoch.Submit})
-	require.NoError(t, err)
-	require.NoError(t, <-isWaitDone)
-	require.Equal(t, 1, keyCount)
 }

@@ -49,10 +49,7 @@ func (e *Epoch) SubmitLarge(ctx context.Context, large LargeTransaction) (submit
 	files := largeFiles{schema: schema, tables: map[uint32]*catalog.Table{}}
 	t, err := e.replicateLargeTransaction(ctx, &files, large.VisitRows)
 	if err != nil {
-		if e.ctx.Err() != nil || errors.Is(err, ErrNotLeader) {
-			return nil, errEpochEnded
-		}
-		return nil, err
+		return nil, e.convertFileError(err)
 	}
 	defer e.DiscardFiles(t.Files...)
 	if t.Records, t.Binlog = large.Records, large.Binlog; large.CreatedTable != nil {
@@ -66,17 +63,66 @@ func (e *Epoch) SubmitLarge(ctx context.Context, large LargeTransaction) (submit
 		return nil, err
 	}
 	defer func() { go e.releaseSpaceAfter(submitted, files.byteCount) }()
-	for {
-		schema := e.State().Catalog
+	changes := changeLogFiles{changeWriter: changeWriter{epoch: e}, large: &files, visitRows: large.VisitRows, files: map[loggedIndex][]logentry.FileReference{}}
+	defer changes.discard()
+	for ownFiles := t.Files; ; {
+		state := e.State()
+		schema := state.Catalog
 		for id, table := range files.tables {
 			if current := schema.TableByID(id); current == nil || current.Version != table.Version {
 				return nil, fmt.Errorf("%w: table %s changed during the commit", statemachine.ErrConditionFailed, table.QualifiedName())
 			}
 		}
-		t.Conditions.CatalogVersion = &schema.Version
+		changeFiles, err := changes.replicateFiles(ctx, state)
+		if err != nil {
+			return nil, e.convertFileError(err)
+		}
+		t.Files, t.Conditions.CatalogVersion = slices.Concat(changeFiles, ownFiles), &schema.Version
 		if future, err := large.Submit(ctx, t); !errors.Is(err, catalog.ErrVersionMismatch) {
 			return future, err
 		}
+	}
+}
+
+func (e *Epoch) convertFileError(err error) error {
+	if e.ctx.Err() != nil || errors.Is(err, ErrNotLeader) {
+		return errEpochEnded
+	}
+	return err
+}
+
+// changeLogFiles holds the change log entries of one large transaction.
+type changeLogFiles struct {
+	changeWriter
+	large     *largeFiles
+	visitRows logentry.RowSource
+	files     map[loggedIndex][]logentry.FileReference
+}
+
+// replicateFiles returns the files for the change logs of state. It reuses those of earlier calls.
+func (c *changeLogFiles) replicateFiles(ctx context.Context, state *statemachine.State) (files []logentry.FileReference, err error) {
+	admit := func(context.Context) error { return c.epoch.CheckSpace(c.large.isGrowth, c.large.byteCount) }
+	tables := slices.Collect(maps.Values(c.large.tables))
+	for _, index := range listLoggedIndexes(state) {
+		if c.files[index] == nil && slices.ContainsFunc(tables, func(table *catalog.Table) bool { return table.Primary.ID == index.indexID }) {
+			c.files[index], err = c.epoch.writeFiles(ctx, admit, func(output storage.Writer) error {
+				return c.visitRows(func(rows []logentry.RowChange) error {
+					return errors.Join(context.Cause(ctx), c.writeRows(output, index, rows))
+				})
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+		files = append(files, c.files[index]...)
+	}
+	return files, c.waitForDelay(ctx)
+}
+
+func (c *changeLogFiles) discard() {
+	c.close()
+	for _, files := range c.files {
+		c.epoch.DiscardFiles(files...)
 	}
 }
 

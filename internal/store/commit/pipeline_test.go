@@ -307,8 +307,7 @@ func TestRowsGiveTheSameIndexEntriesAndCounterForEveryOrigin(t *testing.T) {
 			AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing, Databases: []string{"other"}},
 			Catalog:      &catalog.Change{PutDatabases: []*catalog.Database{{Name: "d"}}, PutTables: []*catalog.Table{table}},
 		})
-		model, watchedCount, changeCount, largestID := map[string]rowcodec.Row{}, 0, 0, 0
-		epoch.WatchTable(table.ID, func([]byte) { watchedCount++ })
+		model, largestID := map[string]rowcodec.Row{}, 0
 		for number, rowCount := range []int{1, 50, 5000, 3} {
 			transaction := &logentry.Transaction{Origin: origin}
 			if origin == logentry.OriginSource {
@@ -326,11 +325,9 @@ func TestRowsGiveTheSameIndexEntriesAndCounterForEveryOrigin(t *testing.T) {
 				}
 				transaction.Rows = append(transaction.Rows, change)
 			}
-			changeCount += rowCount
 			submit(t, epoch, transaction)
 		}
 		require.NoError(t, epoch.Barrier(t.Context()))
-		require.Equal(t, changeCount, watchedCount)
 
 		var expected []string
 		for key, row := range model {

@@ -56,7 +56,7 @@ const rowsPerWorker = 1024
 
 // resolveTransaction derives index entries, sorts and coalesces the changes, encodes them, and
 // advances the counters. Followers then only copy keys and values, in an order that memtables favor.
-func (e *Epoch) resolveTransaction(basis *statemachine.State, t *logentry.Transaction) (resolved resolvedTransaction, err error) {
+func (e *Epoch) resolveTransaction(basis *statemachine.State, t *logentry.Transaction, changeLogWrites []logentry.Write) (resolved resolvedTransaction, err error) {
 	if err := checkKeys(t); err != nil {
 		return resolved, err
 	}
@@ -93,6 +93,9 @@ func (e *Epoch) resolveTransaction(basis *statemachine.State, t *logentry.Transa
 		if len(t.Writes) == 0 {
 			loggedWrites = removeRowWrites(schema, t.Rows, writes)
 		}
+	}
+	if len(changeLogWrites) > 0 {
+		loggedWrites = mergeWrites(loggedWrites, changeLogWrites)
 	}
 	resolved.body = logentry.AppendBody(make([]byte, 0, logentry.EstimateBodySize(loggedRows, loggedWrites)), loggedRows, loggedWrites)
 	if t.Origin != logentry.OriginSource {

@@ -25,6 +25,8 @@ const (
 	FeatureHiddenDefaults Feature = 9
 	// FeatureOwnCollations: every member has latin1_german2_ci and the mysql500 collations.
 	FeatureOwnCollations Feature = 9
+	// FeatureResumableSchemaChanges: every leader continues the change log of an interrupted schema change, and keeps its reserved IDs.
+	FeatureResumableSchemaChanges Feature = 10
 	// FeatureArchive: every member keeps the binlog that the archive lacks, and ships it as the leader.
 	FeatureArchive Feature = 10
 )
