@@ -44,6 +44,7 @@ type settings struct {
 	sourceCoreCount                 int
 	tableCount, tableRows           int
 	backlog, takeoverRate           int
+	ddlRowCount                     int
 	threadCount                     int
 	duration, runTimeout            time.Duration
 	reportDuration, takeoverTimeout time.Duration
@@ -102,6 +103,7 @@ var measures = []measure{
 	{"large-values", setupOwn, largeValuesCase.measure},
 	{"many-tables", setupOwn, manyTablesCase.measure},
 	{"large-commit", setupOwn, largeCommitCase.measure},
+	{"online-ddl", setupOwn, measureOnlineDDL},
 	{"partitions", setupOwn, partitionsCase.measure},
 	{"template-kinds", setupOwn, templateWorkloads[1:].measure},
 }
@@ -136,6 +138,7 @@ func parseSettings() (settings, error) {
 	pflag.BoolVar(&s.skipsLeaderKill, "skip-leader-kill", false, "do not kill the leader during a takeover")
 	pflag.IntVar(&s.tableCount, "tables", 8, "sysbench tables")
 	pflag.IntVar(&s.tableRows, "table-rows", 250_000, "rows of each sysbench table and of the table that the queries read")
+	pflag.IntVar(&s.ddlRowCount, "ddl-rows", 50_000_000, "rows of the table that online-ddl changes")
 	pflag.IntVar(&s.backlog, "backlog", 100_000, "transactions to catch up on")
 	pflag.IntVar(&s.takeoverRate, "takeover-rate", 0, "transactions per second on the source during a takeover; the default is 60% of its capacity")
 	pflag.IntVar(&s.threadCount, "threads", 64, "client connections")
@@ -158,7 +161,7 @@ func parseSettings() (settings, error) {
 	if len(s.schemas) > 1 && slices.ContainsFunc(s.running, func(argument string) bool { return strings.HasPrefix(argument, runningSourceName+"=") }) {
 		return s, errors.New("with --running source, --schemas takes one name, because the source is empty only once")
 	}
-	if pflag.NArg() > 0 || min(s.roundCount, s.nodeCount, s.tableCount, s.tableRows, s.backlog, s.threadCount, s.sourceCoreCount, int(s.sourceMegabytes)) < 1 {
+	if pflag.NArg() > 0 || min(s.roundCount, s.nodeCount, s.tableCount, s.tableRows, s.ddlRowCount, s.backlog, s.threadCount, s.sourceCoreCount, int(s.sourceMegabytes)) < 1 {
 		return s, errors.New("expected only flags, with positive counts and sizes; see --help")
 	}
 	return s, nil
