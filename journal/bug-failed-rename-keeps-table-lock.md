@@ -1,7 +1,9 @@
 # RENAME under LOCK TABLES keeps or lacks a lock
 
-Open. Found by an independent model's test.
+Found by an independent model's test.
 
-A failed `RENAME` keeps the lock of its target (`runUnderTableLocks`). Since 991030d4, renaming a child that only a foreign key locks gets error 1100 (`checkDDLTableLocks`). That commit stays, because it also corrects stored values. No fix was attempted, for lack of time.
+A failed `RENAME` kept the lock of its target. `runUnderTableLocks` now releases the locks that it has added if the statement fails, also for `ALTER TABLE ... RENAME`. A target that the session had locked before stays locked.
 
-**Test.** `test/repro/open/progress/failed_rename_keeps_table_lock.py`.
+Since 991030d4, renaming a child that only a cascading foreign key locks got error 1100. `checkDDLTableLocks` now shares the implicit locks with the check of new foreign keys.
+
+**Test.** `test/repro/regression/failed_rename_keeps_table_lock.py`.

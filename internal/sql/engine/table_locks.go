@@ -229,7 +229,7 @@ func (s *Session) lockObjects(ctx *expression.Context, planned *queryPlan) (err 
 }
 
 // runUnderTableLocks calls change, which executes DDL, and keeps the locks of LOCK TABLES on the tables that it renames or drops.
-func (s *Session) runUnderTableLocks(ctx *expression.Context, classification *ddl.Classification, change func() error) error {
+func (s *Session) runUnderTableLocks(ctx *expression.Context, classification *ddl.Classification, change func() error) (err error) {
 	var locks []txn.TableLock
 	changesTables := classification.NamesTables() && (classification.Action != ddl.ActionCreate || classification.Object != ddl.ObjectTable)
 	for _, target := range classification.Targets {
@@ -253,15 +253,21 @@ func (s *Session) runUnderTableLocks(ctx *expression.Context, classification *dd
 		return change()
 	}
 	renames := classification.Action == ddl.ActionRename || classification.Action == ddl.ActionAlter && !classification.IsExchange
+	defer func(heldCount int) {
+		for err != nil && len(s.lockedTables) > heldCount {
+			s.locks.ReleaseTableLock(s.lockedTables[heldCount])
+			s.lockedTables = slices.Delete(s.lockedTables, heldCount, heldCount+1)
+		}
+	}(len(s.lockedTables))
 	for i := 1; renames && i < len(locks); i += 2 {
-		if slices.Contains(s.lockedTables, locks[i-1]) {
+		if slices.Contains(s.lockedTables, locks[i-1]) && !slices.Contains(s.lockedTables, locks[i]) {
 			if err := s.locks.AddTableLock(ctx, locks[i], s.settings.metadataLockTimeout); err != nil {
 				return err
 			}
 			s.lockedTables = append(s.lockedTables, locks[i])
 		}
 	}
-	err := change()
+	err = change()
 	for i := 0; i < len(locks) && err == nil && classification.Action == ddl.ActionDrop && classification.Object == ddl.ObjectTable; i++ {
 		s.locks.ReleaseTableLock(locks[i])
 		s.lockedTables = slices.DeleteFunc(s.lockedTables, func(held txn.TableLock) bool { return held.Database == locks[i].Database && held.Name == locks[i].Name })

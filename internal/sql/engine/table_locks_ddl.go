@@ -30,19 +30,27 @@ func (s *Session) checkDDLTableLocks(statement *ddl.Classification) error {
 	case statement.Object == ddl.ObjectTable && statement.Action == ddl.ActionCreate:
 		return s.requireTableLocks(targets, false)
 	case statement.Action == ddl.ActionRename:
-		return s.requireTableLocks(listRenameSources(targets), true)
+		// RENAME needs only the metadata lock, which LOCK TABLES also takes for the tables that a cascade changes.
+		_, isCascadeTarget := s.findForeignKeyLocks()
+		return s.requireTableLocks(slices.DeleteFunc(listRenameSources(targets), func(name ddl.Name) bool { return isCascadeTarget[name] }), true)
 	case statement.Action == ddl.ActionAlter && !statement.IsExchange:
 		return cmp.Or(s.requireTableLocks(targets[:1], true), s.requireParentLocks(statement.References))
 	}
 	return s.requireTableLocks(targets, true)
 }
 
-// requireParentLocks checks the parents of new foreign keys. MySQL 8 needs their locks, which LOCK TABLES also takes
-// for the tables that share a foreign key with a table that it locks for writing, or that a cascade from one changes.
+// requireParentLocks checks the parents of new foreign keys. MySQL 8 needs their locks.
 func (s *Session) requireParentLocks(parents []ddl.Name) error {
 	if ddl.IsMySQL57(s.values.MySQLVersion) {
 		return nil
 	}
+	isLocked, _ := s.findForeignKeyLocks()
+	return s.requireTableLocks(slices.DeleteFunc(slices.Clone(parents), func(parent ddl.Name) bool { return isLocked[parent] }), false)
+}
+
+// findForeignKeyLocks returns the tables that LOCK TABLES locks implicitly in MySQL 8: those that share a foreign key with a table
+// that it locks for writing, or with one that a cascade from such a table changes.
+func (s *Session) findForeignKeyLocks() (isLocked, isCascadeTarget map[ddl.Name]bool) {
 	schema := s.engine.config.Pipeline.Machine().State().Catalog
 	var written []*catalog.Table
 	for _, lock := range s.lockedTables {
@@ -50,22 +58,21 @@ func (s *Session) requireParentLocks(parents []ddl.Name) error {
 			written = append(written, table)
 		}
 	}
-	isLocked, isCascadeTarget := map[*catalog.Table]bool{}, map[*catalog.Table]bool{}
+	isLocked, isCascadeTarget = map[ddl.Name]bool{}, map[ddl.Name]bool{}
 	for i := 0; i < len(written); i++ {
 		for _, key := range written[i].ForeignKeys {
 			if parent := schema.Table(key.ReferencedDatabase, key.ReferencedTable); parent != nil {
-				isLocked[parent] = true
+				isLocked[ddl.Name{Database: parent.Database, Name: parent.Name}] = true
 			}
 		}
 		for _, reference := range schema.ReferencingForeignKeys(written[i]) {
-			if isLocked[reference.Child] = true; reference.ForeignKey.ChangesChild() && !isCascadeTarget[reference.Child] {
-				written, isCascadeTarget[reference.Child] = append(written, reference.Child), true
+			child := ddl.Name{Database: reference.Child.Database, Name: reference.Child.Name}
+			if isLocked[child] = true; reference.ForeignKey.ChangesChild() && !isCascadeTarget[child] {
+				written, isCascadeTarget[child] = append(written, reference.Child), true
 			}
 		}
 	}
-	return s.requireTableLocks(slices.DeleteFunc(slices.Clone(parents), func(parent ddl.Name) bool {
-		return isLocked[schema.Table(parent.Database, parent.Name)]
-	}), false)
+	return isLocked, isCascadeTarget
 }
 
 // listRenameSources returns the old names in pairs, except those that an earlier pair has introduced.

@@ -1,10 +1,5 @@
-"""A failed RENAME under LOCK TABLES keeps a write lock on its target, and DDL on an implicitly locked child is refused.
+"""A failed RENAME under LOCK TABLES keeps no lock on its target, and a child that a cascade locks implicitly can be renamed.
 
-Harm: progress (minor; UNLOCK TABLES ends it). Promise: SQL-1, TXN-1.
-Case 1: LOCK TABLES parent WRITE; RENAME TABLE parent TO other gets 1050, but the session now holds `other`, so other sessions' writes
-to it wait and get 1205. Not a regression. Cause: runUnderTableLocks adds the target's lock before the change and keeps it after a failure.
-Case 2, a REGRESSION of 991030d4: MySQL locks a cascading child with its parent and allows RENAME TABLE of that child; the cluster gives 1100.
-Cause: checkDDLTableLocks knows no locks that foreign keys imply.
 --control runs the same statements on MySQL.
 """
 
