@@ -163,3 +163,15 @@ func BenchmarkCreateIndex(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkChangePrimaryKeyType(b *testing.B) {
+	h := newHarness(b, "CREATE TABLE t (id int primary key, note char(36))")
+	h.insert("t", formatLines(100_000, func(id int) string { return fmt.Sprintf("%d|%x", id, generateBytes(id, 18)) })...)
+	for b.Loop() {
+		for _, columnType := range []string{"bigint", "int"} {
+			request := h.newRequest("ALTER TABLE t MODIFY id " + columnType)
+			request.Locks = nil
+			require.NoError(b, h.executeRequest(request))
+		}
+	}
+}
