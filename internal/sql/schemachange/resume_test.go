@@ -23,7 +23,7 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-var seedCount = flag.Int("seeds", 2, "seeds of TestStatementsMatchAModelUnderWritesAndLeaderChanges")
+var modelSeedCount = flag.Int("model-seeds", 2, "seeds of TestStatementsMatchAModelUnderWritesAndLeaderChanges")
 
 // smallMemoryBudget makes each round scan the least number of rows.
 const smallMemoryBudget = 1 << 9
@@ -156,7 +156,7 @@ var uniqueKeyCases = []struct {
 func TestStatementsMatchAModelUnderWritesAndLeaderChanges(t *testing.T) {
 	t.Parallel()
 	for _, c := range uniqueKeyCases {
-		for seed := range *seedCount {
+		for seed := range *modelSeedCount {
 			t.Run(fmt.Sprintf("%s/%d", c.clauses, seed), func(t *testing.T) {
 				t.Parallel()
 				m := newTableModel(t, c.definition, seed)
