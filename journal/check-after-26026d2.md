@@ -60,7 +60,8 @@ The test is `read_only_locks_span_leader_change.py`. The 50 transfers now give n
 | Views with long column names | 22 views against MySQL 8.4, before and after `ADD COLUMN`. The 21 valid ones also through the load, the stream and the reverse stream | Four stayed wrong after the first fix, and are [fixed](definitions-of-earlier-releases.md). |
 | Marking of definitions from MySQL 5.7 | A rolling upgrade of three nodes from 637b8e9, with writes under old and new leaders; with the reverse stream, and after `finish` | Upgraded nodes return the source's results once one of them has led. `CHECK TABLE` passes, as do `verify` and the rollback. |
 | `DROP DEFAULT`, and indexes on `REPLACE` | 175 sequences against MySQL 8.4 and 26026d2, strict and not | No regression. Four differ; see below. |
-| Root's first statement, the lookup of blockers, `WaitForIdentity`, lost warnings, trusted moves | Read only | Nothing found |
+| Warnings of moved sessions | 40 idle sessions across a cutover, and 40 across a rollback, against a direct connection | MySQL's result, or error 1152 for the 24 that read lost warnings |
+| Root's first statement, the lookup of blockers, `WaitForIdentity`, trusted moves | Read only | Nothing found |
 | The multiplexer | Read against the library's source; scripts with idle connections, large statements at a distance, and a rolling upgrade | Nothing found |
 
 ## Changed tests
