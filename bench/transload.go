@@ -16,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/base/ports"
 	"github.com/transload/transload/internal/cli/localcluster"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/node/admin"
 )
@@ -118,7 +119,7 @@ func (t *transloadTarget) checkFailure(ctx context.Context) error {
 }
 
 func (t *transloadTarget) verifyAgainst(ctx context.Context, _ sqlclient.Endpoint, _ string) error {
-	report, err := admin.VerifyMigration.Call(ctx, t.admin, migration.NewVerifyRequest())
+	report, err := admin.VerifyMigration.Call(ctx, t.admin, comparison.NewVerifyRequest())
 	if err == nil && !report.IsEqual {
 		return errors.New(strings.Join(report.ListDifferences(), "\n"))
 	}

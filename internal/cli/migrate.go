@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/cli/progress"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/node/admin"
 )
@@ -207,7 +208,7 @@ func newRecopyCommand() *cobra.Command {
 }
 
 func newVerifyCommand() *cobra.Command {
-	command, request := &cobra.Command{Use: "verify", Short: "Compare every row with the source, while both keep running"}, migration.NewVerifyRequest()
+	command, request := &cobra.Command{Use: "verify", Short: "Compare every row with the source, while both keep running"}, comparison.NewVerifyRequest()
 	command.Flags().BoolVar(&request.FromSource, "from-source", false, "read the source even if the migration has --load-from")
 	return newRemoteCommand(command,
 		func(ctx context.Context, session *remote) error {

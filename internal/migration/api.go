@@ -5,6 +5,7 @@ package migration
 import (
 	"time"
 
+	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/rehearsal"
 	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/state"
@@ -145,7 +146,7 @@ type Status struct {
 	AttemptNumber uint64 `json:"attempt_number,omitempty"`
 	// SourceOnlyGTIDSet has the transactions that the old source committed after the cutover. The cluster lacks them.
 	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
-	CheckStatus
+	comparison.CheckStatus
 	InvalidTables []InvalidTable `json:"invalid_tables,omitempty"`
 	// IsRecopying is true while tables or programs are due to be copied again without an operator.
 	IsRecopying bool `json:"recopying,omitempty"`

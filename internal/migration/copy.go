@@ -9,11 +9,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 var errStreamNotRunning = fmt.Errorf("the stream is not running: %w", source.ErrRetry)
@@ -67,17 +69,19 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current state.Reco
 	options := stream.Options{
 		Source: current.Source, Selection: current.Selection, Evaluator: c.manager.config.Evaluator, StoresUnencrypted: current.StoresUnencrypted,
 		MemoryBudget: c.manager.config.MemoryBudget, Progress: &c.streamProgress, Logger: c.logger, Received: &source.TransactionCache{},
-		UnmigratedPrograms: &stream.UnmigratedPrograms{},
-		Locks:              c.manager.config.Engine.GetTransactionManager(),
+		UnmigratedPrograms: &stream.UnmigratedPrograms{}, Feed: &c.comparer.Feed,
+		Locks: c.manager.config.Engine.GetTransactionManager(),
 	}
 	c.getLoadStatus(c.machine.State()) // The first reading starts the measurement of the rate.
 	startTime, isRecopy := time.Now(), isRecopying(c.machine.State())
 	checks := c.manager.newPreflightOptions(current, current.StoresUnencrypted)
+	checkReads, stopCopyCheck := c.comparer.StartCopyCheck(ctx, current)
+	defer stopCopyCheck()
 	err := load.Run(ctx, c.epoch, load.Options{
 		Source: current.Source, Selection: current.Selection, DumpPath: current.DumpPath, Throttle: c.throttle,
 		ReadCounts: &c.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator,
 		CheckTable: checks.CheckRecopiedTable, CheckPrivileges: checks.CheckRecopyPrivileges, ReportRetry: c.copyTask.setRetryError, Logger: c.logger,
-		CheckSource: stream.New(c.epoch, options).CheckSource,
+		CheckSource: stream.New(c.epoch, options).CheckSource, CheckReads: checkReads,
 		CatchUp: func(ctx context.Context, until gtid.Set, filter stream.Filter) error {
 			restricted := options
 			restricted.Until, restricted.Filter = &until, filter
@@ -101,4 +105,23 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current state.Reco
 	}
 	c.copyTask.setRetryError(nil)
 	return c.followUntilRecopy(ctx, follower, nextRecopyTime)
+}
+
+func (c *leaderController) openViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
+	// During a recopy, the load runs the stream.
+	follower := c.follower.Load()
+	for ; follower == nil && isRecopying(c.machine.State()) && c.checkCopyIsRunning() == nil; follower = c.follower.Load() {
+		if err := poll.Sleep(ctx, poll.MinimumRetryDelay); err != nil {
+			return nil, err
+		}
+	}
+	if follower == nil {
+		return nil, errStreamNotRunning
+	}
+	view, err := follower.ViewAt(ctx, openSnapshot)
+	if err == nil && view.Record(stream.MissingProgramsRecordName) != nil {
+		view.Close()
+		return nil, fmt.Errorf("stored programs are being copied again: %w", source.ErrRetry)
+	}
+	return view, err
 }

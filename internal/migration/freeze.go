@@ -24,10 +24,10 @@ func (c *leaderController) drainStream(ctx context.Context, session fence.Sessio
 	if err := c.waitForStream(ctx, func(applied *statemachine.State) bool { return !isRecopying(applied) }); err != nil {
 		return fmt.Errorf("tables are being copied again: %w", err)
 	}
-	if err := c.requestUnversionedChecks(ctx, session.Conn, current); err != nil {
+	if err := c.comparer.RequestUnversionedChecks(ctx, session.Conn, current); err != nil {
 		return err
 	}
-	return c.checkTablesInFreeze(ctx, current)
+	return c.comparer.CheckTablesInFreeze(ctx, current)
 }
 
 // commitAtFinalSet calls commit with the applied GTID set, unless the fenced source has changed since drained, which is applied.

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/dump"
 	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/rehearsal"
@@ -38,11 +39,11 @@ type leaderController struct {
 	reverse *reverse.Stream
 
 	// tasksMutex guards the tasks. A task never takes it, because its holder waits for tasks.
-	tasksMutex                        sync.Mutex
-	copyTask, monitorTask, switchTask task
+	tasksMutex                                   sync.Mutex
+	copyTask, checkTask, monitorTask, switchTask task
 
 	copyState
-	checkState
+	comparer *comparison.Comparer
 	proxyState
 	lagMonitor    atomic.Pointer[lagMonitor]
 	sourceAddress atomic.Pointer[source.AddressMonitor]
@@ -62,7 +63,12 @@ func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Ep
 		ReportRetry: c.switchTask.setRetryError,
 	})
 	c.shadowValidation.Store(rehearsal.New())
-	c.initializeChecks()
+	c.comparer = comparison.New(c.store, comparison.Config{
+		Throttle: c.throttle, Evaluator: config.Evaluator, ReadFreeBytes: config.ReadFreeBytes, Members: config.Members, MemoryBudget: config.MemoryBudget,
+		OpenViewAt: c.openViewAt, OpenReverseViewAt: c.reverse.OpenViewAt, WaitUntilApplied: c.waitUntilApplied, WaitForRecopy: c.waitForRecopy,
+		WaitForReplica: waitForReplica, ChangeCatalog: c.changeCatalog, RejectBlockedTables: manager.rejectBlockedTables,
+		FormatRecopyCommand: manager.formatRecopyCommand, ReportRetry: c.checkTask.setRetryError,
+	})
 	return c
 }
 
@@ -108,7 +114,7 @@ func (c *leaderController) reconcileTasks() {
 	c.monitorTask.ensure(c, keys.LagMonitor, func(ctx context.Context) error { return c.monitorLag(ctx, current) })
 	c.proxyTask.ensure(c, keys.ProxyMonitor, c.monitorProxies)
 	c.shadowValidationTask.ensure(c, keys.ShadowValidation, func(ctx context.Context) error { return c.runShadowValidation(ctx, current) })
-	c.checkTask.ensure(c, keys.Comparison, func(ctx context.Context) error { return c.runBackgroundChecks(ctx, current) })
+	c.checkTask.ensure(c, keys.Comparison, func(ctx context.Context) error { return c.comparer.RunBackgroundChecks(ctx, current) })
 }
 
 // waitForState returns when check reports true, or fails, for an applied state.

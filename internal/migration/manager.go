@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/sql/engine"
@@ -32,6 +34,9 @@ type Config struct {
 	Engine *engine.Engine
 	// DataDirectory is the node's directory. The preflight checks its free space.
 	DataDirectory string
+	// ReadFreeBytes and Members are those of verify.Options.
+	ReadFreeBytes func() (uint64, error)
+	Members       verify.Members
 	// MemoryBudget is the node's, in bytes.
 	MemoryBudget int64
 	// SQLAddress is where the old source reaches this node for the reverse stream.
@@ -93,6 +98,15 @@ func (m *Manager) runOperation(ctx context.Context, operation func(context.Conte
 	return err
 }
 
+// Verify is comparison.Comparer.Verify.
+func (m *Manager) Verify(ctx context.Context, request comparison.VerifyRequest) (report *verify.Report, err error) {
+	err = m.runOperation(ctx, func(ctx context.Context, c *leaderController) (err error) {
+		report, err = c.comparer.Verify(ctx, request)
+		return err
+	})
+	return report, err
+}
+
 // runAndGetStatus is runOperation for the operations whose result is the status.
 func (m *Manager) runAndGetStatus(ctx context.Context, operation func(context.Context, *leaderController) error) (Status, error) {
 	err := m.runOperation(ctx, operation)
@@ -113,7 +127,7 @@ func (m *Manager) Status() Status {
 		SourceOnlyGTIDSet: current.SourceOnlyGTIDSet, AttemptNumber: current.GetPendingAttemptNumber(),
 		ExcludedTables: current.ExcludedTables.Format(), IsFollowing: current.IsFollowing(),
 	}
-	status.CheckStatus = getCheckStatus(applied, &current)
+	status.CheckStatus = comparison.GetStatus(applied, &current)
 	m.addRecopyStatus(&status, &current, applied)
 	if current.Phase != PhaseNone {
 		status.Source = current.Source.String()

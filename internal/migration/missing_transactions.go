@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
@@ -70,7 +71,7 @@ func (c *leaderController) validateNoKnownLoss(current *state.Record, missing gt
 	applied := c.machine.State()
 	var findings []string
 	if !missing.IsEmpty() {
-		findings = append(findings, fmt.Sprintf("the cluster lacks at least %d transactions of the source: %.*s", missing.Count(), maxDifferenceLength, missing))
+		findings = append(findings, fmt.Sprintf("the cluster lacks at least %d transactions of the source: %.*s", missing.Count(), comparison.MaxDifferenceLength, missing))
 	}
 	if xids := stream.ListPreparedXIDs(applied); len(xids) > 0 {
 		findings = append(findings, "the source has prepared XA transactions that the cluster would discard: "+strings.Join(xids, " and "))

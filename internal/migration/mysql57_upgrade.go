@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
@@ -60,7 +61,7 @@ func newMarkingTransaction(applied *statemachine.State, current state.Record) *l
 		}
 	}
 	for _, table := range applied.Catalog.AllTables() {
-		if !current.IncludesDatabase(table.Database) || current.Reverse == nil && applied.Record(getCheckRecordName(table)) == nil {
+		if !current.IncludesDatabase(table.Database) || current.Reverse == nil && !comparison.HasResult(applied, table) {
 			continue
 		}
 		if marked, isChanged := ddl.MarkMySQL57Columns(table, verify.DependsOnCollation); isChanged {

@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
-	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -83,7 +80,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 				promoted.LossError = errors.Join(promoted.LossError, c.validateNoKnownLoss(&current, promoted.LostGTIDSet))
 			}
 			if !request.AcceptsDifferences {
-				promoted.LossError = errors.Join(promoted.LossError, c.checkTablesForPromotion(&current))
+				promoted.LossError = errors.Join(promoted.LossError, c.comparer.CheckTablesForPromotion(&current))
 			}
 			if current.GetFenceGuarantee() == state.FencedContinuously {
 				return promoted, nil
@@ -91,31 +88,6 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			return promoted, promoteEvents(transaction, applied, &current)
 		})
 	})
-}
-
-// checkTablesForPromotion names the tables that the cluster may not have as the source had them.
-func (c *leaderController) checkTablesForPromotion(current *state.Record) error {
-	applied := c.machine.State()
-	summary, err := summarizeChecks(applied, current)
-	if err != nil || !applied.AccessPolicy.Mode.AcceptsSource() {
-		return err
-	}
-	findings := slices.Concat(summary.tableDifferences, summary.verifyDifferences)
-	for _, table := range applied.Catalog.ListRecopiedTables() {
-		findings = append(findings, table.QualifiedName()+" was not copied again, so it could only be dropped")
-	}
-	if cause := applied.Record(stream.MissingProgramsRecordName); cause != nil {
-		findings = append(findings, "stored programs are missing after "+string(cause))
-	}
-	for _, check := range summary.pending {
-		if check.includesRows {
-			findings = append(findings, check.table.QualifiedName()+" is unchecked")
-		}
-	}
-	if len(findings) == 0 {
-		return nil
-	}
-	return fmt.Errorf("cannot promote: %s. Pass --accept-differences to promote the cluster as it is", strings.Join(findings, "; "))
 }
 
 // checkSourceIsUnreachable cannot prove that the source has stopped, but it catches a wrong confirmation.

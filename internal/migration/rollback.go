@@ -57,7 +57,7 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 		if errors.Is(err, state.ErrSuperseded) {
 			return nil // A concurrent request began an attempt, and this one joins it.
 		} else if err == nil {
-			err = c.checkTablesBeforeFreeze(checkContext, checked, timeout)
+			err = c.comparer.CheckTablesBeforeFreeze(checkContext, checked, timeout)
 		}
 		// recoverWorkers restarts such an applier.
 		current, readError := c.store.Read()

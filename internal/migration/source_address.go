@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -34,4 +35,15 @@ func (m *Manager) ConfirmSource(ctx context.Context) (result SourceConfirmation,
 func (c *leaderController) detectSourceRestore(ctx context.Context, current state.Record) error {
 	follower := stream.New(c.epoch, stream.Options{Source: current.Source, Selection: current.Selection, Logger: c.logger})
 	return poll.Retry(ctx, func(err error) bool { return errors.Is(err, statemachine.ErrConditionFailed) }, follower.CheckBinlogEnd)
+}
+
+// detectSourceFailover makes every table pending if config reaches another server than the comparisons have read. A promoted
+// replica may have other rows at the same GTID set.
+func (c *leaderController) detectSourceFailover(ctx context.Context, config source.Config) error {
+	uuid, _, err := readSourceIdentity(ctx, config)
+	if err != nil {
+		return err
+	}
+	c.streamProgress.SetSourceUUID(uuid)
+	return c.store.CommitEvent(nil, state.SourceIdentified{Address: config.Address, ServerUUID: uuid})
 }

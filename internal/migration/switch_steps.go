@@ -127,7 +127,7 @@ func (s *switchSession) DrainReverseStream(ctx context.Context) error {
 	if err := c.reverse.Drain(ctx, s.Session, s.current); err != nil {
 		return err
 	}
-	return c.checkTablesInFreeze(ctx, s.current)
+	return c.comparer.CheckTablesInFreeze(ctx, s.current)
 }
 
 func (s *switchSession) CopySettings(ctx context.Context) ([]string, error) {

@@ -37,10 +37,7 @@ func (n *node) callProxies(ctx context.Context, request proxy.Request) (response
 			if member.ID == status.ID {
 				called.response, called.err = n.proxy.HandleRequest(ctx, request)
 			} else if member.Reachable {
-				dial := func(ctx context.Context, _, service string) (net.Conn, error) {
-					return n.consensus.Dial(ctx, member.Member, service)
-				}
-				called.response, called.err = transport.Call[proxy.Response](ctx, dial, member.PeerAddress, proxyService, request)
+				called.response, called.err = callMember[proxy.Response](ctx, n, member.Member, proxyService, request)
 			}
 			results <- called
 		}()

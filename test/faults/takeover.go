@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/node/admin"
@@ -213,7 +214,7 @@ func (r *run) follow(ctx context.Context) error {
 	// A fault may interrupt the verification, but must never make it report a difference.
 	var report *verify.Report
 	err := poll.WaitUntil(ctx, func() (err error) {
-		report, err = admin.VerifyMigration.Call(ctx, r.client, migration.NewVerifyRequest())
+		report, err = admin.VerifyMigration.Call(ctx, r.client, comparison.NewVerifyRequest())
 		return err
 	})
 	if err == nil && !report.IsEqual {

@@ -47,6 +47,7 @@ type fixture struct {
 	node      *committest.Node
 	evaluator schemachange.Evaluator
 	received  source.TransactionCache
+	feed      source.Feed
 	// renewalCount counts the calls of the load for the stream.
 	renewalCount atomic.Int64
 	// beforeRenewal, if set, runs at each of those calls.
@@ -111,7 +112,7 @@ func (f *fixture) insertSeries(table, selectList string, rowCount int) {
 func (f *fixture) followUntil(ctx context.Context, epoch *commit.Epoch, until gtid.Set, filter stream.Filter) error {
 	return stream.New(epoch, stream.Options{
 		Source: f.config, Selection: source.Selection{Databases: []string{f.database}}, Until: &until, Filter: filter, Evaluator: f.evaluator,
-		Progress: &stream.Progress{}, Received: &f.received, Logger: slog.New(slog.DiscardHandler),
+		Progress: &stream.Progress{}, Received: &f.received, Feed: &f.feed, Logger: slog.New(slog.DiscardHandler),
 	}).Run(ctx)
 }
 
@@ -183,7 +184,12 @@ func (f *fixture) verify() *verify.Report {
 // tryVerify calls afterSnapshot each time that the verification has opened a snapshot.
 func (f *fixture) tryVerify(options verify.Options, afterSnapshot func()) (*verify.Report, error) {
 	options.Source, options.Databases, options.Evaluator = f.config, []string{f.database}, f.evaluator
-	options.ViewAt = func(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
+	options.ViewAt = f.newViewOpener(afterSnapshot)
+	return verify.Run(f.ctx, options)
+}
+
+func (f *fixture) newViewOpener(afterSnapshot func()) verify.ViewOpener {
+	return func(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
 		set, err := openSnapshot(ctx)
 		if err == nil {
 			afterSnapshot()
@@ -198,7 +204,6 @@ func (f *fixture) tryVerify(options verify.Options, afterSnapshot func()) (*veri
 		}
 		return view, nil
 	}
-	return verify.Run(f.ctx, options)
 }
 
 // requireEqual also requires that verification saw as many rows as the source counts.

@@ -44,10 +44,11 @@ type takeover struct {
 	failpointDirectory string
 }
 
-func newTakeover(t *testing.T, source sqlclient.Endpoint, nodeCount int) *takeover {
+func newTakeover(t *testing.T, source sqlclient.Endpoint, nodeCount int, environment ...string) *takeover {
 	k := &takeover{Cluster: clustertest.New(t, nodeCount), t: t, sourceEndpoint: source, failpointDirectory: t.TempDir()}
 	for _, node := range k.Nodes {
 		node.Environment = append(node.Environment, failpoint.DirectoryVariable+"="+k.failpointDirectory)
+		node.Environment = append(node.Environment, environment...)
 	}
 	k.StartNodes()
 	clustertest.Execute(t, clustertest.Connect(t, source, ""), "CREATE DATABASE IF NOT EXISTS "+database+" CHARACTER SET utf8mb4")

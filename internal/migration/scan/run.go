@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/schemachange"
 )
@@ -46,6 +47,11 @@ type Options struct {
 	StalledRunCount int
 	// Evaluator serves to find the indexed values of virtual columns. Without it, they have the values that a source.Conn computes.
 	Evaluator schemachange.Evaluator
+	// KeepsChecksums enables RangeQuery.GetChecksum.
+	KeepsChecksums bool
+	// FindSplitBounds, if set, replaces the source in dividing keys among workers. It returns ascending bounds strictly inside keys,
+	// or none if that has at most rowLimit rows.
+	FindSplitBounds func(table *catalog.Table, keys Range, rowLimit int) ([]Bound, error)
 }
 
 type scheduler struct {
@@ -138,6 +144,9 @@ func (s *scheduler) runWorker(ctx context.Context, process func(context.Context,
 		rangeQuery.snapshot, rangeQuery.conns = s.snapshot, s.conns
 		rangeQuery.evaluator, rangeQuery.getGlobalTimeZone = s.options.Evaluator, s.getGlobalTimeZone
 		rangeQuery.outlier = outlierReservation{memory: s.outlierMemory, meanRowBytes: rangeQuery.estimatedRowBytes}
+		if s.options.KeepsChecksums {
+			rangeQuery.checksum = &ReadChecksum{}
+		}
 		err := s.splitRangeQuery(ctx, target, rangeQuery, idleCount)
 		if err == nil {
 			err = s.memory.use(ctx, rangeQuery.estimatedRowBytes, func() error { return process(ctx, rangeQuery) })
@@ -275,13 +284,7 @@ func (s *scheduler) splitRangeQuery(ctx context.Context, target *Target, rangeQu
 	if idleCount <= 0 || !IsOrdered(rangeQuery.Table) {
 		return nil
 	}
-	var bounds []Bound
-	err := rangeQuery.conns.use(ctx, rangeQuery.Table, func(conn *source.Conn) (err error) {
-		if bounds, err = rangeQuery.findSplitBounds(ctx, conn, idleCount); err != nil {
-			return err
-		}
-		return conn.ReleaseMetadataLocks(ctx)
-	})
+	bounds, err := s.findSplitBounds(ctx, rangeQuery, idleCount)
 	if err != nil || len(bounds) == 0 {
 		return err
 	}
@@ -294,6 +297,19 @@ func (s *scheduler) splitRangeQuery(ctx context.Context, target *Target, rangeQu
 	}
 	s.changed.Broadcast()
 	return nil
+}
+
+func (s *scheduler) findSplitBounds(ctx context.Context, rangeQuery *RangeQuery, idleCount int) (bounds []Bound, err error) {
+	if s.options.FindSplitBounds != nil {
+		return s.options.FindSplitBounds(rangeQuery.Table, rangeQuery.Range, rangeQuery.rowLimit)
+	}
+	err = rangeQuery.conns.use(ctx, rangeQuery.Table, func(conn *source.Conn) (err error) {
+		if bounds, err = rangeQuery.findSplitBounds(ctx, conn, idleCount); err != nil {
+			return err
+		}
+		return conn.ReleaseMetadataLocks(ctx)
+	})
+	return bounds, err
 }
 
 func (s *scheduler) finishRangeQuery(job *Job, target *Target, rangeQuery *RangeQuery) {

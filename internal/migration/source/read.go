@@ -15,6 +15,9 @@ import (
 // queryTimeLimit bounds the metadata lock of a query that sends nothing, and so does not notice that its client has died.
 const queryTimeLimit = 1500 * time.Millisecond
 
+// TimeLimitHint is the optimizer hint of ReadQuery.HasTimeLimit.
+var TimeLimitHint = fmt.Sprintf("MAX_EXECUTION_TIME(%d)", queryTimeLimit.Milliseconds())
+
 // The source's processor time for sending a row over TLS. See journal/source-cpu.md.
 const (
 	costPerByte  = 4 * time.Nanosecond
@@ -50,7 +53,7 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 		return s.lockedCopy.read(ctx, query, visit)
 	}
 	if query.HasTimeLimit && !conn.isGuarded {
-		query.Hints += fmt.Sprintf(" MAX_EXECUTION_TIME(%d)", queryTimeLimit.Milliseconds())
+		query.Hints += " " + TimeLimitHint
 	} else if err := s.startGuard(ctx, conn); err != nil {
 		return 0, fmt.Errorf("start the guard session of a long read: %w", err)
 	}

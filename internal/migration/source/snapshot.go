@@ -28,6 +28,8 @@ type SnapshotOptions struct {
 	AdaptsCompression bool
 	// ReceiveBufferBytes bounds the memory of ReceivedTransactions.
 	ReceiveBufferBytes int64
+	// Feed, if set, shows the DDL after the snapshot. The snapshot then opens a binlog connection only if Feed falls behind.
+	Feed *Feed
 	// UnwatchedUUID is a server whose transactions the source may apply without logging them. The caller detects their DDL.
 	UnwatchedUUID [16]byte
 }
@@ -46,6 +48,7 @@ type Snapshot struct {
 	readers      []*Conn
 	watcher      *definitionWatcher
 	stopWatchdog func()
+	unsubscribe  func()
 	// stopBaseline must be called before writers are delayed.
 	stopBaseline func()
 	lockedCopy   lockedCopy
@@ -98,11 +101,14 @@ func (s *Snapshot) open(ctx context.Context) error {
 	if err := s.connectReaders(ctx, isCompressed, hasTwins && isCompressed); err != nil {
 		return err
 	}
+	// The stream may receive the transactions after the snapshot before the watcher starts.
+	subscription := s.options.Feed.subscribeWithBacklog()
+	s.unsubscribe = subscription.unsubscribe
 	if err := s.startReaders(ctx, connector); err != nil {
 		return err
 	}
 	isCompressed = isCompressed && (!hasTwins || linkRate < watcherCompressionThreshold)
-	s.watcher, err = startDefinitionWatcher(ctx, s.config, s.GTIDSet, isCompressed, s.options)
+	s.watcher, err = startDefinitionWatcher(ctx, s.config, s.GTIDSet, isCompressed, s.options, subscription)
 	return err
 }
 
@@ -217,6 +223,9 @@ func (s *Snapshot) Close() {
 	}
 	if s.stopWatchdog != nil {
 		s.stopWatchdog()
+	}
+	if s.unsubscribe != nil {
+		s.unsubscribe()
 	}
 	if s.watcher != nil {
 		s.watcher.close()

@@ -21,7 +21,9 @@ var ErrDefinitionChanged = fmt.Errorf("DDL ran on the source after the snapshot;
 // silently returns the other table's rows. Locking the tables for the life of the snapshot would
 // stall the application behind any waiting DDL. So readers take no lasting lock, and ask afterward.
 type definitionWatcher struct {
-	cancel        context.CancelFunc
+	cancel context.CancelFunc
+	// leaveFeed makes the watcher continue on a binlog connection of its own, unless it has one.
+	leaveFeed     context.CancelFunc
 	done          chan struct{}
 	serverVersion int
 	nameCase      catalog.NameCase
@@ -40,14 +42,16 @@ type definitionWatcher struct {
 	buffer           transactionBuffer
 }
 
-func startDefinitionWatcher(ctx context.Context, config Config, gtidSet gtid.Set, isCompressed bool, options SnapshotOptions) (*definitionWatcher, error) {
+func startDefinitionWatcher(ctx context.Context, config Config, gtidSet gtid.Set, isCompressed bool, options SnapshotOptions, subscription *backlogSubscription) (_ *definitionWatcher, err error) {
 	connector := startConnector(ctx, config, 1)
 	defer connector.closeUnused()
 	ctx, cancel := context.WithCancel(ctx)
-	stream, err := openBinlogStream(ctx, config, gtidSet, isCompressed)
-	if err != nil {
-		cancel()
-		return nil, err
+	var stream *BinlogStream
+	if options.Feed == nil {
+		if stream, err = openBinlogStream(ctx, config, gtidSet, isCompressed); err != nil {
+			cancel()
+			return nil, err
+		}
 	}
 	control, err := connector.connect(ctx)
 	if err != nil {
@@ -62,14 +66,25 @@ func startDefinitionWatcher(ctx context.Context, config Config, gtidSet gtid.Set
 	}
 	w := &definitionWatcher{
 		cancel: cancel, done: make(chan struct{}), control: control, seen: gtidSet.Clone(), nameCase: nameCase,
-		history: newDDLHistory(), serverVersion: stream.ServerVersion(), buffer: transactionBuffer{limitBytes: options.ReceiveBufferBytes},
+		history: newDDLHistory(), serverVersion: control.VersionNumber(), buffer: transactionBuffer{limitBytes: options.ReceiveBufferBytes},
 		unwatchedUUID: options.UnwatchedUUID,
 	}
 	w.advanced = sync.NewCond(&w.mutex)
+	feedContext, leaveFeed := context.WithCancel(ctx)
+	w.leaveFeed = leaveFeed
 	go func() {
 		defer close(w.done)
-		defer stream.Close()
-		for w.observe(stream.Next()) {
+		var err error
+		if stream == nil {
+			w.followFeed(feedContext, subscription)
+			stream, err = openBinlogStream(ctx, config, w.seen.Clone(), isCompressed)
+		}
+		if err != nil {
+			w.observe(nil, err)
+		} else {
+			defer stream.Close()
+			for w.observe(stream.Next()) {
+			}
 		}
 		// Queries on control ignore their callers' contexts, and only the stream notices a source that has stopped answering.
 		if GetErrorNumber(w.err) == 0 {
@@ -77,6 +92,23 @@ func startDefinitionWatcher(ctx context.Context, config Config, gtidSet gtid.Set
 		}
 	}()
 	return w, nil
+}
+
+// feedTimeout is how long a Feed may be silent, or may delay a check, before the watcher opens a binlog connection.
+const feedTimeout = 2 * time.Second
+
+// followFeed observes the transactions of subscription until ctx ends or feedTimeout passes without a heartbeat.
+func (w *definitionWatcher) followFeed(ctx context.Context, subscription *backlogSubscription) {
+	timeout := time.AfterFunc(feedTimeout, w.leaveFeed)
+	defer timeout.Stop()
+	defer subscription.unsubscribe()
+	subscription.start(func(transaction *binlog.Transaction) {
+		// Only this function changes seen meanwhile.
+		if timeout.Reset(feedTimeout); !w.seen.Contains(transaction.GTID) {
+			w.observe(transaction, nil)
+		}
+	})
+	<-ctx.Done()
 }
 
 func (w *definitionWatcher) close() {
@@ -154,6 +186,7 @@ func (w *definitionWatcher) rejectPurged(ctx context.Context, executed gtid.Set)
 func (w *definitionWatcher) check(ctx context.Context, executed gtid.Set, subject string, isChanged func(*ddlHistory) bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	defer time.AfterFunc(feedTimeout, w.leaveFeed).Stop()
 	defer time.AfterFunc(purgeCheckDelay, func() {
 		if err := w.rejectPurged(context.WithoutCancel(ctx), executed); err != nil {
 			cancel(err)

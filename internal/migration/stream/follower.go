@@ -55,6 +55,8 @@ type Options struct {
 	Locks *txn.Manager
 	// Received, if set, may have the next transactions.
 	Received *source.TransactionCache
+	// Feed, if set, gets everything that the source sends, before it is decoded.
+	Feed *source.Feed
 	// UnmigratedPrograms may be nil if Selection omits nothing.
 	UnmigratedPrograms *UnmigratedPrograms
 	// PasswordDefaults is the global policy under which Replay records password changes.

@@ -87,6 +87,7 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 		if isFirst {
 			r.options.Progress.setConnected()
 		}
+		r.options.Feed.Publish(transaction)
 		if transaction.Kind == binlog.KindHeartbeat {
 			r.heartbeatCount.Add(1)
 			continue

@@ -21,10 +21,10 @@ func monitorFreeSpace(ctx context.Context, readFreeBytes func() (uint64, error))
 	for {
 		freeBytes, err := readFreeBytes()
 		if err != nil {
-			return fmt.Errorf("read the leader's free disk space: %w", err)
+			return fmt.Errorf("read the free disk space: %w", err)
 		}
 		if maximumBytes = max(maximumBytes, freeBytes); maximumBytes-freeBytes > maximumBytes/pinnedSpaceDivisor {
-			return fmt.Errorf("the leader's free disk space fell from %d to %d MB during one snapshot of the verification; free more space: %w",
+			return fmt.Errorf("the node's free disk space fell from %d to %d MB during one snapshot of the verification; free more space: %w",
 				maximumBytes/1e6, freeBytes/1e6, source.ErrRetry)
 		}
 		if err := poll.Sleep(ctx, spacePollInterval); err != nil {

@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"encoding/json"
+	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -14,7 +15,6 @@ const (
 	// The interval between saves grows with their size, so that they add at most savedBytesPerSecond to the log.
 	minimumSaveInterval = time.Second
 	savedBytesPerSecond = 50_000
-	segmentBytes        = 4 << 30
 )
 
 // savedProgress is the content of Options.Progress.
@@ -31,12 +31,35 @@ type tableProgress struct {
 	findings
 	// Revision is the table's value in Options.Revisions.
 	Revision string `json:"revision,omitempty"`
-	// Segments divide the compared keys into parts of about segmentBytes, whose index entries a later view sums in parallel.
+	// Segments together are the compared keys.
 	Segments []scan.RangeSet `json:"segments,omitempty"`
 	Prefix   equalPrefix     `json:"prefix,omitzero"`
 	// CheckedVersion is the catalog.Table.Version at which the indexes were checked, or zero. That check found DifferingIndexes.
-	CheckedVersion   uint32   `json:"checked_version,omitempty"`
-	DifferingIndexes []string `json:"differing_indexes,omitempty"`
+	CheckedVersion   uint32          `json:"checked_version,omitempty"`
+	DifferingIndexes []string        `json:"differing_indexes,omitempty"`
+	Assignment       indexAssignment `json:"assignment,omitzero"`
+}
+
+// EqualRanges is a part of a table that is known to be equal without a comparison.
+type EqualRanges struct {
+	// IndexID is that of the primary index, and Revision is the table's value in Options.Revisions.
+	IndexID   uint32        `json:"index_id"`
+	Revision  string        `json:"revision"`
+	Ranges    scan.RangeSet `json:"ranges"`
+	RowCount  int64         `json:"row_count"`
+	ByteCount int64         `json:"byte_count"`
+}
+
+// EncodeEqualRanges returns the Options.Progress with which Run compares only the other rows. It still checks all indexes.
+func EncodeEqualRanges(tables []*EqualRanges) ([]byte, error) {
+	v := &verifier{startTime: time.Now()}
+	for _, table := range tables {
+		v.comparisons = append(v.comparisons, &tableComparison{indexID: table.IndexID, tableProgress: tableProgress{
+			findings: findings{Result: TableResult{SourceRows: table.RowCount, ClusterRows: table.RowCount}, ByteCount: table.ByteCount},
+			Revision: table.Revision, Segments: []scan.RangeSet{table.Ranges},
+		}})
+	}
+	return v.encodeProgress()
 }
 
 // restoreProgress ignores a progress that it cannot decode, since comparing again is always correct.
@@ -78,12 +101,32 @@ func (v *verifier) encodeProgress() (_ []byte, err error) {
 	return json.Marshal(saved)
 }
 
-// saveProgressPeriodically runs until ctx ends.
+// startSavingProgress returns a function that ends the saves. v.comparisons must not change before its call.
+func (v *verifier) startSavingProgress(ctx context.Context) (stop func()) {
+	return startGoroutine(ctx, v.saveProgressPeriodically)
+}
+
+// startGoroutine returns a function that cancels the context of run, and waits for it.
+func startGoroutine(ctx context.Context, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() { run(ctx) })
+	return func() {
+		cancel()
+		goroutine.Wait()
+	}
+}
+
+// GetSaveInterval returns the time that must pass after a save of encoded.
+func GetSaveInterval(encoded []byte) time.Duration {
+	return time.Duration(len(encoded)) * time.Second / savedBytesPerSecond
+}
+
 func (v *verifier) saveProgressPeriodically(ctx context.Context) {
 	for interval := minimumSaveInterval; v.options.SaveProgress != nil && poll.Sleep(ctx, interval) == nil; {
 		if encoded, err := v.encodeProgress(); err == nil {
 			v.options.SaveProgress(encoded)
-			interval = max(minimumSaveInterval, time.Duration(len(encoded))*time.Second/savedBytesPerSecond)
+			interval = max(minimumSaveInterval, GetSaveInterval(encoded))
 		}
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/store/storage"
@@ -19,20 +17,12 @@ type findings struct {
 	ByteCount int64       `json:"byte_count"`
 	// TransferredRowCount is the number of rows that the source had to send.
 	TransferredRowCount int64 `json:"transferred_row_count"`
-	// indexSums has, for each secondary index, the sum of the hashes of the entries that the rows imply.
-	indexSums []uint64
 }
 
 // addDifference calls describe only if the difference is listed.
 func (f *findings) addDifference(describe func() Difference) {
 	if f.Result.DifferenceCount++; len(f.Result.Differences) < MaxListedDifferences {
 		f.Result.Differences = append(f.Result.Differences, describe())
-	}
-}
-
-func (f *findings) addIndexSums(sums []uint64) {
-	for i, sum := range sums {
-		f.indexSums[i] += sum
 	}
 }
 
@@ -54,7 +44,7 @@ func (c *rangeQueryComparison) addRowDifference(kind DifferenceKind, row rowcode
 
 func (c *rangeQueryComparison) setTotals(sourceRowCount int64, local *localRows) {
 	c.Result.SourceRows, c.Result.ClusterRows = sourceRowCount, local.rowCount
-	c.ByteCount, c.indexSums = local.byteCount, local.indexSums
+	c.ByteCount = local.byteCount
 }
 
 // compare reads the source's rows unless their digest equals the cluster's.
@@ -154,19 +144,15 @@ func (c *rangeQueryComparison) compareRows(ctx context.Context, rangeQuery *scan
 	return nil
 }
 
-func hashIndexEntry(key, value []byte) uint64 { return xxhash.Sum64(key) ^ xxhash.Sum64(value) }
-
-// localRows iterates over the cluster's rows and sums up those that it has passed.
+// localRows iterates over the cluster's rows and counts those that it has passed.
 type localRows struct {
 	table    *catalog.Table
 	iterator storage.Iterator
 	hasRow   bool
 
 	rowCount, byteCount int64
-	indexSums           []uint64
 
-	row        rowcodec.Row
-	indexEntry []byte
+	row rowcodec.Row
 }
 
 func openLocalRows(reader storage.Reader, table *catalog.Table, keys scan.Range) (*localRows, error) {
@@ -174,7 +160,7 @@ func openLocalRows(reader storage.Reader, table *catalog.Table, keys scan.Range)
 	if err != nil {
 		return nil, err
 	}
-	return &localRows{table: table, iterator: iterator, hasRow: iterator.Next(), indexSums: make([]uint64, len(table.Indexes))}, nil
+	return &localRows{table: table, iterator: iterator, hasRow: iterator.Next()}, nil
 }
 
 // decode sets l.row to the current row.
@@ -192,11 +178,6 @@ func (l *localRows) consume(visit func(rowcodec.Row)) error {
 	}
 	l.rowCount++
 	l.byteCount += int64(len(l.iterator.Value()))
-	for i, index := range l.table.Indexes {
-		var value []byte
-		l.indexEntry, value = rowcodec.AppendIndexEntry(l.indexEntry[:0], l.table, index, l.row, l.iterator.Key())
-		l.indexSums[i] += hashIndexEntry(l.indexEntry, value)
-	}
 	visit(l.row)
 	l.hasRow = l.iterator.Next()
 	return nil

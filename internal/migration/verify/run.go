@@ -7,10 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
@@ -25,6 +22,8 @@ const (
 	// maximumStalledAttemptCount bounds the attempts in a row that get no further than an earlier one.
 	maximumStalledAttemptCount = 10
 	retryDelay                 = 100 * time.Millisecond
+	// defaultSnapshotAge bounds the source's undo log, and the later rows that each of its reads must skip.
+	defaultSnapshotAge = 20 * time.Second
 )
 
 // verifier is one call of Run.
@@ -38,10 +37,15 @@ type verifier struct {
 	stalledAttemptCount int
 	// unreadableTableIDs have a column that the source lacks or defines differently, so their rows are not compared.
 	unreadableTableIDs map[uint32]bool
+	// schema is the source's, as of the last comparison of definitions. That was with the cluster's catalog of catalogVersion.
+	schema         *source.Schema
+	catalogVersion uint64
+	// appliedIndex is that of the last view.
+	appliedIndex uint64
 }
 
-// Run compares the cluster with the source. A difference is a Report, not an error. If the snapshot is lost
-// or DDL invalidates it, Run compares the remaining key ranges at a new one.
+// Run compares the cluster with the source. A difference is a Report, not an error. If the snapshot is old,
+// lost or invalidated by DDL, Run compares the remaining key ranges at a new one.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	if options.ConnectionCount == 0 {
 		options.ConnectionCount = scan.GetDefaultConnectionCount()
@@ -53,7 +57,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	v.restoreProgress()
 	var maximumProgress int64
 	for {
-		err := v.runAttempt(ctx)
+		err := v.runRounds(ctx)
 		if err == nil {
 			return v.finishReport(time.Since(v.startTime)), nil
 		}
@@ -86,29 +90,33 @@ func (v *verifier) measureProgress() (progress int64) {
 	return progress
 }
 
-func (v *verifier) runAttempt(ctx context.Context) error {
-	// The snapshot ends with ctx even if ViewAt returns while it is being opened.
+// runRounds returns nil once all rows are compared and all indexes are checked.
+func (v *verifier) runRounds(ctx context.Context) error {
+	v.schema = nil
+	for v.schema == nil || slices.ContainsFunc(v.comparisons, func(c *tableComparison) bool { return !c.compared.IsComplete() }) {
+		if err := v.runRound(ctx); err != nil {
+			return err
+		}
+	}
+	defer v.startSavingProgress(ctx)()
+	return v.delegateIndexChecks(ctx)
+}
+
+func (v *verifier) runRound(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	options := &v.options
-	var snapshot *source.Snapshot
-	view, err := options.ViewAt(ctx, func(context.Context) (gtid.Set, error) {
-		snapshotOptions := source.SnapshotOptions{ConnectionCount: options.ConnectionCount, Databases: options.Databases}
-		// A comparison after DDL reads tables outside InnoDB only during a freeze.
-		if options.TableIDs == nil {
-			snapshotOptions.NeedsLockedCopy = options.IncludesTable
-		}
-		if options.Followed != nil {
-			snapshotOptions.UnwatchedUUID = options.Followed.State().ServerUUID
-		}
-		opened, err := source.OpenSnapshot(ctx, options.Source, snapshotOptions)
-		if err != nil {
-			return gtid.Set{}, err
-		}
-		context.AfterFunc(ctx, opened.Close)
-		snapshot = opened
-		return opened.GTIDSet, nil
-	})
+	snapshotOptions := source.SnapshotOptions{ConnectionCount: options.ConnectionCount, Databases: options.Databases, Feed: options.Feed}
+	// A comparison after DDL reads tables outside InnoDB only during a freeze.
+	if options.TableIDs == nil {
+		snapshotOptions.NeedsLockedCopy = options.IncludesTable
+	}
+	if options.Followed != nil {
+		snapshotOptions.UnwatchedUUID = options.Followed.State().ServerUUID
+	}
+	snapshotContext, closeSnapshot := context.WithCancel(ctx)
+	defer closeSnapshot()
+	snapshot, view, err := options.ViewAt.OpenSnapshot(snapshotContext, options.Source, snapshotOptions)
 	if err != nil {
 		return err
 	}
@@ -120,6 +128,23 @@ func (v *verifier) runAttempt(ctx context.Context) error {
 		return err
 	}
 	snapshot.SetCatalog(view.Catalog)
+	if v.schema == nil || v.catalogVersion != view.Catalog.Version {
+		if err := v.compareSchema(ctx, snapshot, view); err != nil {
+			return err
+		}
+	}
+	v.report.SnapshotCount++
+	v.report.GTIDSet, v.appliedIndex = snapshot.GTIDSet.String(), view.AppliedIndex
+	if err := v.compareTables(ctx, snapshot, view); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	closeSnapshot()
+	return v.checkIndexesInView(ctx)
+}
+
+// compareSchema sets v.schema, and compares the definitions unless Options.TableIDs is set.
+func (v *verifier) compareSchema(ctx context.Context, snapshot *source.Snapshot, view *statemachine.View) error {
+	options := &v.options
 	selection := v.report.beginSnapshot(view.Catalog, options.Selection)
 	schema, err := snapshot.ListSchema(ctx, selection)
 	if err != nil {
@@ -128,8 +153,6 @@ func (v *verifier) runAttempt(ctx context.Context) error {
 	if options.Followed != nil && options.TableIDs == nil && options.Followed.State().Catalog.Version != view.Catalog.Version {
 		return fmt.Errorf("schema: %w", source.ErrDefinitionChanged)
 	}
-	v.report.SnapshotCount++
-	v.report.GTIDSet = snapshot.GTIDSet.String()
 	if options.TableIDs == nil {
 		v.report.AddMismatches(slices.DeleteFunc(compareNames(schema.Definitions, view.Catalog, selection.IncludesDefinition), func(mismatch Mismatch) bool {
 			return options.MayLackEvents && mismatch.Kind == string(catalog.ObjectEvent) && !mismatch.ExistsIn(view.Catalog)
@@ -141,9 +164,7 @@ func (v *verifier) runAttempt(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := v.compareTables(ctx, snapshot, schema, view); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
+	v.schema, v.catalogVersion = schema, view.Catalog.Version
 	return nil
 }
 
@@ -181,7 +202,7 @@ func (v *verifier) checkFollowedRows(table *catalog.Table) error {
 }
 
 // compareTables keeps what earlier snapshots have compared of each primary index that still exists.
-func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot, schema *source.Schema, view *statemachine.View) error {
+func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot, view *statemachine.View) error {
 	comparisonByIndexID := map[uint32]*tableComparison{}
 	for _, comparison := range v.comparisons {
 		comparisonByIndexID[comparison.indexID] = comparison
@@ -189,7 +210,7 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 	v.comparisons = nil
 	// A table that one connection reads takes longest, so it starts first.
 	jobsByIsOrdered := map[bool][]*scan.Job{}
-	for _, summary := range schema.Tables {
+	for _, summary := range v.schema.Tables {
 		table := view.Catalog.Table(summary.Database, summary.Name)
 		if table == nil || summary.IsView || v.unreadableTableIDs[table.ID] || (v.options.TableIDs != nil && !v.options.TableIDs[table.ID]) {
 			continue
@@ -199,27 +220,28 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 			comparison = &tableComparison{indexID: table.Primary.ID, tableProgress: tableProgress{Revision: revision}}
 			comparisonByIndexID[table.Primary.ID] = comparison
 		}
-		comparison.beginSnapshot(view, table)
+		comparison.beginSnapshot(view, table, summary.DataBytes+summary.IndexBytes)
 		v.comparisons = append(v.comparisons, comparison)
 		if isOrdered := scan.IsOrdered(table); !comparison.compared.IsComplete() {
-			jobsByIsOrdered[isOrdered] = append(jobsByIsOrdered[isOrdered], &scan.Job{Targets: []*scan.Target{
+			jobsByIsOrdered[isOrdered] = append(jobsByIsOrdered[isOrdered], &scan.Job{IsAtomic: !isOrdered, Targets: []*scan.Target{
 				{Table: table, Ranges: comparison.compared.Complement(), EstimatedRows: summary.RowCount, EstimatedBytes: summary.DataBytes},
 			}})
 		}
 	}
 	jobs := slices.Concat(jobsByIsOrdered[false], jobsByIsOrdered[true])
-	scanOptions := scan.Options{Limiter: v.options.Throttle, StalledRunCount: v.stalledAttemptCount, WorkerCount: v.workerCount, Evaluator: v.options.Evaluator}
-	group, ctx := errgroup.WithContext(ctx)
-	var saver sync.WaitGroup
-	defer saver.Wait()
-	saver.Go(func() { v.saveProgressPeriodically(ctx) })
-	group.Go(func() error { return sumIndexes(ctx, v.comparisons, v.workerCount) })
-	group.Go(func() error {
-		return scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, rangeQuery *scan.RangeQuery) error {
-			return comparisonByIndexID[rangeQuery.Table.Primary.ID].compareRangeQuery(ctx, rangeQuery, v.checkFollowedRows)
-		})
+	scanOptions := scan.Options{
+		Limiter: v.options.Throttle, StalledRunCount: v.stalledAttemptCount, WorkerCount: v.workerCount, Evaluator: v.options.Evaluator,
+		MaximumAge: cmp.Or(v.options.SnapshotAge, defaultSnapshotAge),
+		FindSplitBounds: func(table *catalog.Table, keys scan.Range, rowLimit int) ([]scan.Bound, error) {
+			return findSplitBounds(view, table, keys, rowLimit)
+		},
+	}
+	defer v.startSavingProgress(ctx)()
+	// runRounds repeats the call, and reports a lasting error.
+	defer startGoroutine(ctx, func(ctx context.Context) { _ = v.delegateIndexChecks(ctx) })()
+	return scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, rangeQuery *scan.RangeQuery) error {
+		return comparisonByIndexID[rangeQuery.Table.Primary.ID].compareRangeQuery(ctx, rangeQuery, v.checkFollowedRows)
 	})
-	return group.Wait()
 }
 
 func (v *verifier) finishReport(duration time.Duration) *Report {

@@ -1,7 +1,7 @@
 // Package verify compares the cluster with the source while both keep running.
 //
-// It reads a snapshot of the source and a view of the cluster at the same GTID set, and compares
-// digests of key ranges, and the rows of those that differ. It also checks the cluster's secondary indexes against its rows.
+// It runs in short rounds. Each reads a snapshot of the source and a view of the cluster at the same GTID set, and compares
+// digests of key ranges, and the rows of those that differ. The cluster's secondary indexes are checked against its rows without the source.
 package verify
 
 import (
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -25,6 +26,28 @@ const (
 	// MaxListedDifferences is the number of differences per table that a Report names.
 	MaxListedDifferences = 20
 )
+
+// ViewOpener calls openSnapshot and returns a view of the cluster at exactly the set that it returns.
+type ViewOpener func(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error)
+
+// OpenSnapshot returns a snapshot, which ends with ctx, and a view at its set, which the caller closes.
+func (viewAt ViewOpener) OpenSnapshot(ctx context.Context, config source.Config, options source.SnapshotOptions) (*source.Snapshot, *statemachine.View, error) {
+	var snapshot *source.Snapshot
+	// The snapshot ends with ctx even if viewAt returns while it is being opened.
+	view, err := viewAt(ctx, func(context.Context) (gtid.Set, error) {
+		opened, err := source.OpenSnapshot(ctx, config, options)
+		if err != nil {
+			return gtid.Set{}, err
+		}
+		context.AfterFunc(ctx, opened.Close)
+		snapshot = opened
+		return opened.GTIDSet, nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return snapshot, view, nil
+}
 
 // Options configures Run. Source and ViewAt are required.
 type Options struct {
@@ -43,10 +66,15 @@ type Options struct {
 	Evaluator schemachange.Evaluator
 	// Throttle grants bytes read from the source. Nil is unlimited.
 	Throttle *rate.Limiter
-	// ViewAt calls openSnapshot and returns a view of the cluster at exactly the set that it returns.
-	ViewAt func(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error)
+	ViewAt   ViewOpener
 	// ReadFreeBytes, if set, returns the free space of the disk that a view keeps rows on.
 	ReadFreeBytes func() (uint64, error)
+	// Members, if set, check the indexes of large tables.
+	Members Members
+	// Feed is source.SnapshotOptions.Feed.
+	Feed *source.Feed
+	// SnapshotAge is the time after which the comparison continues at a new snapshot. Zero selects the default.
+	SnapshotAge time.Duration
 	// ConnectionCount is zero for scan.GetDefaultConnectionCount.
 	ConnectionCount int
 	// SaveProgress, if set, periodically receives JSON. A Run with that as its Progress compares only the remaining key ranges.

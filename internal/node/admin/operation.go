@@ -5,6 +5,7 @@ package admin
 import (
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/node/archive"
@@ -44,7 +45,7 @@ var (
 	ResumeMigration   = Operation[migration.ResumeRequest, migration.Status]{"migrate_resume", true}
 	ThrottleMigration = Operation[migration.ThrottleRequest, migration.Status]{"migrate_throttle", true}
 	RecopyTables      = Operation[migration.RecopyRequest, migration.Status]{"migrate_recopy", true}
-	VerifyMigration   = Operation[migration.VerifyRequest, *verify.Report]{"migrate_verify", true}
+	VerifyMigration   = Operation[comparison.VerifyRequest, *verify.Report]{"migrate_verify", true}
 	SetProxy          = Operation[migration.ProxyRequest, migration.Status]{"migrate_proxy", true}
 	ConfirmSource     = Operation[Empty, migration.SourceConfirmation]{"migrate_confirm_source", true}
 	CutOver           = Operation[migration.CutoverRequest, migration.CutoverResult]{"migrate_cutover", true}

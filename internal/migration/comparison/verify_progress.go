@@ -1,4 +1,4 @@
-package migration
+package comparison
 
 import (
 	"context"
@@ -18,7 +18,7 @@ const (
 	verifyProgressVersion    = 1
 )
 
-// VerifyRequest is the argument of Manager.Verify.
+// VerifyRequest is the argument of Comparer.Verify.
 type VerifyRequest struct {
 	// ID lets a repeated request continue an unfinished verification. Any other request compares all rows.
 	ID string `json:"id,omitempty"`
@@ -47,10 +47,10 @@ func readVerifyProgress(applied *statemachine.State, request VerifyRequest) (pro
 	return progress
 }
 
-func (c *leaderController) runResumableVerification(ctx context.Context, current state.Record, progress *verifyProgress, revisions map[uint32]string) (*verify.Report, error) {
+func (c *Comparer) runResumableVerification(ctx context.Context, current state.Record, progress *verifyProgress, revisions map[uint32]string) (*verify.Report, error) {
 	options := c.newVerifyOptions(current)
 	if current.Replica != nil {
-		redirectToReplica(&options, *current.Replica)
+		c.redirectToReplica(&options, *current.Replica)
 	}
 	options.Progress, options.Revisions = progress.Comparison, revisions
 	options.SaveProgress = func(comparison []byte) {
@@ -62,7 +62,7 @@ func (c *leaderController) runResumableVerification(ctx context.Context, current
 }
 
 // saveComparisonProgress stores progress as JSON in the record name. A failure only means that more rows are compared again.
-func (c *leaderController) saveComparisonProgress(name string, progress any) {
+func (c *Comparer) saveComparisonProgress(name string, progress any) {
 	_ = c.store.CommitWrites(nil, func(recorded state.Record, transaction *logentry.Transaction) error {
 		if !recorded.HasSecondCopy() {
 			return state.ErrNoChange

@@ -1,4 +1,4 @@
-package migration
+package comparison
 
 import (
 	"context"
@@ -13,8 +13,8 @@ import (
 
 // compareUncertainRows returns an error if the old source has computed other values for a row that replicarules has recorded.
 // Both sides must have the same transactions, and accept no writes. It sends one query for each table with such rows.
-func (c *leaderController) compareUncertainRows(ctx context.Context, current state.Record) (err error) {
-	view := c.machine.View()
+func (c *Comparer) compareUncertainRows(ctx context.Context, current state.Record) (err error) {
+	view := c.store.Machine.View()
 	defer view.Close()
 	if current.Reverse == nil || !replicarules.HasUncertainRows(view.State) {
 		return nil

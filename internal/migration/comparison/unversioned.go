@@ -1,4 +1,4 @@
-package migration
+package comparison
 
 import (
 	"context"
@@ -11,8 +11,8 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// openMemoryTables makes a source that has restarted log the loss of their rows, which the stream then applies.
-func openMemoryTables(ctx context.Context, conn *source.Conn, current state.Record) error {
+// OpenMemoryTables makes a source that has restarted log the loss of their rows, which the stream then applies.
+func OpenMemoryTables(ctx context.Context, conn *source.Conn, current state.Record) error {
 	engines, err := source.ReadUnversionedEngines(ctx, conn, current.Selection)
 	if err != nil {
 		return err
@@ -21,15 +21,15 @@ func openMemoryTables(ctx context.Context, conn *source.Conn, current state.Reco
 	return source.OpenTables(ctx, conn, slices.Collect(maps.Keys(engines)))
 }
 
-// requestUnversionedChecks makes the freeze of a cutover compare the tables outside InnoDB. No earlier comparison
+// RequestUnversionedChecks makes the freeze of a cutover compare the tables outside InnoDB. No earlier comparison
 // counts, because a restart of the source changes them without a binlog event.
-func (c *leaderController) requestUnversionedChecks(ctx context.Context, conn *source.Conn, current state.Record) error {
+func (c *Comparer) RequestUnversionedChecks(ctx context.Context, conn *source.Conn, current state.Record) error {
 	engines, err := source.ReadUnversionedEngines(ctx, conn, current.Selection)
 	if err != nil || len(engines) == 0 {
 		return err
 	}
 	return c.store.CommitWrites(&current, func(_ state.Record, transaction *logentry.Transaction) error {
-		applied := c.machine.State()
+		applied := c.store.Machine.State()
 		for name := range engines {
 			table := applied.Catalog.Table(name.Database, name.Name)
 			if table == nil {

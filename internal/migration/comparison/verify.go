@@ -1,18 +1,12 @@
-package migration
+package comparison
 
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/transload/transload/internal/base/poll"
-	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
-	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
@@ -20,56 +14,53 @@ import (
 	"github.com/transload/transload/internal/txn"
 )
 
-// Verify compares the cluster with the source at one GTID set, while both keep running. A difference
+// Verify compares the cluster with the source in full, while both keep running. A difference
 // blocks cutover and rollback until a later call finds none.
-func (m *Manager) Verify(ctx context.Context, request VerifyRequest) (result *verify.Report, err error) {
-	err = m.runOperation(ctx, func(ctx context.Context, c *leaderController) error {
-		initial := c.machine.State()
-		current, err := state.Read(initial)
-		if err != nil {
-			return err
+func (c *Comparer) Verify(ctx context.Context, request VerifyRequest) (result *verify.Report, _ error) {
+	initial := c.store.Machine.State()
+	current, err := state.Read(initial)
+	if err != nil {
+		return nil, err
+	}
+	if current.Phase != state.PhaseCompleted || current.Reverse == nil {
+		if err := state.CheckStreamIsRunning("verify", &current); err != nil {
+			return nil, err
 		}
-		if current.Phase != PhaseCompleted || current.Reverse == nil {
-			if err := state.CheckStreamIsRunning("verify", &current); err != nil {
-				return err
-			}
-			if err := c.waitForRecopy(ctx, current); err != nil {
-				return err
-			}
+		if err := c.config.WaitForRecopy(ctx, current); err != nil {
+			return nil, err
 		}
-		progress := readVerifyProgress(initial, request)
-		replica := ""
-		if !request.FromSource && shouldVerifyReplica(initial, &current) {
-			replica = current.Replica.String()
-		} else {
-			current.Replica = nil
-			c.verificationCount.Add(1)
-			defer c.verificationCount.Add(-1)
-		}
-		if progress.Replica != replica {
-			progress.Replica, progress.Comparison = replica, nil
-		}
-		revisions := listRowsRevisions(c.machine.State(), &current)
-		if result, err = c.runResumableVerification(ctx, current, &progress, revisions); err != nil {
-			return err
-		}
-		if err := c.resolveInconclusiveObjects(ctx, current, result); err != nil {
-			return err
-		}
-		result.Replica = replica
-		if current.Reverse == nil {
-			result.RecopyCommand = m.formatRecopyCommand(result.DifferingTables)
-		}
-		return c.recordVerification(progress.InitialResult, revisions, result)
-	})
-	return result, err
+	}
+	progress := readVerifyProgress(initial, request)
+	replica := ""
+	if !request.FromSource && shouldVerifyReplica(initial, &current) {
+		replica = current.Replica.String()
+	} else {
+		current.Replica = nil
+		c.verificationCount.Add(1)
+		defer c.verificationCount.Add(-1)
+	}
+	if progress.Replica != replica {
+		progress.Replica, progress.Comparison = replica, nil
+	}
+	revisions := listRowsRevisions(c.store.Machine.State(), &current)
+	if result, err = c.runResumableVerification(ctx, current, &progress, revisions); err != nil {
+		return nil, err
+	}
+	if err := c.resolveInconclusiveObjects(ctx, current, result); err != nil {
+		return nil, err
+	}
+	result.Replica = replica
+	if current.Reverse == nil {
+		result.RecopyCommand = c.config.FormatRecopyCommand(result.DifferingTables)
+	}
+	return result, c.recordVerification(progress.InitialResult, revisions, result)
 }
 
 // recordVerification records the report of a verification at whose start verifyRecordName was initialResult, and the tables had revisions.
-func (c *leaderController) recordVerification(initialResult []byte, revisions map[uint32]string, report *verify.Report) error {
+func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32]string, report *verify.Report) error {
 	return c.store.CommitWrites(nil, func(current state.Record, transaction *logentry.Transaction) error {
-		applied := c.machine.State()
-		if current.Phase == PhaseNone || current.Phase == PhaseLoading {
+		applied := c.store.Machine.State()
+		if current.Phase == state.PhaseNone || current.Phase == state.PhaseLoading {
 			return state.ErrNoChange // The compared data has been discarded.
 		}
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyProgressRecordName})
@@ -130,46 +121,23 @@ func recordEqualRows(transaction *logentry.Transaction, applied *statemachine.St
 	return nil
 }
 
-func (c *leaderController) newVerifyOptions(current state.Record) verify.Options {
-	options := verify.Options{Source: current.Source, Selection: current.Selection, Throttle: c.throttle, ViewAt: c.openViewAt, Evaluator: c.manager.config.Evaluator}
-	options.MayLackEvents = !current.HasEvents
-	options.ReadFreeBytes = func() (uint64, error) {
-		usage, err := vfs.Default.GetDiskUsage(c.manager.config.DataDirectory)
-		return usage.AvailBytes, err
-	}
+func (c *Comparer) newVerifyOptions(current state.Record) verify.Options {
+	options := verify.Options{Source: current.Source, Selection: current.Selection, Throttle: c.config.Throttle, ViewAt: c.config.OpenViewAt, Evaluator: c.config.Evaluator}
+	options.MayLackEvents, options.ReadFreeBytes, options.Members, options.Feed = !current.HasEvents, c.config.ReadFreeBytes, c.config.Members, &c.Feed
 	if current.Reverse != nil {
-		options.IsReverse, options.ViewAt = true, c.reverse.OpenViewAt
+		options.IsReverse, options.ViewAt, options.Feed = true, c.config.OpenReverseViewAt, nil
 		// current may precede the start of the reverse stream, which sets IsUnlogged.
 		if latest, _ := c.store.Read(); latest.Reverse != nil && latest.Reverse.IsUnlogged {
-			options.Followed = c.machine
+			options.Followed = c.store.Machine
 		}
 	}
 	return options
 }
 
-func (c *leaderController) openViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
-	// During a recopy, the load runs the stream.
-	follower := c.follower.Load()
-	for ; follower == nil && isRecopying(c.machine.State()) && c.checkCopyIsRunning() == nil; follower = c.follower.Load() {
-		if err := poll.Sleep(ctx, poll.MinimumRetryDelay); err != nil {
-			return nil, err
-		}
-	}
-	if follower == nil {
-		return nil, errStreamNotRunning
-	}
-	view, err := follower.ViewAt(ctx, openSnapshot)
-	if err == nil && view.Record(stream.MissingProgramsRecordName) != nil {
-		view.Close()
-		return nil, fmt.Errorf("stored programs are being copied again: %w", source.ErrRetry)
-	}
-	return view, err
-}
-
 // openFrozenView is verify.Options.ViewAt while neither side commits.
-func (c *leaderController) openFrozenView(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
+func (c *Comparer) openFrozenView(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
 	if _, err := openSnapshot(ctx); err != nil {
 		return nil, err
 	}
-	return c.machine.View(), nil
+	return c.store.Machine.View(), nil
 }

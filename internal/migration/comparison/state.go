@@ -1,4 +1,4 @@
-package migration
+package comparison
 
 import (
 	"encoding/json"
@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -32,9 +33,9 @@ const (
 	// verifyRecordName exists from a verification that found differences until one that finds none.
 	verifyRecordName   = state.RecordPrefix + "verify"
 	checkRecordVersion = 1
-	// maxRecordedDifferenceCount and maxDifferenceLength bound a record, which every member keeps in memory.
-	maxRecordedDifferenceCount = 5
-	maxDifferenceLength        = 500
+	// MaxRecordedDifferenceCount and MaxDifferenceLength bound a record, which every member keeps in memory.
+	MaxRecordedDifferenceCount = 5
+	MaxDifferenceLength        = 500
 )
 
 // CheckStatus lists what a cutover or rollback waits for, and what makes it refuse.
@@ -46,7 +47,8 @@ type CheckStatus struct {
 	// Differences were found by such a comparison, or by the last verification.
 	Differences []string `json:"differences,omitempty"`
 
-	differingTables source.TableNames
+	// DifferingTables are the tables with Differences.
+	DifferingTables source.TableNames `json:"-"`
 }
 
 // checkRecord is the result of a comparison.
@@ -71,10 +73,10 @@ func getCheckRecordName(table *catalog.Table) string {
 }
 
 func (r checkRecord) encode(name string) logentry.RecordWrite {
-	differences := r.Differences[:min(len(r.Differences), maxRecordedDifferenceCount)]
+	differences := r.Differences[:min(len(r.Differences), MaxRecordedDifferenceCount)]
 	r.Version, r.Differences = checkRecordVersion, nil
 	for _, difference := range differences {
-		r.Differences = append(r.Differences, fmt.Sprintf("%.*s", maxDifferenceLength, difference))
+		r.Differences = append(r.Differences, fmt.Sprintf("%.*s", MaxDifferenceLength, difference))
 	}
 	encoded, _ := json.Marshal(r) // Strings and integers always encode.
 	return logentry.RecordWrite{Name: name, Value: encoded}
@@ -214,7 +216,7 @@ func summarizeChecks(applied *statemachine.State, current *state.Record) (summar
 }
 
 func (s *checkSummary) listDifferingNames() source.TableNames {
-	return s.verifiedTables.Union(listTableNames(s.differingTables)...)
+	return s.verifiedTables.Union(ListTableNames(s.differingTables)...)
 }
 
 // rejectDifferences returns the differences with remedy, or nil if there are none.
@@ -229,8 +231,8 @@ func (s *checkSummary) rejectDifferences(hint string) error {
 	}
 }
 
-// removeVerifiedDifferences makes transaction forget the differences that the last verification found in the tables names.
-func removeVerifiedDifferences(transaction *logentry.Transaction, applied *statemachine.State, names source.TableNames) error {
+// RemoveVerifiedDifferences makes transaction forget the differences that the last verification found in the tables names.
+func RemoveVerifiedDifferences(transaction *logentry.Transaction, applied *statemachine.State, names source.TableNames) error {
 	last, err := readCheckRecord(applied, verifyRecordName)
 	if err != nil || len(last.Tables) == 0 {
 		return err
@@ -265,7 +267,8 @@ func (r checkRecord) removeTables(names source.TableNames) checkRecord {
 	return r
 }
 
-func getCheckStatus(applied *statemachine.State, current *state.Record) (status CheckStatus) {
+// GetStatus returns the state of the comparisons, on any node.
+func GetStatus(applied *statemachine.State, current *state.Record) (status CheckStatus) {
 	if !current.HasSecondCopy() {
 		return status
 	}
@@ -279,7 +282,7 @@ func getCheckStatus(applied *statemachine.State, current *state.Record) (status 
 	if len(summary.pending) > 0 {
 		status.ComparedRows = verify.CountComparedRows(applied.Record(checkProgressRecordName))
 	}
-	status.differingTables = summary.listDifferingNames()
+	status.DifferingTables = summary.listDifferingNames()
 	status.Differences = slices.Compact(slices.Sorted(slices.Values(append(summary.tableDifferences, summary.verifyDifferences...))))
 	return status
 }
@@ -292,4 +295,18 @@ func listObsoleteCheckRecords(applied *statemachine.State) (deletions []logentry
 		}
 	}
 	return deletions
+}
+
+// ListTableNames returns the sorted names of tables.
+func ListTableNames(tables []*catalog.Table) source.TableNames {
+	names := make([]ddl.Name, len(tables))
+	for index, table := range tables {
+		names[index] = ddl.GetTableName(table)
+	}
+	return source.TableNames(nil).Union(names...)
+}
+
+// HasResult reports whether a comparison of table has been recorded.
+func HasResult(applied *statemachine.State, table *catalog.Table) bool {
+	return applied.Record(getCheckRecordName(table)) != nil
 }

@@ -1,4 +1,4 @@
-package migration
+package comparison
 
 import (
 	"context"
@@ -29,34 +29,35 @@ const (
 	definitionTimeout = 5 * time.Millisecond
 )
 
-func getSchemaTimeout(schema *catalog.Catalog) time.Duration {
+// GetSchemaTimeout returns the time that Comparer.ValidateSchema may add to a cutover.
+func GetSchemaTimeout(schema *catalog.Catalog) time.Duration {
 	return time.Duration(len(schema.AllTables())+len(schema.AllObjects())) * definitionTimeout
 }
 
-// validateSchema rejects a cutover if a definition differs. It omits events, which the freeze copies.
-func (c *leaderController) validateSchema(ctx context.Context, current state.Record) error {
+// ValidateSchema rejects a cutover if a definition differs. It omits events, which the freeze copies.
+func (c *Comparer) ValidateSchema(ctx context.Context, current state.Record) error {
 	startTime := time.Now()
 	mismatches, _, err := c.reconcileSchema(ctx, current, func(definition source.Definition) bool { return definition.Kind != string(catalog.ObjectEvent) })
 	if err != nil {
 		return fmt.Errorf("compare the definitions with the source: %w", err)
 	}
-	c.logger.Info("definitions compared", "duration", time.Since(startTime))
+	c.store.Logger.Info("definitions compared", "duration", time.Since(startTime))
 	var report verify.Report
 	report.AddMismatches(mismatches...)
 	if err := c.recordMismatches(&report); err != nil || len(mismatches) == 0 {
 		return err
 	}
 	hint := "Define a routine again on the source with sql_log_bin=1"
-	if command := c.manager.formatRecopyCommand(report.DifferingTables); command != "" {
+	if command := c.config.FormatRecopyCommand(report.DifferingTables); command != "" {
 		hint = "Repair the source, or copy those tables again: " + command
 	}
-	return fmt.Errorf("the source and the cluster differ: %.*s. %s", maxRecordedDifferenceCount*maxDifferenceLength, verify.DescribeMismatches(mismatches), hint)
+	return fmt.Errorf("the source and the cluster differ: %.*s. %s", MaxRecordedDifferenceCount*MaxDifferenceLength, verify.DescribeMismatches(mismatches), hint)
 }
 
 // recordMismatches marks the differing objects of report. It makes the differing tables pending, so that the next round records their differences.
-func (c *leaderController) recordMismatches(report *verify.Report) error {
+func (c *Comparer) recordMismatches(report *verify.Report) error {
 	return c.store.CommitWrites(nil, func(_ state.Record, transaction *logentry.Transaction) error {
-		applied := c.machine.State()
+		applied := c.store.Machine.State()
 		transaction.Records = txn.MarkDifferingObjects(applied, report.DifferingObjects)
 		for _, name := range report.DifferingTables {
 			table := applied.Catalog.Table(name.Database, name.Name)
@@ -80,7 +81,7 @@ func (c *leaderController) recordMismatches(report *verify.Report) error {
 }
 
 // resolveInconclusiveObjects removes from report the inconclusive objects that a second comparison finds equal, or that it can replace.
-func (c *leaderController) resolveInconclusiveObjects(ctx context.Context, current state.Record, report *verify.Report) error {
+func (c *Comparer) resolveInconclusiveObjects(ctx context.Context, current state.Record, report *verify.Report) error {
 	if len(report.InconclusiveNames) == 0 {
 		return nil
 	}
@@ -92,7 +93,7 @@ func (c *leaderController) resolveInconclusiveObjects(ctx context.Context, curre
 
 // reconcileSchema compares the definitions that isSelected accepts. While the cluster follows the source, an inconclusive
 // view or stored program gets the source's text, which makes it equal. replaced describes those objects.
-func (c *leaderController) reconcileSchema(ctx context.Context, current state.Record, isSelected func(source.Definition) bool) (mismatches []verify.Mismatch, replaced []string, err error) {
+func (c *Comparer) reconcileSchema(ctx context.Context, current state.Record, isSelected func(source.Definition) bool) (mismatches []verify.Mismatch, replaced []string, err error) {
 	const maxTryCount = 10
 	tryCount := 0
 	err = poll.Retry(ctx, func(err error) bool { return stream.IsTransient(err) && tryCount < maxTryCount }, func(ctx context.Context) (err error) {
@@ -102,7 +103,7 @@ func (c *leaderController) reconcileSchema(ctx context.Context, current state.Re
 		if err != nil || current.Reverse != nil || !slices.ContainsFunc(mismatches, func(mismatch verify.Mismatch) bool { return mismatch.IsInconclusive }) {
 			return err
 		}
-		return c.changeCatalog(ctx, current, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+		return c.config.ChangeCatalog(ctx, current, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
 			latest := applied.Catalog
 			if slices.ContainsFunc(mismatches, func(mismatch verify.Mismatch) bool { return hasChanged(mismatch.Definition, compared, latest) }) {
 				return nil, source.ErrDefinitionChanged
@@ -127,9 +128,9 @@ func (c *leaderController) reconcileSchema(ctx context.Context, current state.Re
 }
 
 // compareSchema returns the mismatches that no logged DDL has caused, and the catalog that has them.
-func (c *leaderController) compareSchema(ctx context.Context, current state.Record, isSelected func(source.Definition) bool) ([]verify.Mismatch, *catalog.Catalog, error) {
+func (c *Comparer) compareSchema(ctx context.Context, current state.Record, isSelected func(source.Definition) bool) ([]verify.Mismatch, *catalog.Catalog, error) {
 	for roundCount := 1; ; roundCount++ {
-		before := c.machine.State()
+		before := c.store.Machine.State()
 		if err := reverse.WaitUntilSourceHasState(ctx, current, before); err != nil {
 			return nil, nil, err
 		}
@@ -137,10 +138,10 @@ func (c *leaderController) compareSchema(ctx context.Context, current state.Reco
 		if err != nil || len(mismatches) == 0 {
 			return nil, nil, err
 		}
-		if err := c.applyLatestDDL(ctx, current); err != nil {
+		if err := c.ApplyLatestDDL(ctx, current); err != nil {
 			return nil, nil, err
 		}
-		after, isMismatched := c.machine.State(), map[string]bool{}
+		after, isMismatched := c.store.Machine.State(), map[string]bool{}
 		mayLackPrograms := before.Record(stream.MissingProgramsRecordName) != nil || after.Record(stream.MissingProgramsRecordName) != nil
 		mismatches = slices.DeleteFunc(mismatches, func(mismatch verify.Mismatch) bool {
 			isDueForCopy := mayLackPrograms && mismatch.Kind != source.KindTable && !mismatch.ExistsIn(after.Catalog)

@@ -1,4 +1,4 @@
-package migration
+package comparison
 
 import (
 	"context"
@@ -33,12 +33,17 @@ type checkRound struct {
 }
 
 // runCheckRound records the results of round, and returns what it has compared.
-func (c *leaderController) runCheckRound(ctx context.Context, current state.Record, round checkRound) ([]tableCheck, error) {
+func (c *Comparer) runCheckRound(ctx context.Context, current state.Record, round checkRound) ([]tableCheck, error) {
 	if err := c.checkLock.Acquire(ctx, 1); err != nil {
 		return nil, context.Cause(ctx)
 	}
 	defer c.checkLock.Release(1)
-	summary, err := summarizeChecks(c.machine.State(), &current)
+	if !round.isFrozen {
+		if err := c.finishCopyCheck(ctx, current); err != nil {
+			return nil, err
+		}
+	}
+	summary, err := summarizeChecks(c.store.Machine.State(), &current)
 	checks := slices.DeleteFunc(summary.pending, func(check tableCheck) bool { return !round.isSelected(check) })
 	if err != nil || len(checks) == 0 {
 		return nil, err
@@ -49,7 +54,7 @@ func (c *leaderController) runCheckRound(ctx context.Context, current state.Reco
 	}
 	// A difference from an outdated definition may only be the later DDL, which must not postpone the scan.
 	scanned := slices.DeleteFunc(slices.Clone(checks), func(check tableCheck) bool {
-		latest := readLatestCheck(c.machine.State(), check, &current)
+		latest := readLatestCheck(c.store.Machine.State(), check, &current)
 		return !check.includesRows || (definitionDifferences[check.table.ID].Differences != nil && (latest.revision == check.revision || latest.rowsRevision != check.rowsRevision))
 	})
 	rowDifferences, err := c.compareRows(ctx, current, round, scanned)
@@ -67,7 +72,7 @@ func (c *leaderController) runCheckRound(ctx context.Context, current state.Reco
 		if !recorded.HasSecondCopy() {
 			return state.ErrSuperseded
 		}
-		applied := c.machine.State()
+		applied := c.store.Machine.State()
 		verification, err := readCheckRecord(applied, verifyRecordName)
 		if err != nil {
 			return err
@@ -95,7 +100,7 @@ func (c *leaderController) runCheckRound(ctx context.Context, current state.Reco
 				result.EqualRowsRevision = check.rowsRevision
 			}
 			if len(result.Differences) > 0 && latest.revision == check.revision {
-				c.logger.Error("table differs from the source", "table", latest.table.QualifiedName())
+				c.store.Logger.Error("table differs from the source", "table", latest.table.QualifiedName())
 				if len(inRows) > 0 || definitionDifferences[check.table.ID].AffectsReads {
 					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, true))
 				}
@@ -143,13 +148,13 @@ func readLatestCheck(applied *statemachine.State, check tableCheck, current *sta
 
 // compareDefinitions returns differences by table ID. It needs no snapshot: the source has all DDL of the checked
 // revisions before it is read, and any later DDL that it had then has outdated those revisions when the call returns.
-func (c *leaderController) compareDefinitions(ctx context.Context, current state.Record, checks []tableCheck) (map[uint32]verify.DefinitionComparison, error) {
+func (c *Comparer) compareDefinitions(ctx context.Context, current state.Record, checks []tableCheck) (map[uint32]verify.DefinitionComparison, error) {
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	if err := reverse.WaitUntilSourceHasState(ctx, current, c.machine.State()); err != nil {
+	if err := reverse.WaitUntilSourceHasState(ctx, current, c.store.Machine.State()); err != nil {
 		return nil, err
 	}
 	failpoint.Trigger("check-before-definitions")
@@ -170,23 +175,23 @@ func (c *leaderController) compareDefinitions(ctx context.Context, current state
 	if len(differences) == 0 {
 		return differences, nil
 	}
-	return differences, c.applyLatestDDL(ctx, current)
+	return differences, c.ApplyLatestDDL(ctx, current)
 }
 
-// applyLatestDDL returns when the applied state has all DDL that either side had committed before the call.
-func (c *leaderController) applyLatestDDL(ctx context.Context, current state.Record) error {
+// ApplyLatestDDL returns when the applied state has all DDL that either side had committed before the call.
+func (c *Comparer) ApplyLatestDDL(ctx context.Context, current state.Record) error {
 	if current.Reverse != nil {
-		return c.epoch.Barrier(ctx)
+		return c.store.Epoch.Barrier(ctx)
 	}
 	executed, err := source.ReadExecutedGTIDSet(ctx, current.Source)
 	if err != nil {
 		return err
 	}
-	return c.waitUntilApplied(ctx, executed)
+	return c.config.WaitUntilApplied(ctx, executed)
 }
 
 // compareRows returns differences by table ID, with an entry for each table that it has scanned.
-func (c *leaderController) compareRows(ctx context.Context, current state.Record, round checkRound, checks []tableCheck) (map[uint32][]string, error) {
+func (c *Comparer) compareRows(ctx context.Context, current state.Record, round checkRound, checks []tableCheck) (map[uint32][]string, error) {
 	if len(checks) == 0 {
 		return nil, nil
 	}
@@ -197,11 +202,11 @@ func (c *leaderController) compareRows(ctx context.Context, current state.Record
 			round.options.Revisions[check.table.ID] = rand.Text()
 		}
 	}
-	round.options.Progress = c.machine.State().Record(checkProgressRecordName)
+	round.options.Progress = c.store.Machine.State().Record(checkProgressRecordName)
 	round.options.SaveProgress = func(progress []byte) { c.saveComparisonProgress(checkProgressRecordName, json.RawMessage(progress)) }
 	ctx, cancel := poll.CancelWhen(ctx, errRoundOutdated, func() bool {
 		return round.endsWhenOutdated && (c.verificationCount.Load() > 0 || !slices.ContainsFunc(checks, func(check tableCheck) bool {
-			return readLatestCheck(c.machine.State(), check, &current).rowsRevision == check.rowsRevision
+			return readLatestCheck(c.store.Machine.State(), check, &current).rowsRevision == check.rowsRevision
 		}))
 	})
 	defer cancel()
@@ -215,6 +220,6 @@ func (c *leaderController) compareRows(ctx context.Context, current state.Record
 	for _, table := range report.Tables {
 		differences[table.ID] = table.ListDifferences()
 	}
-	c.logger.Info("rows compared", "table_count", len(checks), "rows", report.ComparedRows, "seconds", report.Seconds)
+	c.store.Logger.Info("rows compared", "table_count", len(checks), "rows", report.ComparedRows, "transferred_rows", report.TransferredRows, "seconds", report.Seconds)
 	return differences, nil
 }

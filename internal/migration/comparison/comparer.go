@@ -1,0 +1,223 @@
+// Package comparison decides which tables must be compared with the source, has package verify compare them, and records the
+// results. A cutover or rollback waits for those.
+package comparison
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/recordstore"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/migration/verify/copycheck"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+const (
+	// checkInterval is also the time for which a table's rowsRevision must be stable before a background comparison,
+	// so that a series of statements costs the source one scan.
+	checkInterval = 3 * time.Second
+	// maxCheckRoundCount bounds the rounds before a freeze, which continuous DDL would otherwise postpone forever.
+	maxCheckRoundCount = 3
+)
+
+// Config holds the dependencies of a Comparer.
+type Config struct {
+	// Throttle, Evaluator, ReadFreeBytes and Members are those of verify.Options.
+	Throttle      *rate.Limiter
+	Evaluator     schemachange.Evaluator
+	ReadFreeBytes func() (uint64, error)
+	Members       verify.Members
+	// MemoryBudget is the node's, in bytes.
+	MemoryBudget int64
+	// OpenViewAt serves while the cluster follows the source, and OpenReverseViewAt while the source follows the cluster.
+	OpenViewAt, OpenReverseViewAt verify.ViewOpener
+	// WaitUntilApplied, WaitForRecopy and WaitForReplica fail if what they wait for has stopped.
+	WaitUntilApplied func(context.Context, gtid.Set) error
+	WaitForRecopy    func(context.Context, state.Record) error
+	WaitForReplica   func(ctx context.Context, primary, replica source.Config) error
+	// ChangeCatalog commits the result of a builder that changes definitions.
+	ChangeCatalog func(context.Context, state.Record, recordstore.Builder) error
+	// RejectBlockedTables fails while a table waits for an operator's recopy.
+	RejectBlockedTables func(*statemachine.State) error
+	FormatRecopyCommand func(source.TableNames) string
+	// ReportRetry gets nil once background comparisons succeed again.
+	ReportRetry func(error)
+}
+
+// Comparer runs the comparisons during one term of leadership.
+type Comparer struct {
+	// Feed must get what the stream receives.
+	Feed source.Feed
+
+	store  *recordstore.Store
+	config Config
+	// checkLock admits one round of comparisons at a time.
+	checkLock *semaphore.Weighted
+	// verificationCount is the number of running verifications of the source. Their results replace the background scans.
+	verificationCount atomic.Int32
+	// copyChecker is set from StartCopyCheck until finishCopyCheck.
+	copyChecker atomic.Pointer[copycheck.Checker]
+}
+
+// New returns the Comparer of the term of store.
+func New(store *recordstore.Store, config Config) *Comparer {
+	return &Comparer{store: store, config: config, checkLock: semaphore.NewWeighted(1)}
+}
+
+// RunBackgroundChecks compares the pending tables until ctx ends or a comparison fails.
+func (c *Comparer) RunBackgroundChecks(ctx context.Context, current state.Record) error {
+	var previousRevisions map[string]bool
+	for {
+		revisions := map[string]bool{}
+		_, err := c.runCheckRound(ctx, current, checkRound{options: c.newVerifyOptions(current), endsWhenOutdated: true, isSelected: func(check tableCheck) bool {
+			revisions[check.rowsRevision] = true
+			// A comparison with progress, such as that of the load's check, continues at once.
+			isStable := previousRevisions[check.rowsRevision] || previousRevisions == nil && c.store.Machine.State().Record(checkProgressRecordName) != nil
+			return !check.includesRows || (isStable && !check.needsFreeze() && c.verificationCount.Load() == 0 &&
+				!failpoint.IsArmed("skip-background-scans"))
+		}})
+		if err != nil && !errors.Is(err, errRoundOutdated) {
+			return err
+		}
+		if previousRevisions != nil {
+			c.config.ReportRetry(nil)
+		}
+		previousRevisions = revisions
+		if err := poll.Sleep(ctx, checkInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// CheckTablesBeforeFreeze completes the pending comparisons while writes continue, and fails if the sides differ.
+func (c *Comparer) CheckTablesBeforeFreeze(ctx context.Context, current state.Record, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %s expired", timeout))
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	round := checkRound{options: c.newVerifyOptions(current), isSelected: func(check tableCheck) bool { return !check.needsFreeze() }}
+	for roundCount := 1; ; roundCount++ {
+		startTime := time.Now()
+		var compared []tableCheck
+		err := poll.Retry(ctx, stream.IsTransient, func(ctx context.Context) (err error) {
+			if err := c.ApplyLatestDDL(ctx, current); err != nil {
+				return err
+			}
+			if compared, err = c.runCheckRound(ctx, current, round); err != nil || len(compared) == 0 {
+				return err
+			}
+			return c.ApplyLatestDDL(ctx, current)
+		})
+		if err != nil {
+			return c.describeUnfinishedChecks(current, err)
+		}
+		summary, err := summarizeChecks(c.store.Machine.State(), &current)
+		if err != nil {
+			return err
+		}
+		if roundCount == maxCheckRoundCount || !needsAnotherRound(compared, summary.pending, time.Since(startTime), time.Until(deadline)) {
+			return c.rejectDifferences(current, summary)
+		}
+	}
+}
+
+// needsAnotherRound decides, after a round that took duration, whether the pending comparisons precede the freeze. Definitions
+// need no scan. Rows that DDL changed both before and during that round are left to the freeze if too little time remains,
+// since a repeated command would get no further.
+func needsAnotherRound(compared, pending []tableCheck, duration, remainingTime time.Duration) bool {
+	wasScanned := map[uint32]bool{}
+	for _, check := range compared {
+		wasScanned[check.table.ID] = check.includesRows
+	}
+	return slices.ContainsFunc(pending, func(check tableCheck) bool {
+		return check.includesRows && !check.needsFreeze() && (!wasScanned[check.table.ID] || remainingTime > 2*duration)
+	})
+}
+
+// CheckTablesInFreeze compares what has changed since CheckTablesBeforeFreeze, which is usually nothing.
+// Both sides must have the same transactions, and accept no writes.
+func (c *Comparer) CheckTablesInFreeze(ctx context.Context, current state.Record) error {
+	summary, err := summarizeChecks(c.store.Machine.State(), &current)
+	if err == nil && len(summary.pending) > 0 {
+		summary, err = c.runFrozenRound(ctx, current)
+	}
+	if err != nil {
+		return c.describeUnfinishedChecks(current, err)
+	}
+	return cmp.Or(c.rejectDifferences(current, summary), c.compareUncertainRows(ctx, current))
+}
+
+func (c *Comparer) runFrozenRound(ctx context.Context, current state.Record) (summary checkSummary, err error) {
+	options := c.newVerifyOptions(current)
+	options.Throttle, options.ViewAt = nil, c.openFrozenView
+	if _, err := c.runCheckRound(ctx, current, checkRound{options: options, isFrozen: true, isSelected: func(tableCheck) bool { return true }}); err != nil {
+		return summary, err
+	}
+	if summary, err = summarizeChecks(c.store.Machine.State(), &current); err == nil && len(summary.pending) > 0 {
+		err = source.ErrRetry
+	}
+	return summary, err
+}
+
+func (c *Comparer) describeUnfinishedChecks(current state.Record, cause error) error {
+	status := GetStatus(c.store.Machine.State(), &current)
+	if len(status.UncheckedTables) == 0 {
+		return cause
+	}
+	return fmt.Errorf("the comparison of %.*s with the source has not finished, and continues after %d rows; repeat the command with a longer --timeout, or once "+
+		"`transload migrate status` lists no unchecked tables: %w", MaxDifferenceLength, strings.Join(status.UncheckedTables, ", "), status.ComparedRows, cause)
+}
+
+func (c *Comparer) rejectDifferences(current state.Record, summary checkSummary) error {
+	if err := c.config.RejectBlockedTables(c.store.Machine.State()); err != nil {
+		return err
+	}
+	hint := "Repair the source, and repeat `transload migrate verify`"
+	if current.Reverse != nil {
+		hint = "On the cluster, replace each such table with a copy (CREATE TABLE, INSERT ... SELECT, DROP TABLE, RENAME TABLE) and " +
+			"repeat `transload migrate verify`, or stay on the cluster with `transload migrate finish`"
+	} else if text := c.config.FormatRecopyCommand(summary.listDifferingNames()); text != "" {
+		hint += "; or copy those tables again: " + text
+	}
+	return summary.rejectDifferences(hint)
+}
+
+// CheckTablesForPromotion names the tables that the cluster may not have as the source had them.
+func (c *Comparer) CheckTablesForPromotion(current *state.Record) error {
+	applied := c.store.Machine.State()
+	summary, err := summarizeChecks(applied, current)
+	if err != nil || !applied.AccessPolicy.Mode.AcceptsSource() {
+		return err
+	}
+	findings := slices.Concat(summary.tableDifferences, summary.verifyDifferences)
+	for _, table := range applied.Catalog.ListRecopiedTables() {
+		findings = append(findings, table.QualifiedName()+" was not copied again, so it could only be dropped")
+	}
+	if cause := applied.Record(stream.MissingProgramsRecordName); cause != nil {
+		findings = append(findings, "stored programs are missing after "+string(cause))
+	}
+	for _, check := range summary.pending {
+		if check.includesRows {
+			findings = append(findings, check.table.QualifiedName()+" is unchecked")
+		}
+	}
+	if len(findings) == 0 {
+		return nil
+	}
+	return fmt.Errorf("cannot promote: %s. Pass --accept-differences to promote the cluster as it is", strings.Join(findings, "; "))
+}
