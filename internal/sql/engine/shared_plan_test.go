@@ -102,6 +102,22 @@ func TestRareValueDoesNotGetPlanOfCommonValue(t *testing.T) {
 	}
 }
 
+// The two tenants differ only in the size of the primary key's range, which the plan does not read.
+func TestCheapPlanIgnoresSizeOfRejectedRange(t *testing.T) {
+	server := startWithSequence(t)
+	client := server.Connect(t)
+	client.MustExecute("CREATE TABLE person (tenant INT, id INT, name INT, age INT, PRIMARY KEY (tenant, id), KEY (tenant, name));" +
+		"INSERT INTO person SELECT i > 950, i, i, i FROM n")
+	const repetitionCount = 20
+	buildCount := server.GetPlanCacheStatus().BuildCount
+	for i := range repetitionCount {
+		client.RequireRows(fmt.Sprintf("SELECT age AS a%d FROM person WHERE tenant = 0 AND name = 7", i), "7")
+		client.RequireRows(fmt.Sprintf("SELECT age AS a%d FROM person WHERE tenant = 1 AND name = 8", i), "")
+	}
+	// A plan may expire between its two executions.
+	require.Less(t, server.GetPlanCacheStatus().BuildCount-buildCount, int64(repetitionCount*3/2))
+}
+
 // The binder needs the values of this row comparison, so the statement is planned with its literals.
 func TestPlanWithLiteralsIsCached(t *testing.T) {
 	server := enginetest.Start(t)

@@ -33,7 +33,7 @@ type Builder struct {
 	// sharedUses has, for each stored result, the columns that each analyzed reference reads, by the id of its first column.
 	sharedUses map[*plan.CommonTable]map[expression.ColumnID][]int
 	estimates  map[plan.Node]estimate
-	ranges     map[rangeKey]float64
+	ranges     map[rangeKey]*measuredRange
 	// rewrittenQueries holds the results of rewriteSubquery.
 	rewrittenQueries map[plan.Node]plan.Node
 	// explainedNodes maps table accesses and joins to what they compute. It is nil except for EXPLAIN.
@@ -48,7 +48,7 @@ type Builder struct {
 func NewBuilder(ctx *expression.Context, statistics *Statistics, columns *plan.Allocator) *Builder {
 	return &Builder{ctx: ctx, statistics: statistics, columns: columns, referenceCounts: map[expression.ColumnID]int{},
 		subqueries: map[plan.Expression]plan.Expression{}, commonTables: map[*plan.CommonTable]sharedRows{}, estimates: map[plan.Node]estimate{},
-		ranges: map[rangeKey]float64{}, sharedUses: map[*plan.CommonTable]map[expression.ColumnID][]int{}, rewrittenQueries: map[plan.Node]plan.Node{}}
+		ranges: map[rangeKey]*measuredRange{}, sharedUses: map[*plan.CommonTable]map[expression.ColumnID][]int{}, rewrittenQueries: map[plan.Node]plan.Node{}}
 }
 
 func (b *Builder) fail(err error) { b.err = cmp.Or(b.err, err) }

@@ -33,6 +33,8 @@ type candidate struct {
 	// fetchesRows is true for a secondary index that lacks some of the columns.
 	fetchesRows bool
 	rowCount    float64
+	// measured is nil unless rowCount comes from the values of this execution.
+	measured *measuredRange
 	// A union of several indexes, which has no index, and a skip scan have their passes and cost.
 	passes   []executor.Pass
 	passCost float64

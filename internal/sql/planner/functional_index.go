@@ -105,6 +105,7 @@ func (r *restriction) listFunctionalCandidates(order []orderColumn) (candidates 
 			continue
 		}
 		c.rowCount = max(searched.estimateCandidate(&c), 1)
+		r.builder.assumeSimilarSize(c.measured)
 		pass := executor.Pass{Index: index, Searched: f.searched, SearchedTable: f.scan.Table, Condition: searched.Conjunction, IsReverse: c.isReverse}
 		c.index, c.passes, c.passCost = index, []executor.Pass{pass}, c.rowCount*executor.SecondaryRowCost
 		r.operands, candidates = searched.operands, append(candidates, c)

@@ -20,12 +20,38 @@ type rangeKey struct {
 	termCount   int
 }
 
+// measuredRange is the number of rows in the spans of a rangeKey.
+type measuredRange struct {
+	rowCount float64
+	// hasSimilarSize measures the spans of another execution. It is nil if they are the same in each, and once it is an assumption.
+	hasSimilarSize func(ctx *expression.Context) bool
+}
+
+// assumeSimilarSize keeps a rare value from running with the plan of a common one. measured may be nil.
+func (b *Builder) assumeSimilarSize(measured *measuredRange) {
+	if measured != nil && measured.hasSimilarSize != nil {
+		b.Assumptions, measured.hasSimilarSize = append(b.Assumptions, measured.hasSimilarSize), nil
+	}
+}
+
 // estimateCandidates sets the row count of each candidate, and returns the smallest.
 func (r *restriction) estimateCandidates(candidates []candidate) float64 {
 	for i := range candidates {
 		candidates[i].rowCount = max(r.estimateCandidate(&candidates[i]), 1)
 	}
+	cheapest := findMinimum(candidates, candidate.getScanCost)
+	for _, c := range candidates {
+		if !cheapest.makesSizeIrrelevant(c) {
+			r.builder.assumeSimilarSize(c.measured)
+		}
+	}
 	return findMinimum(candidates, func(c candidate) float64 { return c.rowCount }).rowCount
+}
+
+// makesSizeIrrelevant reports whether c is preferred to other, and costs less than measuring other at each execution could save.
+func (c candidate) makesSizeIrrelevant(other candidate) bool {
+	return c.getScanCost() <= diveKeyCount && other.getScanCost() > maxRiskFactor*c.getScanCost() && other.rowCount > c.rowCount &&
+		c.isRestricted && (c.givesOrder || !other.givesOrder)
 }
 
 func (r *restriction) estimateCandidate(c *candidate) float64 {
@@ -42,13 +68,12 @@ func (r *restriction) estimateCandidate(c *candidate) float64 {
 	if valueCount > 0 && c.index.Unique && len(c.index.Parts) == 1 && !r.Table.Columns[c.index.Parts[0].Column].Nullable {
 		return valueCount
 	}
-	rowCount, isKnown := r.estimateKnownRange(c.index, r.extendIndex(c.index))
-	if !isKnown { // The unknown operand may be one of the primary key.
-		rowCount, isKnown = r.estimateKnownRange(c.index, c.index)
+	if c.measured = r.measureRange(c.index, r.extendIndex(c.index)); c.measured == nil { // The unknown operand may be one of the primary key.
+		c.measured = r.measureRange(c.index, c.index)
 	}
 	switch memberRowCount := r.estimateMemberRows(c.index); {
-	case isKnown:
-		return min(rowCount, memberRowCount)
+	case c.measured != nil:
+		return min(c.measured.rowCount, memberRowCount)
 	case !math.IsInf(memberRowCount, 1):
 		return memberRowCount
 	case c.equalityCount > 0:
@@ -81,9 +106,8 @@ func (b *Builder) useStatistic(rowCount float64, err error) float64 {
 	return max(rowCount, 1)
 }
 
-// estimateKnownRange measures the spans over the parts of searched if their operands are known, and assumes that each execution has a similar count.
-// So a rare value does not run with the plan of a common one.
-func (r *restriction) estimateKnownRange(index, searched *catalog.Index) (_ float64, isKnown bool) {
+// measureRange measures the spans over the parts of searched. It returns nil if their operands are unknown.
+func (r *restriction) measureRange(index, searched *catalog.Index) *measuredRange {
 	b, key := r.builder, rangeKey{indexID: index.ID}
 	operands := slices.Repeat([]plan.Expression{expression.Null}, len(r.operands))
 	r.VisitTerms(func(term *keyrange.Term) {
@@ -97,12 +121,12 @@ func (r *restriction) estimateKnownRange(index, searched *catalog.Index) (_ floa
 			}
 		}
 	})
-	if rowCount, isMeasured := b.ranges[key]; isMeasured || !isTrueForAll(operands, expression.IsKnownBeforeExecution) {
-		return rowCount, isMeasured
+	if measured := b.ranges[key]; measured != nil || !isTrueForAll(operands, expression.IsKnownBeforeExecution) {
+		return measured
 	}
 	values, isClean := expression.TryEvaluate(b.ctx, nil, operands...)
 	if !isClean {
-		return 0, false
+		return nil
 	}
 	statistics, table, condition := b.statistics, r.Table, r.Conjunction
 	measure := func(ctx *expression.Context, values expression.Row) (float64, error) {
@@ -110,15 +134,16 @@ func (r *restriction) estimateKnownRange(index, searched *catalog.Index) (_ floa
 		return statistics.estimateRanges(table, index, builder.Build(nil, &condition))
 	}
 	rowCount := b.useStatistic(measure(b.ctx, values))
-	if b.ranges[key] = rowCount; !isTrueForAll(operands, isLiteral) {
-		b.Assumptions = append(b.Assumptions, func(ctx *expression.Context) bool {
+	measured := &measuredRange{rowCount: rowCount}
+	if b.ranges[key] = measured; !isTrueForAll(operands, isLiteral) {
+		measured.hasSimilarSize = func(ctx *expression.Context) bool {
 			values, isClean := expression.TryEvaluate(ctx, nil, operands...)
 			if !isClean {
 				return false
 			}
 			current, err := measure(ctx, values)
 			return err == nil && haveSimilarSize(current, rowCount)
-		})
+		}
 	}
-	return rowCount, true
+	return measured
 }
