@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -57,7 +58,7 @@ func (fs *orderingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	}
 	file, err := fs.FS.Open(name, options...)
 	if err == nil && strings.HasSuffix(name, tableSuffix) {
-		file = &tableFile{File: file, path: name, onFailure: fs.onFailure}
+		file = &tableFile{File: file, path: name, onFailure: fs.onFailure, isReadRandomly: slices.Contains(options, vfs.RandomReadsOption)}
 	}
 	return file, err
 }
@@ -67,10 +68,16 @@ type tableFile struct {
 	vfs.File
 	path      string
 	onFailure func(error)
+	// isReadRandomly is false for the files of compactions, long scans and the scrub, which the kernel reads ahead.
+	isReadRandomly bool
 }
 
-func (f *tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	byteCount, err := f.File.ReadAt(buffer, offset)
+func (f *tableFile) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
+	if f.isReadRandomly {
+		byteCount, err = diskReads.readAt(f.File, buffer, offset)
+	} else {
+		byteCount, err = f.File.ReadAt(buffer, offset)
+	}
 	if byteCount < len(buffer) && diskfile.IsUnreadable(err) {
 		err = newCorruptionError(f.path, err)
 		f.onFailure(err)
