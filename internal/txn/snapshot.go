@@ -145,6 +145,7 @@ func (t *Transaction) openSnapshot(ctx context.Context, table *catalog.Table, in
 	}
 	if t.statement.hasUnreadSnapshot = false; t.iterators == nil {
 		t.iterators = storage.NewIteratorPool(snapshot.Reader)
+		t.iterators.Statement = ctx
 	}
 	if snapshot.Catalog != t.statement.catalog && snapshot.Catalog.Object(catalog.ObjectView, table.Database, table.Name) != nil && t.hasReadEarlierKind(ctx, table.Database, table.Name) {
 		return nil, ErrSnapshotTooOld

@@ -64,6 +64,18 @@ func ReleaseSlot(ctx context.Context) {
 	}
 }
 
+// ExcludeWait follows a wait that could not be foreseen, as for the disk. The statement gets that time back, and runs the rest of its
+// time slice without a slot, since it will probably wait again.
+func ExcludeWait(ctx context.Context, duration time.Duration) {
+	if t, hasTask := ctx.Value(taskKey{}).(*task); hasTask {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.releaseSlot(); !t.sliceEnd.IsZero() {
+			t.sliceEnd = t.sliceEnd.Add(duration)
+		}
+	}
+}
+
 // CountSpareSlots returns the number of processors that no statement holds and other work does not need.
 func CountSpareSlots(ctx context.Context) int {
 	t, hasTask := ctx.Value(taskKey{}).(*task)

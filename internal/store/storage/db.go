@@ -232,10 +232,7 @@ func (d *DB) NewSnapshot() Snapshot {
 
 // Get implements Reader.
 func (s Snapshot) Get(dst, key []byte) ([]byte, bool, error) {
-	if rows := s.rows.Load(); rows != nil {
-		return rows.readKey(s.pebbleReader, dst, key)
-	}
-	return s.pebbleReader.Get(dst, key)
+	return s.rows.Load().readKey(s.pebbleReader, s.pebbleReader.Get, dst, key)
 }
 
 // Close releases the snapshot.

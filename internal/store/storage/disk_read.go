@@ -1,12 +1,15 @@
 package storage
 
 import (
+	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/base/admission"
 )
 
 // A goroutine in a system call keeps its Go processor, so a few reads from the disk would leave all processors idle. Instead a
@@ -18,6 +21,8 @@ const (
 	processorsPerReadWorker = 8
 	// diskActivityPeriod is the time after a read from the disk during which more are expected.
 	diskActivityPeriod = 10 * time.Millisecond
+	// diskReadCost is about the processor time of a lookup that reads from the disk.
+	diskReadCost = 30 * time.Microsecond
 )
 
 // diskReads serves all databases, because they share the processors.
@@ -54,6 +59,13 @@ func IsDiskActive() bool {
 		return false
 	}
 	return activityEnd != 0
+}
+
+// excludeDiskWait follows a read that took duration. statement may be nil.
+func excludeDiskWait(statement context.Context, duration time.Duration) {
+	if statement != nil && duration > 2*diskReadCost && IsDiskActive() {
+		admission.ExcludeWait(statement, duration-diskReadCost)
+	}
 }
 
 // readAt is file.ReadAt.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -41,6 +42,10 @@ type pebbleIterator struct {
 	snapshot    pebble.Reader
 	useCount    int
 	renewalTime time.Time
+
+	// statement may be nil. readDuration is the time that iterator has spent reading files.
+	statement    context.Context
+	readDuration time.Duration
 }
 
 // reset prepares a scan of [lower, upper) in reader.
@@ -75,7 +80,7 @@ func (i *pebbleIterator) renewIfOld() bool {
 		return false // The old iterator stays usable.
 	}
 	_ = i.iterator.Close() // Each move has reported its own error.
-	i.iterator, i.stepCount, i.renewalTime = replacement, 0, time.Now().Add(maxIteratorAge)
+	i.iterator, i.stepCount, i.readDuration, i.renewalTime = replacement, 0, 0, time.Now().Add(maxIteratorAge)
 	return true
 }
 
@@ -145,9 +150,7 @@ func (i *pebbleIterator) move(mustSeek bool) (isValid bool) {
 	if !i.checkMove(isValid) && i.err != nil {
 		return false
 	}
-	statistics := i.iterator.Stats()
-	stepCount := statistics.ForwardStepCount[pebble.InternalIterCall] + statistics.ReverseStepCount[pebble.InternalIterCall] - i.stepCount
-	if i.stepCount += stepCount; stepCount >= minRecordedStepCount<<i.recordedCount {
+	if stepCount := i.updateStatistics(); stepCount >= minRecordedStepCount<<i.recordedCount {
 		i.recordPassedRange(isValid, stepCount)
 	}
 	if isValid {
@@ -156,6 +159,18 @@ func (i *pebbleIterator) move(mustSeek bool) (isValid bool) {
 		}
 	}
 	return isValid
+}
+
+// updateStatistics accounts for the work since its last call, and returns the number of Pebble's internal steps in it.
+func (i *pebbleIterator) updateStatistics() (stepCount int) {
+	statistics := i.iterator.Stats()
+	if readDuration := statistics.InternalStats.BlockReadDuration; readDuration != i.readDuration {
+		excludeDiskWait(i.statement, readDuration-i.readDuration)
+		i.readDuration = readDuration
+	}
+	stepCount = statistics.ForwardStepCount[pebble.InternalIterCall] + statistics.ReverseStepCount[pebble.InternalIterCall] - i.stepCount
+	i.stepCount += stepCount
+	return stepCount
 }
 
 // skipEmptyRanges returns the position beyond the empty ranges that continue from i.position.

@@ -2,8 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 const (
@@ -11,16 +15,23 @@ const (
 	poolPrefixSize = 5
 	// maxIdleIterators bounds the blocks that a pool keeps in memory.
 	maxIdleIterators = 16
+	// maxCachedGetCount keeps the lookups of a report from replacing the row cache.
+	maxCachedGetCount = 1024
 )
 
 // IteratorPool is a Reader for many short reads. It keeps Pebble's iterators open, so that the next read of the same index finds
 // its sstables and index blocks in place. It is not safe for concurrent use, and its reader must stay open until Close.
 type IteratorPool struct {
+	// Statement, if set, is the context of the statement whose time slices exclude the waits for the disk.
+	Statement context.Context
+
 	reader Reader
 	// snapshot is nil if reader is no Snapshot, and after Close. The pool then only passes the calls on.
 	snapshot *Snapshot
 	idle     []*pooledIterator
 	getCount int
+	// searchedPrefixHash is the hash of the last key that the row cache lacked, without its last byte.
+	searchedPrefixHash uint64
 }
 
 // NewIteratorPool returns an empty pool.
@@ -48,7 +59,7 @@ func (p *IteratorPool) acquire(key []byte, isBounded bool) (*pooledIterator, err
 		}
 	}
 	iterator, err := p.snapshot.reader.NewIter(nil)
-	return &pooledIterator{pebbleIterator: pebbleIterator{iterator: iterator, snapshot: p.snapshot.reader}, pool: p, prefix: prefix, isBounded: isBounded}, err
+	return &pooledIterator{pebbleIterator: pebbleIterator{iterator: iterator, snapshot: p.snapshot.reader, statement: p.Statement}, pool: p, prefix: prefix, isBounded: isBounded}, err
 }
 
 // Close must be called once.
@@ -60,11 +71,31 @@ func (i *pooledIterator) Close() error {
 	return i.pebbleIterator.Close()
 }
 
-// Get implements Reader. The first call opens no iterator, because most statements make no second one.
-func (p *IteratorPool) Get(dst, key []byte) (_ []byte, found bool, err error) {
-	if p.getCount++; p.snapshot == nil || p.getCount == 1 {
+// Get implements Reader.
+func (p *IteratorPool) Get(dst, key []byte) ([]byte, bool, error) {
+	switch p.getCount++; {
+	case p.snapshot == nil:
 		return p.reader.Get(dst, key)
+	case p.getCount > maxCachedGetCount:
+		return p.seekKey(dst, key)
 	}
+	return p.snapshot.rows.Load().readKey(p.snapshot.pebbleReader, p.searchKey, dst, key)
+}
+
+// searchKey uses an iterator only for a key near the previous one, whose blocks it then has in place. An iterator reads every
+// sorted run, whereas Pebble's Get ends at the first one that has the key.
+func (p *IteratorPool) searchKey(dst, key []byte) ([]byte, bool, error) {
+	previousHash := p.searchedPrefixHash
+	if p.searchedPrefixHash = xxhash.Sum64(key[:max(len(key)-1, 0)]); p.searchedPrefixHash == previousHash {
+		return p.seekKey(dst, key)
+	}
+	if IsDiskActive() {
+		defer func(startTime time.Time) { excludeDiskWait(p.Statement, time.Since(startTime)) }(time.Now())
+	}
+	return p.snapshot.pebbleReader.Get(dst, key)
+}
+
+func (p *IteratorPool) seekKey(dst, key []byte) (_ []byte, found bool, err error) {
 	i, err := p.acquire(key, false)
 	if err != nil {
 		return dst, false, err
@@ -72,6 +103,9 @@ func (p *IteratorPool) Get(dst, key []byte) (_ []byte, found bool, err error) {
 	// A key is its own prefix, so this finds exactly key or nothing.
 	if found = i.checkMove(i.iterator.SeekPrefixGE(key)); found {
 		dst = append(dst, i.Value()...)
+	}
+	if IsDiskActive() {
+		i.updateStatistics()
 	}
 	err = i.Close()
 	return dst, found && err == nil, err

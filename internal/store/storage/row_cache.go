@@ -58,8 +58,14 @@ func (c *rowCache) getStableVersion(slotValue uint64) uint64 {
 	return max(slotValue&^mayBeCachedFlag, c.clearedVersion.Load())
 }
 
-// readKey is Reader.Get on snapshot.
-func (c *rowCache) readKey(snapshot pebbleReader, dst, key []byte) (value []byte, found bool, err error) {
+// searchFunction is Reader.Get without the row cache.
+type searchFunction func(dst, key []byte) (value []byte, found bool, err error)
+
+// readKey is Reader.Get on snapshot, which search reads. c may be nil.
+func (c *rowCache) readKey(snapshot pebbleReader, search searchFunction, dst, key []byte) (value []byte, found bool, err error) {
+	if c == nil {
+		return search(dst, key)
+	}
 	// The only error is that of an absent entry.
 	_ = c.rows.GetFn(key, func(entry []byte) error {
 		if version := binary.LittleEndian.Uint64(entry); version <= snapshot.version && version >= c.clearedVersion.Load() {
@@ -75,7 +81,7 @@ func (c *rowCache) readKey(snapshot pebbleReader, dst, key []byte) (value []byte
 	if gap := c.gaps.findGap(key); gap != nil && c.getStableVersion(slot.Load()) <= min(gap.version, snapshot.version) {
 		return dst, false, nil
 	}
-	switch value, found, err = snapshot.Get(dst, key); {
+	switch value, found, err = search(dst, key); {
 	case err == nil && !found:
 		err = c.gaps.recordAbsentKey(snapshot, key)
 	case err == nil && len(value)-len(dst) <= maxCachedValueSize:
