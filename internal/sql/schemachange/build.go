@@ -18,7 +18,8 @@ type builder struct {
 	plan plan
 	// isSingleRound is true if one view serves the whole scan and no row changes. The sort then finds every duplicate.
 	isSingleRound bool
-	// keyMap is nil unless rows get new primary keys in several steps.
+	keepsKeyOrder bool
+	// keyMap is nil unless rows get new primary keys in several steps, and a step must find the old row of an entry.
 	keyMap      *catalog.Index
 	transformer *transformer
 }
@@ -64,7 +65,7 @@ func (e *execution) buildOffline(ctx context.Context, p plan) (counterFunction, 
 	if err := b.buildIndexes(ctx, func() error { return nil }); err != nil {
 		return nil, err
 	}
-	return b.listCounters, e.validateForeignKeys(ctx, p)
+	return b.listCounters, e.validateSelfReferences(ctx, p)
 }
 
 func (e *execution) newBuilder(ctx context.Context, p plan) (*builder, error) {
@@ -72,9 +73,10 @@ func (e *execution) newBuilder(ctx context.Context, p plan) (*builder, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &builder{execution: e, plan: p}
+	b := &builder{execution: e, plan: p, keepsKeyOrder: keepsKeyOrder(p.Work, &e.Session)}
 	b.isSingleRound = isSequential(p.Work) || e.isOffline && e.job.ScannedRows == 0 && size < uint64(e.MemoryBudget)
-	if !b.isSingleRound && p.Work.RewritesRows() && !p.Work.KeepsPrimaryKeys {
+	needsOldKeys := !b.keepsKeyOrder || len(p.Work.ForeignKeys) > 0 || len(b.listUniqueSpans()) > 0
+	if needsOldKeys && !b.isSingleRound && !p.Work.KeepsPrimaryKeys {
 		b.keyMap = &catalog.Index{ID: e.job.KeyMapID}
 	}
 	b.transformer, err = b.newEntryTransformer(ctx)
@@ -83,7 +85,9 @@ func (e *execution) newBuilder(ctx context.Context, p plan) (*builder, error) {
 
 func (b *builder) newEntryTransformer(ctx context.Context) (*transformer, error) {
 	t, err := b.newTransformer(ctx, b.plan)
-	t.keyMap = b.keyMap
+	if t.keyMap = b.keyMap; err == nil {
+		t.references, err = b.plan.listReferences()
+	}
 	return t, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // indexChanges is the changeBatch of a builder. It replaces the entries of each before image with those of the row in its view.
@@ -32,10 +33,13 @@ func (c *indexChanges) getSize() int { return c.size }
 func (c *indexChanges) listWrites() []logentry.Write { return slices.Concat(c.deletions, c.insertions) }
 
 func (c *indexChanges) addChange(key, before []byte) error {
+	if indexID, _ := rowcodec.DecodeIndexID(key); indexID != c.plan.Work.Old.Primary.ID {
+		return c.checkChildren(indexID, before)
+	}
 	if slices.ContainsFunc(c.job.ScanSpans, func(span scanSpan) bool { return span.isUnscanned(key) }) {
 		return nil
 	}
-	previous, err := c.listEntries(key, before)
+	previous, err := c.listEntries(nil, key, before)
 	// A row that the statement rejects never got entries.
 	if _, isRejected := sqlerror.As(err); err != nil && (!isRejected || c.ctx.Err() != nil) {
 		return err

@@ -114,7 +114,7 @@ func (e *execution) computeFingerprint(p plan) (string, error) {
 		sourceGTIDs = state.SourceGTIDSet().String()
 	}
 	session.Time = session.Time.UTC()
-	encoded, err := json.Marshal([]any{[]byte(e.SQL), session, session.TimeZone.String(), p.Work.New, e.isOffline, sourceGTIDs, statemachine.FunctionsVersion})
+	encoded, err := json.Marshal([]any{[]byte(e.SQL), session, session.TimeZone.String(), p.Work.New, p.listReadTables(), e.isOffline, sourceGTIDs, statemachine.FunctionsVersion})
 	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err
 }
 

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"math"
+	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
@@ -47,9 +49,11 @@ type changeLogReader struct {
 	writerDelay  time.Duration
 }
 
-// canRunOnline reports whether the entries of each row depend on that row alone.
-func canRunOnline(work *ddl.Work) bool {
-	return work != nil && !isSequential(work) && len(work.ForeignKeys) == 0
+// canRunOnline reports whether the entries of each row depend on that row alone, and its new parents are in other tables.
+func (p plan) canRunOnline() bool {
+	return p.Work != nil && !isSequential(p.Work) && !slices.ContainsFunc(p.Work.ForeignKeys, func(foreignKey *catalog.ForeignKey) bool {
+		return p.findOtherParent(foreignKey) == nil || p.Work.New.FindIndexStartingWith(foreignKey.Columns) == nil
+	})
 }
 
 func (e *execution) runOnline(ctx context.Context, p plan) (*ddl.Result, error) {
@@ -145,7 +149,7 @@ func (r *changeLogReader) applyBatches(ctx context.Context, end []byte, maxBatch
 }
 
 func (r *changeLogReader) applyBatch(ctx context.Context, end []byte) error {
-	view, err := r.openView(ctx, r.plan.Work.ListOldTables()...)
+	view, err := r.openView(ctx, r.plan.listReadTables()...)
 	if err != nil {
 		return err
 	}

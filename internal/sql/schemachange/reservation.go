@@ -105,7 +105,7 @@ func (e *execution) addJob(reservation *logentry.Transaction, p plan) (j *job, e
 	reservation.Catalog.LastID, reservation.Catalog.ReserveIDs, reservation.Records = j.KeyMapID, j.listIDs(), j.encodeRecords()
 	if !e.isOffline {
 		var primaryIndexIDs []uint32
-		for _, table := range p.Work.ListOldTables() {
+		for _, table := range p.listReadTables() {
 			primaryIndexIDs = append(primaryIndexIDs, table.Primary.ID)
 		}
 		reservation.Records = append(reservation.Records, commit.NewChangeLogRecord(j.LogID, primaryIndexIDs...))

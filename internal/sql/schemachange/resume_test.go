@@ -140,10 +140,12 @@ func newTableModel(t *testing.T, definition string, seed int) *tableModel {
 
 const keyedDefinition = "(id int primary key, a int)"
 
-var uniqueKeyCases = []struct {
+type statementCase struct {
 	definition, clauses string
 	hasNulls            bool
-}{
+}
+
+var uniqueKeyCases = []statementCase{
 	{keyedDefinition, "ADD UNIQUE (a)", true},
 	{keyedDefinition, "MODIFY a bigint, ADD UNIQUE (a DESC), ADD KEY (a, id)", true},
 	{keyedDefinition, "MODIFY id bigint, ADD UNIQUE (a)", true},
@@ -155,7 +157,7 @@ var uniqueKeyCases = []struct {
 // The writes and leader changes happen while the statement reads a row, in each of its phases.
 func TestStatementsMatchAModelUnderWritesAndLeaderChanges(t *testing.T) {
 	t.Parallel()
-	for _, c := range uniqueKeyCases {
+	for _, c := range append(uniqueKeyCases, statementCase{keyedDefinition, "MODIFY id bigint, ADD KEY (a)", true}) {
 		for seed := range *modelSeedCount {
 			t.Run(fmt.Sprintf("%s/%d", c.clauses, seed), func(t *testing.T) {
 				t.Parallel()

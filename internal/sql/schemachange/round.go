@@ -65,7 +65,7 @@ func getWorkerCount() int { return min(maxWorkerCount, runtime.GOMAXPROCS(0)) }
 
 func (b *builder) runRound(ctx context.Context) error {
 	work := b.plan.Work
-	view, err := b.openView(ctx, work.Old)
+	view, err := b.openView(ctx, b.plan.listReadTables()...)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (b *builder) runRound(ctx context.Context) error {
 	}
 	defer func() { b.epoch.DiscardFiles(r.writtenFiles...) }()
 	r.sortedIndexes = slices.DeleteFunc(b.listIndexes(), func(index *catalog.Index) bool {
-		return index.ID == work.New.Primary.ID && (work.KeepsPrimaryKeys || work.New.HasRowID())
+		return index.ID == work.New.Primary.ID && b.keepsKeyOrder
 	})
 	for _, span := range b.job.ScanSpans {
 		r.nextKeys = append(r.nextKeys, span.Start)
@@ -198,7 +198,7 @@ func (r *round) transformSpan(ctx context.Context, worker *roundWorker, spanInde
 			}
 		}
 		oldKey, rowCount, byteCount = key, rowCount+1, byteCount+int64(len(key)+len(value))
-		return worker.visitEntries(key, value, addEntry)
+		return worker.visitEntries(r.view, key, value, addEntry)
 	})
 	r.byteCount.Add(byteCount)
 	r.rowCount.Add(rowCount)
@@ -209,7 +209,7 @@ func (r *round) transformSpan(ctx context.Context, worker *roundWorker, spanInde
 func (r *round) describeDuplicate(ctx context.Context, duplicate *duplicateError) error {
 	for i, span := range r.job.ScanSpans {
 		err := visitSpan(ctx, r.view, logentry.Span{Start: span.Start, End: r.nextKeys[i]}, func(key, value []byte) error {
-			return r.transformer.visitEntries(key, value, func(candidate entry) error {
+			return r.transformer.visitEntries(r.view, key, value, func(candidate entry) error {
 				if bytes.HasPrefix(candidate.key, duplicate.prefix) {
 					return r.transformer.newDuplicateError(candidate.index)
 				}

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/ddl/convert"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -31,7 +32,8 @@ type transformer struct {
 	// keyLengthChecks is aligned with work.Conditions.
 	keyLengthChecks [][]compiledExpression
 	// keyMap, unless nil, gets one more entry for each row; see unique.go.
-	keyMap *catalog.Index
+	keyMap     *catalog.Index
+	references []*reference
 
 	rowCount int64
 	// lastValues has the largest AUTO_INCREMENT value so far, by the result of findPartitionIndex.
@@ -101,11 +103,17 @@ func (e *execution) newTransformer(ctx context.Context, p plan) (t *transformer,
 }
 
 // visitEntries calls visit with each entry for the stored row. An entry is valid during the call.
-func (t *transformer) visitEntries(key, encoded []byte, visit func(entry) error) error {
+// view, unless nil, is the state of the row, and must have its parents.
+func (t *transformer) visitEntries(view *statemachine.View, key, encoded []byte, visit func(entry) error) error {
 	work := t.work
 	isKept, err := t.transformRow(t.work.Old, encoded)
 	if err != nil || !isKept {
 		return err
+	}
+	if view != nil {
+		if err := checkParents(view, t.references, t.row); err != nil {
+			return err
+		}
 	}
 	switch {
 	case work.KeepsPrimaryKeys:

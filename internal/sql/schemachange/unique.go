@@ -39,12 +39,12 @@ type rowReader struct {
 	view *statemachine.View
 }
 
-// listEntries returns the entries of an old row. encoded is nil for an absent row.
-func (r rowReader) listEntries(key, encoded []byte) (entries []rowEntry, err error) {
+// listEntries returns the entries of an old row. encoded is nil for an absent row, and view for a before image.
+func (r rowReader) listEntries(view *statemachine.View, key, encoded []byte) (entries []rowEntry, err error) {
 	if encoded == nil {
 		return nil, nil
 	}
-	err = r.transformer.visitEntries(key, encoded, func(e entry) error {
+	err = r.transformer.visitEntries(view, key, encoded, func(e entry) error {
 		e.key, e.value = bytes.Clone(e.key), bytes.Clone(e.value)
 		prefix, err := r.transformer.getUniquePrefix(e)
 		entries = append(entries, rowEntry{e, prefix})
@@ -58,7 +58,7 @@ func (r rowReader) readEntries(key []byte) ([]rowEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.listEntries(key, encoded)
+	return r.listEntries(r.view, key, encoded)
 }
 
 func (r rowReader) newDuplicateError(key []byte, index *catalog.Index) error {
@@ -76,15 +76,19 @@ func replaceIndexID(key []byte, indexID uint32) []byte {
 func (r rowReader) visitOldKeys(prefix []byte, visit func(key []byte) error) error {
 	work := r.plan.Work
 	indexID, _ := rowcodec.DecodeIndexID(prefix)
-	if indexID == work.New.Primary.ID {
+	isPrimary := indexID == work.New.Primary.ID
+	if isPrimary && r.keyMap != nil {
 		prefix = replaceIndexID(prefix, r.keyMap.ID)
 	}
 	return visitSpan(r.ctx, r.view, logentry.Span{Start: prefix, End: rowcodec.AppendPrefixEnd(nil, prefix)}, func(key, value []byte) error {
+		if isPrimary && r.keyMap == nil {
+			return visit(replaceIndexID(key, work.Old.Primary.ID))
+		}
 		primaryKey, err := rowcodec.PrimaryKeyFromIndexEntry(nil, work.Old, key, value)
 		switch {
 		case err != nil:
 			return err
-		case r.keyMap != nil && indexID != work.New.Primary.ID:
+		case r.keyMap != nil && !isPrimary:
 			return r.visitOldKeys(replaceIndexID(primaryKey, work.New.Primary.ID), visit)
 		}
 		return visit(primaryKey)
@@ -140,7 +144,7 @@ func (b *builder) listUniqueSpans() (spans []scanSpan) {
 
 // checkUniqueSpan checks about MemoryBudget bytes of the first of job.UniqueSpans, and submits a checkpoint.
 func (b *builder) checkUniqueSpan(ctx context.Context) error {
-	view, err := b.openView(ctx, b.plan.Work.Old)
+	view, err := b.openView(ctx, b.plan.listReadTables()...)
 	if err != nil {
 		return err
 	}
