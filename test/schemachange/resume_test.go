@@ -16,13 +16,12 @@ import (
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
 
-// startClusterWithFailpoint returns the path of the failpoint between the ingestion of a round and its checkpoint.
-func startClusterWithFailpoint(t *testing.T) (cluster *clustertest.Cluster, failpointPath string) {
+// newClusterWithFailpoint returns the path of the failpoint between the ingestion of a round and its checkpoint.
+func newClusterWithFailpoint(t *testing.T) (cluster *clustertest.Cluster, failpointPath string) {
 	cluster, directory := clustertest.New(t, 3), t.TempDir()
 	for _, node := range cluster.Nodes {
 		node.Environment = append(node.Environment, failpoint.DirectoryVariable+"="+directory)
 	}
-	cluster.StartNodes()
 	return cluster, filepath.Join(directory, "schema-change-before-checkpoint")
 }
 
@@ -55,7 +54,8 @@ func requireCompleteIndex(t *testing.T, pool *sql.DB, index string) {
 
 func TestClientStatementContinuesOnTheNextLeader(t *testing.T) {
 	t.Parallel()
-	cluster, failpointPath := startClusterWithFailpoint(t)
+	cluster, failpointPath := newClusterWithFailpoint(t)
+	cluster.StartNodes()
 	clientNode := cluster.Followers()[0]
 	pool := createFilledDatabase(t, clientNode.Endpoint)
 	w := startWriters(t, []*sql.DB{pool})
@@ -82,7 +82,8 @@ func TestClientStatementContinuesOnTheNextLeader(t *testing.T) {
 func TestRunningStatementIsListedBackedUpAndKilled(t *testing.T) {
 	t.Parallel()
 	const statement = "CREATE INDEX k ON t (k)"
-	cluster, failpointPath := startClusterWithFailpoint(t)
+	cluster, failpointPath := newClusterWithFailpoint(t)
+	cluster.StartNodes()
 	pool := createFilledDatabase(t, cluster.Leader().Endpoint)
 	finish := startUntilFailpoint(t, pool, failpointPath, statement)
 	require.Contains(t, cluster.RunCLI("status"), "Schema change of `d`.`t`: scanning (0%, 0 rows)")
@@ -105,7 +106,8 @@ func TestRunningStatementIsListedBackedUpAndKilled(t *testing.T) {
 func TestStreamedStatementContinuesOnTheNextLeader(t *testing.T) {
 	t.Parallel()
 	upstream := clustertest.StartUpstream(t)
-	cluster, failpointPath := startClusterWithFailpoint(t)
+	cluster, failpointPath := newClusterWithFailpoint(t)
+	cluster.StartNodes()
 	source := createFilledDatabase(t, upstream.Endpoint)
 	cluster.RunCLI("migrate", "start", "--source", fmt.Sprintf("mysql://root:%s@%s", upstream.Password, upstream.Address))
 	cluster.RunCLI("migrate", "wait")
@@ -129,4 +131,28 @@ func TestStreamedStatementContinuesOnTheNextLeader(t *testing.T) {
 	require.FileExists(t, failpointPath, "the new leader has scanned the table again")
 	cluster.RunCLI("migrate", "verify")
 	requireCompleteIndex(t, pool, "k")
+}
+
+// The earlier release writes no change log, so no work may outlive its leadership.
+func TestStatementStartsAgainAfterALeaderOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	const statement = "CREATE INDEX k ON t (k)"
+	cluster, failpointPath := newClusterWithFailpoint(t)
+	previous, current := cluster.Nodes[0], cluster.Nodes[1]
+	previous.Executable = clustertest.GetPreviousBinaryPath(t)
+	cluster.StartNodes()
+	cluster.RunCLI("member", "transfer-leader", current.Address)
+	pool := createFilledDatabase(t, current.Endpoint)
+	w := startWriters(t, []*sql.DB{pool})
+	finish := startUntilFailpoint(t, pool, failpointPath, statement)
+	for _, address := range []string{previous.Address, current.Address} {
+		cluster.RunCLI("member", "transfer-leader", address)
+		w.waitForCommits(t, 50)
+	}
+	require.EqualValues(t, sqlerror.Deadlock, sqlclient.GetErrorNumber(finish()))
+	clustertest.Execute(t, pool, statement)
+	w.stop()
+	requireCompleteIndex(t, clustertest.Connect(t, previous.Endpoint, "d"), "k")
+	require.Empty(t, cluster.Status().SchemaChanges)
+	cluster.RunCLI("member", "check")
 }

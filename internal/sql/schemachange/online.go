@@ -23,9 +23,7 @@ const (
 	// initialLockedBatchCount is the number of batches after which the statement releases its locks and tries again. It doubles each time,
 	// because every transaction that the lock waits for may be larger.
 	initialLockedBatchCount = 4
-	// The delay of writers for each changed row is zero, or within these bounds.
-	minWriterDelay = 4 * time.Microsecond
-	maxWriterDelay = 250 * time.Millisecond
+	maxDelayPerRow          = 250 * time.Millisecond
 )
 
 // changeBatch receives entries of a change log, in any order, and compares them with one view that is not older than they are.
@@ -43,10 +41,9 @@ type changeLogReader struct {
 	plan     plan
 	newBatch func(context.Context, *statemachine.View) changeBatch
 	// unread is the part of the log that this execution has not applied.
-	unread logentry.Span
-	// lastPassTime is the start of the previous call of catchUp.
-	lastPassTime time.Time
-	writerDelay  time.Duration
+	unread      logentry.Span
+	throttle    *commit.WriterThrottle
+	delayPerRow time.Duration
 }
 
 // canRunOnline reports whether the entries of each row depend on that row alone, and its new parents are in other tables.
@@ -67,8 +64,9 @@ func (e *execution) runOnline(ctx context.Context, p plan) (*ddl.Result, error) 
 	if err := e.startJob(ctx, p); err != nil {
 		return nil, err
 	}
-	defer e.epoch.SetWriterDelay(e.job.LogID, 0)
-	reader := &changeLogReader{execution: e, plan: p, lastPassTime: time.Now()}
+	throttle, stopThrottle := e.epoch.ThrottleWriters(e.job.LogID)
+	defer stopThrottle()
+	reader := &changeLogReader{execution: e, plan: p, throttle: throttle}
 	reader.unread.Start, reader.unread.End = rowcodec.IndexBounds(e.job.LogID)
 	if p.Work.Removal != nil {
 		return e.removeOnline(ctx, p, reader)
@@ -79,6 +77,7 @@ func (e *execution) runOnline(ctx context.Context, p plan) (*ddl.Result, error) 
 	}
 	reader.newBatch = b.newIndexChanges
 	err = b.buildIndexes(ctx, func() error {
+		defer throttle.SetDelay(0)
 		_, err := reader.catchUp(ctx)
 		return err
 	})
@@ -120,24 +119,27 @@ func (r *changeLogReader) tryPublish(ctx context.Context, maxBatchCount int, lis
 	return result, true, err
 }
 
-// catchUp applies and deletes the entries so far. It slows the writers while that takes over half of the time in which they wrote them,
-// so the passes shrink at any write rate.
+// catchUp applies and deletes the entries so far.
 func (r *changeLogReader) catchUp(ctx context.Context) (batchCount int, err error) {
-	startTime := time.Now()
 	applied := logentry.Span{Start: r.unread.Start, End: r.epoch.GetChangeLogBound(r.job.LogID)}
 	if batchCount, err = r.applyBatches(ctx, applied.End, math.MaxInt); err != nil || batchCount == 0 {
 		return 0, err
 	}
-	switch duration, writeDuration := time.Since(startTime), startTime.Sub(r.lastPassTime); {
-	case batchCount > 1 && duration > writeDuration/2:
-		r.writerDelay = min(max(2*r.writerDelay, minWriterDelay), maxWriterDelay)
-	case duration < writeDuration/4:
-		r.writerDelay = (r.writerDelay / 2).Truncate(minWriterDelay)
-	}
-	r.lastPassTime = startTime
-	r.epoch.SetWriterDelay(r.job.LogID, r.writerDelay)
 	_, err = r.epoch.Submit(ctx, &logentry.Transaction{DeleteSpans: []logentry.Span{applied}})
 	return batchCount, err
+}
+
+// adjustThrottle follows a full batch, and keeps the writers below three quarters of its rate. The least delay is twice the time in which
+// a change was applied, because a large transaction adds its entries during only one of many batches.
+func (r *changeLogReader) adjustThrottle(changeCount int, duration time.Duration) {
+	switch addedCount := r.throttle.TakeEntryCount(); {
+	case 4*addedCount > 3*changeCount:
+		r.delayPerRow *= 2
+	case 2*addedCount < changeCount:
+		r.delayPerRow -= r.delayPerRow / 4
+	}
+	r.delayPerRow = min(max(r.delayPerRow, 2*duration/time.Duration(changeCount)), maxDelayPerRow)
+	r.throttle.SetDelay(r.delayPerRow)
 }
 
 // applyBatches applies the unread entries below end, in at most maxBatchCount batches.
@@ -149,6 +151,8 @@ func (r *changeLogReader) applyBatches(ctx context.Context, end []byte, maxBatch
 }
 
 func (r *changeLogReader) applyBatch(ctx context.Context, end []byte) error {
+	startTime := time.Now()
+	r.throttle.TakeEntryCount()
 	view, err := r.openView(ctx, r.plan.listReadTables()...)
 	if err != nil {
 		return err
@@ -156,14 +160,18 @@ func (r *changeLogReader) applyBatch(ctx context.Context, end []byte) error {
 	defer view.Close()
 	batch, changeCount, nextKey := r.newBatch(ctx, view), 0, end
 	err = visitSpan(ctx, view, logentry.Span{Start: r.unread.Start, End: end}, func(key, value []byte) error {
-		if changeCount++; changeCount > maxBatchChangeCount || batch.getSize() >= min(maxBatchSize, r.MemoryBudget) {
+		if changeCount == maxBatchChangeCount || batch.getSize() >= min(maxBatchSize, r.MemoryBudget) {
 			nextKey = bytes.Clone(key)
 			return errLimitReached
 		}
+		changeCount++
 		return batch.addChange(commit.DecodeChange(key, value))
 	})
-	if r.unread.Start = nextKey; err != nil || batch.getSize() == 0 {
-		return err
+	if r.unread.Start = nextKey; err == nil && batch.getSize() > 0 {
+		err = commitInternal(ctx, r.epoch, &logentry.Transaction{Writes: batch.listWrites()})
 	}
-	return commitInternal(ctx, r.epoch, &logentry.Transaction{Writes: batch.listWrites()})
+	if !bytes.Equal(nextKey, end) {
+		r.adjustThrottle(changeCount, time.Since(startTime))
+	}
+	return err
 }

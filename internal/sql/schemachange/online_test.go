@@ -7,9 +7,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -174,4 +176,20 @@ func BenchmarkChangePrimaryKeyType(b *testing.B) {
 			require.NoError(b, h.executeRequest(request))
 		}
 	}
+}
+
+// The statement applies at most 1,000 changes a second, and the writer seldom waits for its commits.
+func TestStatementEndsBesideAFasterWriter(t *testing.T) {
+	t.Parallel()
+	h := newHarness(t, "CREATE TABLE t (id int primary key, a int)")
+	w := &writer{harness: h, random: rand.New(rand.NewPCG(1, 1)), values: map[int]int{0: 1}, lastValue: 1}
+	h.insert("t", w.formatRow(0))
+	request := h.newResumableRequest("ADD KEY (a)", func() error { return poll.Sleep(t.Context(), time.Millisecond) })
+	result := make(chan error, 1)
+	go func() { result <- h.executeRequest(request) }()
+	for len(result) == 0 {
+		require.NoError(t, w.submitTransaction())
+	}
+	require.NoError(t, <-result)
+	require.NotEmpty(t, h.readLines("t"))
 }

@@ -172,7 +172,8 @@ func TestStatementsMatchAModelUnderWritesAndLeaderChanges(t *testing.T) {
 						return nil
 					}
 					defer m.mutex.RUnlock()
-					if m.random.IntN(200) == 0 && interruptionCount < 12 {
+					if m.random.IntN(200) == 0 && interruptionCount < 12 || writeCount == 30 {
+						writeCount++
 						m.ChangeLeader(t)
 					} else if m.random.IntN(8) == 0 && writeCount < 300 {
 						writeCount++

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -27,9 +28,9 @@ const (
 	changeKeyOffset       = rowcodec.IndexPrefixSize + 16
 	// absentRowMarker is the value of an insert's entry. An encoded row starts with a version above 0.
 	absentRowMarker = "\x00"
-	// SetWriterDelay delays a transaction by at most maxWriterDelay, or maxDelayPerRow for each row if that is more.
+	// A WriterThrottle delays a transaction by at most maxWriterDelay, or maxDelayPerRow for each row if that is more.
 	maxWriterDelay = 250 * time.Millisecond
-	maxDelayPerRow = 100 * time.Microsecond
+	maxDelayPerRow = time.Millisecond
 )
 
 // NewChangeLogRecord returns the record of the change log logID for the rows of primaryIndexIDs. Without those, it deletes the record.
@@ -86,7 +87,7 @@ type changeSequencer struct {
 	nextSequence uint64
 	// openSequences has the first sequence number of each changeWriter that is not closed, in ascending order.
 	openSequences []uint64
-	delaysPerRow  map[uint32]time.Duration
+	throttles     map[uint32]*WriterThrottle
 }
 
 // changeWriter produces the change log entries of one submission. It is closed once that is ordered or has failed.
@@ -134,12 +135,15 @@ func (w *changeWriter) allocateSequence(logID uint32) uint64 {
 	if w.entryCount++; w.entryCount == 1 {
 		w.firstSequence, s.openSequences = s.nextSequence, append(s.openSequences, s.nextSequence)
 	}
-	w.delay += s.delaysPerRow[logID]
+	if throttle := s.throttles[logID]; throttle != nil {
+		throttle.entryCount.Add(1)
+		w.delay += time.Duration(throttle.delayPerRow.Load())
+	}
 	s.nextSequence++
 	return s.nextSequence - 1
 }
 
-// waitForDelay applies SetWriterDelay to the entries since the last call.
+// waitForDelay applies the throttles of the entries since the last call.
 func (w *changeWriter) waitForDelay(ctx context.Context) error {
 	delay := min(w.delay, max(maxWriterDelay, time.Duration(w.entryCount)*maxDelayPerRow))
 	if w.delay = 0; delay == 0 {
@@ -173,11 +177,26 @@ func (e *Epoch) GetChangeLogBound(logID uint32) []byte {
 	return e.newChangeKey(logID, e.changes.nextSequence)
 }
 
-// SetWriterDelay makes each submission wait for delayPerRow times its entries in the change log logID. Zero ends the waits.
-func (e *Epoch) SetWriterDelay(logID uint32, delayPerRow time.Duration) {
-	e.changes.mutex.Lock()
-	defer e.changes.mutex.Unlock()
-	if e.changes.delaysPerRow[logID] = delayPerRow; delayPerRow == 0 {
-		delete(e.changes.delaysPerRow, logID)
+// WriterThrottle counts and delays the submissions that add entries to one change log.
+type WriterThrottle struct {
+	entryCount, delayPerRow atomic.Int64
+}
+
+// ThrottleWriters returns the throttle of the change log logID, which applies until stop.
+func (e *Epoch) ThrottleWriters(logID uint32) (throttle *WriterThrottle, stop func()) {
+	s := &e.changes
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.throttles[logID] = new(WriterThrottle)
+	return s.throttles[logID], func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.throttles, logID)
 	}
 }
+
+// TakeEntryCount returns the number of entries since its last call.
+func (t *WriterThrottle) TakeEntryCount() int { return int(t.entryCount.Swap(0)) }
+
+// SetDelay makes each submission wait for delayPerRow times the number of its entries.
+func (t *WriterThrottle) SetDelay(delayPerRow time.Duration) { t.delayPerRow.Store(int64(delayPerRow)) }
