@@ -12,7 +12,7 @@ writers deleted while it ran. The stream also needs the change and its GTID in o
 2. Chosen: fill reserved index IDs that no table names. The leader records the primary keys written
    meanwhile. A catch-up round replaces, for each key, the entries derived from the previous view with
    those from a newer view. A rewritten table is just one more set of entries, so type and primary key
-   changes are online too. The key set lives in the leader's memory; a leader change ends the statement.
+   changes are online too. The key set lived in the leader's memory, until a [change log](resumable-schema-changes.md) replaced it.
 
 The subtle case: a view may hold changes whose keys were recorded after the set was taken. A round that
 skips them leaves entries that the next round cannot derive. So a round visits both sets. With that line
