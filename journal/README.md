@@ -2,7 +2,7 @@
 
 Each file records one design decision: the problem, the options with their figures, and the choice. Package names and figures are those
 of the time. [docs/architecture.md](../docs/architecture.md) describes the current system.
-Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and its cost.
+Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its fix, its test and its cost.
 
 ## Migration: load and verification
 
@@ -143,6 +143,22 @@ Each `bug-*.md` records one bug: how it showed, its cause, its fix, its test and
 - [The check on separate machines, with data beyond the page cache](check-on-separate-machines.md)
 - [The cost of the correctness fixes](cost-of-the-correctness-fixes.md)
 - [A cheaper CI, with the race detector](ci-cost.md)
+
+## Bugs
+
+- [Tests](bugs-tests.md)
+- [Upgrades](bugs-upgrades.md)
+- [Backups, restores and replay](bugs-recovery.md)
+- [The proxy](bugs-proxy.md)
+- [Cutover and rollback](bugs-cutover.md)
+- [Load and comparison](bugs-load.md)
+- [The stream](bugs-stream.md)
+- [The binlog and replicas](bugs-binlog.md)
+- [Consensus and storage](bugs-consensus.md)
+- [Accounts and events](bugs-accounts.md)
+- [Protocol, character sets and memory](bugs-clients.md)
+- [Writes, locks and schema changes](bugs-writes.md)
+- [Queries and expressions](bugs-queries.md)
 
 ## Reviews
 

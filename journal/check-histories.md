@@ -31,7 +31,7 @@ Every table lock that blocked for 2 s belonged to the workload. The waits of the
 | The same across a cutover | Shared locks and locking subqueries | 1213 |
 | Locking subqueries in a READ ONLY transaction on a follower | Keyed, keyless and partitioned tables, beside the stream, writers and `ALTER TABLE` | A consistent sum or 1213; 1235 with a 637b8e9 leader |
 | Root's replaced password on a partitioned node | 24 statements, with the partition ending after 0.3 s and 3 s | Only `ANALYZE TABLE` succeeded. No row was written. |
-| Counts through the proxy | 2,400 random statements against a direct connection, then the prepared statements of 60 sessions after a cutover and a rollback | **10 wrong values of `ROW_COUNT()`**, now [fixed](bug-proxy-changes-counts-and-pending-state.md) |
+| Counts through the proxy | 2,400 random statements against a direct connection, then the prepared statements of 60 sessions after a cutover and a rollback | **10 wrong values of `ROW_COUNT()`**, now [fixed](bugs-proxy.md#proxy-changes-counts-and-pending-state) |
 | GTID reports | 13 statements on the leader and a follower, against `gtid_executed` | Equal. The other [trackers](gtid-tracking.md) were missing, and now exist. |
 
 ## What remains

@@ -83,7 +83,7 @@ go run ./bench --measures write-only --distributions uniform --peers= --rounds 1
 
 ## Reads with metadata locks
 
-Plain reads take [metadata locks](bug-reads-take-no-metadata-lock.md) since a later commit, so this series compares `443ddc7` with `eae3fa79`. It shows no cost beyond the variation.
+Plain reads take [metadata locks](bugs-writes.md#reads-take-no-metadata-lock) since a later commit, so this series compares `443ddc7` with `eae3fa79`. It shows no cost beyond the variation.
 An earlier series of the same kind is missing, because a filter discarded its output.
 
 ```sh

@@ -6,11 +6,11 @@
 
 | Field | Serves |
 |---|---|
-| Its presence | [Keyless updates](bug-keyless-updates-lost-at-rollback.md), [row IDs](bug-replay-renumbers-keyless-rows.md) |
-| GTID count | [Mixed engines](bug-mixed-engine-transaction-lost-at-rollback.md), [CREATE TABLE ... SELECT](bug-create-table-select-is-not-atomic.md) |
-| Settings, and a number in each row | [Generated columns](bug-rollback-changes-generated-column.md) |
-| Statement time, invoker, database flag | [Stop time](bug-replay-includes-ddl-committed-after-stop-time.md), routine grants, [filters](bug-binlog-database-ddl-has-wrong-default-database.md) |
-| Gap marker | [Position replicas](bug-position-replica-skips-rollback-period.md) |
+| Its presence | [Keyless updates](bugs-cutover.md#keyless-updates-lost-at-rollback), [row IDs](bugs-recovery.md#replay-renumbers-keyless-rows) |
+| GTID count | [Mixed engines](bugs-cutover.md#mixed-engine-transaction-lost-at-rollback), [CREATE TABLE ... SELECT](bugs-writes.md#create-table-select-is-not-atomic) |
+| Settings, and a number in each row | [Generated columns](bugs-cutover.md#rollback-changes-generated-column) |
+| Statement time, invoker, database flag | [Stop time](bugs-recovery.md#replay-includes-ddl-committed-after-stop-time), routine grants, [filters](bugs-binlog.md#binlog-database-ddl-has-wrong-default-database) |
+| Gap marker | [Position replicas](bugs-cutover.md#position-replica-skips-rollback-period) |
 
 **Rejected.** Statement boundaries in the entry: one statement can also defeat a replica's hash scan, so the encoder decides from the rows. Settings in a view's catalog entry: writing them into its text also serves dumps and replicas.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A cluster grew from one node to three. The first node's machine was replaced, and the new one started with the same flags while it was cut off. It founded a second cluster and acknowledged writes. [An earlier entry](bug-rebooted-wiped-founder-in-partition-forms-second-cluster.md) showed that its flags, files and messages equal those of a real first start. So the first start needs one more input.
+A cluster grew from one node to three. The first node's machine was replaced, and the new one started with the same flags while it was cut off. It founded a second cluster and acknowledged writes. [An earlier entry](bugs-consensus.md#rebooted-wiped-founder-in-partition-forms-second-cluster) showed that its flags, files and messages equal those of a real first start. So the first start needs one more input.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # Expression indexes during an upgrade
 
 **Problem.** During a rolling upgrade, and before a cutover, a search used keys that the earlier release had computed, and missed rows.
-[An earlier attempt](bug-rolling-upgrade-admits-duplicate-key.md) assumed that a fix must avoid every expression index. It measured 313 ms instead of 0.6 ms for a lookup, and stopped.
+[An earlier attempt](bugs-upgrades.md#rolling-upgrade-admits-duplicate-key) assumed that a fix must avoid every expression index. It measured 313 ms instead of 0.6 ms for a lookup, and stopped.
 
 **Options.**
 

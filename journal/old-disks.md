@@ -63,4 +63,4 @@ Six bugs were planted one at a time, and each failed its test: no log sync, no p
 
 ## One empty disk of three beside a reboot
 
-The two intact nodes wait for `--trust-disk`, like three of five beside two empty disks. Starting would be safe if at most a minority is damaged, and the change is one line in `evaluatePoll`. It was not made: the empty disk uses up the whole minority, so one old disk more would lose acknowledged writes without any sign. That decision was [reversed later](bug-reboot-beside-empty-disk-needs-operator.md).
+The two intact nodes wait for `--trust-disk`, like three of five beside two empty disks. Starting would be safe if at most a minority is damaged, and the change is one line in `evaluatePoll`. It was not made: the empty disk uses up the whole minority, so one old disk more would lose acknowledged writes without any sign. That decision was [reversed later](bugs-consensus.md#reboot-beside-empty-disk-needs-operator).

@@ -24,10 +24,10 @@ MySQL 5.7.20 and 8.0.21 store `?` for an unconvertible parameter, accept any byt
 One behavior cannot serve both, so the global variable `transload_mysql_version` selects it, and a migration copies it with the other settings. A member of 637b8e9 ignores a setting that it does not know,
 so this needs no feature. The threshold is 8.0.22. No release between 8.0.21 and 8.4.2 was run, so it is an assumption, above all for `ascii`.
 
-An [earlier check of `ascii`](bug-ascii-column-accepts-other-bytes.md) stopped the load of old dumps and truncated copies of a `BLOB`. Now only a session has a version, so the load and the stream do not check. The copy to a `TEXT` is exempt, as in MySQL.
+An [earlier check of `ascii`](bugs-queries.md#ascii-column-accepts-other-bytes) stopped the load of old dumps and truncated copies of a `BLOB`. Now only a session has a version, so the load and the stream do not check. The copy to a `TEXT` is exempt, as in MySQL.
 A copy between two `ascii` columns keeps invalid bytes, although MySQL rejects one from `TEXT` to `VARCHAR`.
 
-Truncating `? / ?` [had failed](bug-remaining-query-differences.md), because MySQL stops truncating when it prepares the statement again. The quotient is now an integer, and gets error 1235 only if the two results differ.
+Truncating `? / ?` [had failed](bugs-queries.md#remaining-query-differences), because MySQL stops truncating when it prepares the statement again. The quotient is now an integer, and gets error 1235 only if the two results differ.
 
 ## Other expressions
 

@@ -3,7 +3,7 @@
 ## Problem
 
 MySQL parses and resolves a table's expressions in the session that opens it, and caches the result. After a load, 3 of 8 cached objects of one table stored
-a zero date for the application's `INSERT IGNORE`, where it had stored NULL. [An earlier fix](bug-migration-mode-stays-in-table-cache.md) copied only some members of
+a zero date for the application's `INSERT IGNORE`, where it had stored NULL. [An earlier fix](bugs-load.md#migration-mode-stays-in-table-cache) copied only some members of
 the global mode, because the readers seemed to need `ALLOW_INVALID_DATES` for key bounds and for virtual columns.
 
 ## What stays in the cache
@@ -40,7 +40,7 @@ A `SET_VAR` hint was not tried: 5.7 lacks it, and `SHOW CREATE TABLE` also opens
 
 A replica evaluates `STR_TO_DATE` in the cached mode too. MySQL's own replica stores NULL for its source's zero date once a strict reader has opened the table
 (`TestMySQLsOwnReplicaParsesAZeroDateInTheCachedMode`), so that is not the cluster's fault. A rollback, however, makes such a replica the only copy.
-[Error 1235](bug-rounded-invalid-date-stops-old-source.md) covers the session's and the global mode, but not a reader with a third.
+[Error 1235](bugs-cutover.md#rounded-invalid-date-stops-old-source) covers the session's and the global mode, but not a reader with a third.
 
 | Option | Why not |
 |---|---|

@@ -19,7 +19,7 @@ import (
 
 // The stream waits at the snapshot of a round, so a round must end well within the source's retention. A job that cannot is
 // copied beside the stream, which keeps its changes in a stream.Spool. Its tables count as not copied until all of those are applied,
-// so after any failure they are discarded like other uncovered rows. See journal/bug-single-snapshot-outlasts-retention.md.
+// so after any failure they are discarded like other uncovered rows. See journal/bugs-load.md#single-snapshot-outlasts-retention.
 
 // minimumRoundTimeout leaves time for a range query.
 const minimumRoundTimeout = time.Second

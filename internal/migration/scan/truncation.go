@@ -14,7 +14,7 @@ import (
 // A source that MayEndScansEarly sets a flag in its table handle when its prefetch skips invisible rows at the end of an index
 // range. The flag can outlive that range. The next range on the handle, also in another session's statement, then ends after its
 // first fetch, without an error, and that clears the flag. So each query reads one index range, and a result that may
-// be truncated is checked. See journal/bug-mysql57-load-loses-rows.md.
+// be truncated is checked. See journal/bugs-load.md#mysql57-load-loses-rows.
 
 // maximumFirstFetchRowCount is one row and InnoDB's prefetch cache.
 const maximumFirstFetchRowCount = 9

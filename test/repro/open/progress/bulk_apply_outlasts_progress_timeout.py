@@ -3,7 +3,7 @@
 Trigger: a DELETE with 1.6 GB of old rows, which is committed as bulk files, beside small writes. The election timeout is 50 ms.
 Control: the rows are deleted in small transactions.
 Actual: a small write has no outcome until the apply ends.
-Cause: see journal/bug-bulk-apply-outlasts-progress-timeout.md.
+Cause: see journal/bugs-consensus.md#bulk-apply-outlasts-progress-timeout.
 """
 import time
 from concurrent.futures import ThreadPoolExecutor

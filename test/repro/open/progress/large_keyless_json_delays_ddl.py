@@ -3,7 +3,7 @@
 Trigger: a table without a key, whose statistics show over 256 MiB, has a JSON document with four million values.
 Control: its statistics show its true size.
 Actual: DDL, and each query behind it, waits until the source has listed the document's types.
-Cause: that query ignores KILL, and the alternative scans the table hundreds of times; see journal/bug-mysql57-keyless-json-stops-load.md.
+Cause: that query ignores KILL, and the alternative scans the table hundreds of times; see journal/bugs-load.md#mysql57-keyless-json-stops-load.
 """
 import time
 

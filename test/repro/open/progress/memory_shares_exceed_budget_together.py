@@ -2,7 +2,7 @@
 
 Trigger: user variables, open transactions and prepared statements fill their shares at the same time. Control: only the transactions do.
 Actual: the peak exceeds the budget.
-Cause: see journal/bug-memory-shares-exceed-budget-together.md.
+Cause: see journal/bugs-clients.md#memory-shares-exceed-budget-together.
 """
 import contextlib
 import re

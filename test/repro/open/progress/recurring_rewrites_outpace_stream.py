@@ -3,7 +3,7 @@
 Trigger: the source keeps changing the type of a column, and rewrites the rows faster than the node, which has one core.
 Control: the source only writes rows.
 Actual: the lag grows, and `migrate wait` does not return.
-Cause: the stream applies nothing during a rewrite; see journal/bug-t4-takeover-on-two-cores.md.
+Cause: the stream applies nothing during a rewrite; see journal/bugs-tests.md#t4-takeover-on-two-cores.
 """
 import os
 import subprocess
