@@ -37,6 +37,7 @@ The checkpoint also proves that the statement has not committed. A leader that c
 ## What failed
 
 - The delay of writers was first adjusted after each pass over the log. Beside a much faster writer, each pass was longer than the last, and `TestStatementEndsBesideAFasterWriter` did not end in 60 s. It takes 7 to 12 s with an adjustment after each batch.
+- A repetition first took the time of the interrupted statement, so `DEFAULT NOW()` ignored `SET timestamp`. An independent check found it. The digest now has the time if rows may get it.
 - `KILL QUERY` gave error 1213 if a checkpoint's submission noticed the cancellation first.
 
 ## Integer keys

@@ -25,9 +25,8 @@ type job struct {
 	// LogID is the reserved ID of the change log, and names the job. KeyMapID is that of the key map (see unique.go).
 	LogID    uint32 `json:"log_id"`
 	KeyMapID uint32 `json:"key_map_id"`
-	// PlanIDs and Time are the inputs with which a later execution gets the same plan.
-	PlanIDs []uint32  `json:"plan_ids"`
-	Time    time.Time `json:"time"`
+	// PlanIDs are the IDs with which a later execution gets the same plan.
+	PlanIDs []uint32 `json:"plan_ids"`
 	// Fingerprint is the result of computeFingerprint, or empty if the job cannot be resumed.
 	Fingerprint  string `json:"fingerprint"`
 	TableID      uint32 `json:"table_id"`
@@ -78,7 +77,7 @@ func (j *job) getRecordName() string {
 }
 
 func (j *job) encodeRecords() []logentry.RecordWrite {
-	encoded, _ := json.Marshal(j) // Only a Time after the year 9999 could fail.
+	encoded, _ := json.Marshal(j) // Strings and integers always encode.
 	return []logentry.RecordWrite{{Name: j.getRecordName(), Value: encoded}}
 }
 
@@ -113,7 +112,9 @@ func (e *execution) computeFingerprint(p plan) (string, error) {
 	if state.AccessPolicy.GetMode(p.Work.Old.Database) == state.AccessPolicy.Mode {
 		sourceGTIDs = state.SourceGTIDSet().String()
 	}
-	session.Time = session.Time.UTC()
+	if session.Time = session.Time.UTC(); !p.UsesTime {
+		session.Time = time.Time{}
+	}
 	encoded, err := json.Marshal([]any{[]byte(e.SQL), session, session.TimeZone.String(), p.Work.New, p.listReadTables(), e.isOffline, sourceGTIDs, statemachine.FunctionsVersion})
 	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err
 }

@@ -95,7 +95,7 @@ func (e *execution) addJob(reservation *logentry.Transaction, p plan) (j *job, e
 	}
 	lastID := max(p.base.LastID, p.Change.LastID)
 	j = &job{
-		Version: jobRecordVersion, LogID: lastID + 1, KeyMapID: lastID + 2, PlanIDs: p.NewIDs, Time: e.Session.Time,
+		Version: jobRecordVersion, LogID: lastID + 1, KeyMapID: lastID + 2, PlanIDs: p.NewIDs,
 		TableID: p.Work.Old.ID, TableVersion: p.Work.Old.Version, Owner: getOwner(e.epoch), ConnectionID: e.ConnectionID,
 		ScanSpans: []scanSpan{newScanSpan(getIndexSpan(p.Work.Old.Primary))},
 	}
@@ -128,7 +128,7 @@ func (e *execution) resumeJob(ctx context.Context, p plan) error {
 			continue
 		}
 		resumed := *e
-		resumed.job, resumed.reservedIDs, resumed.Session.Time = j, j.PlanIDs, j.Time.In(e.Session.Time.Location())
+		resumed.job, resumed.reservedIDs = j, j.PlanIDs
 		current, err := resumed.makePlan(ctx)
 		if err != nil || !current.canReplace(p) {
 			continue

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -266,6 +267,15 @@ func TestCheckpointServesOnlyTheSameStatementAndTable(t *testing.T) {
 		require.EqualValues(t, modelRowCount, readCount.Load(), name)
 		require.Len(t, m.readLines("t"), modelRowCount, name)
 	}
+}
+
+func TestRepeatedStatementGivesRowsItsOwnTime(t *testing.T) {
+	t.Parallel()
+	m := newTableModel(t, keyedDefinition, 0)
+	request, _ := m.interruptStatement("MODIFY a bigint, ADD created datetime DEFAULT NOW()", true)
+	request.Session.Time = time.Unix(1e9, 0)
+	require.NoError(t, m.executeRequest(request))
+	require.Equal(t, "0|1|2001-09-09 01:46:40", m.readLines("t")[0])
 }
 
 func TestInterruptedAndCancelledJobsLeaveNothing(t *testing.T) {
