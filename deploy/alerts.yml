@@ -68,3 +68,8 @@ groups:
         for: 1h
         labels: {severity: warning}
         annotations: {summary: "The archive's last backup is overdue, so a restore would have more to replay."}
+      - alert: TransloadFollowerClusterLagging
+        expr: transload_migration_lag_seconds > 60 and on (instance) transload_migration_phase{phase="following"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A standby or a migration is more than a minute behind its source."}

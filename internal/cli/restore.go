@@ -31,11 +31,13 @@ func (f *restoreFlags) register(command *cobra.Command) {
 	flags.StringVar(&f.request.Location, "input", "", "`location` of the backup or archive: a directory or s3://BUCKET/PREFIX")
 	requireFlags(command, "input")
 	flags.Uint64Var(&f.request.Generation, "backup", 0, "start from the archive's backup with this `number` (default: the last before the target)")
+	flags.BoolVar(&f.request.IsReadOnly, "read-only", false, "start with super_read_only, so that no client writes and no event runs, as for a standby")
 	flags.StringArrayVar(&f.tables, "tables", nil, "restore only these `tables`, as DATABASE.TABLE, comma-separated")
 	flags.StringVar(&f.replayLocation, "replay-from", "", "replay the binlog at this `location`: a directory from mysqlbinlog --raw, "+
 		"or the node mysql://USER[:PASSWORD]@HOST:PORT[?ssl-ca=FILE], where the password defaults to root's")
 	flags.StringVar(&f.stopGTID, "stop-before-gtid", "", "end the replay before the transaction `UUID:NUMBER`")
 	flags.StringVar(&f.stopTime, "stop-before-time", "", "end the replay before the first commit at or after this `time`, such as 2027-01-07T14:30:00Z")
+	requireOwnTable(command, "tables", "backup")
 	command.MarkFlagsMutuallyExclusive("stop-before-gtid", "stop-before-time")
 }
 

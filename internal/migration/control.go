@@ -103,10 +103,16 @@ func discardMigration(current state.Record, applied *statemachine.State, transac
 	if applied.Catalog.NameCase != catalog.NameCaseSensitive && len(change.DropDatabases) == len(applied.Catalog.Databases()) {
 		change.NameCase = new(catalog.NameCaseSensitive)
 	}
-	transaction.Records = load.DeleteRecords(applied)
-	for name := range applied.ScanRecords(state.RecordPrefix) {
-		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name})
-	}
+	transaction.Records = listRecordDeletions(applied)
 	transaction.Catalog = change
 	return state.Discarded{}, nil
+}
+
+// listRecordDeletions returns the writes that delete every record of the migration.
+func listRecordDeletions(applied *statemachine.State) []logentry.RecordWrite {
+	writes := load.DeleteRecords(applied)
+	for name := range applied.ScanRecords(state.RecordPrefix) {
+		writes = append(writes, logentry.RecordWrite{Name: name})
+	}
+	return writes
 }

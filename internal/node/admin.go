@@ -30,6 +30,7 @@ func (n *node) newAdminServer(binlog *binlogserver.Server) (*admin.Server, error
 	admin.SetProxy.Handle(server, n.migration.SetProxy)
 	admin.Promote.Handle(server, n.migration.Promote)
 	admin.FinishMigration.Handle(server, n.migration.Finish)
+	admin.StartStandby.Handle(server, n.migration.StartStandby)
 
 	admin.AddMember.Handle(server, adaptMemberChange(n.consensus.AddMember))
 	admin.RemoveMember.Handle(server, adaptMemberChange(n.removeMember))

@@ -21,7 +21,7 @@ import (
 	"github.com/transload/transload/internal/txn"
 )
 
-// advanceBackup replays the binlog of request, or else files, on the installed backup. It then drops the tables that request omits.
+// advanceBackup replays the binlog of request, or else files, on the installed backup. It then applies Tables and IsReadOnly.
 func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, files *binlogfile.Sequence, restoration *Restoration) error {
 	backup := n.machine.State()
 	if request.ReplayDirectory != "" {
@@ -32,7 +32,7 @@ func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, files 
 		files = &copied
 	}
 	hasBinlog := files != nil || request.ReplayServer != nil
-	if !hasBinlog && len(request.Tables) == 0 {
+	if !hasBinlog && len(request.Tables) == 0 && !request.IsReadOnly {
 		return nil
 	}
 	return n.runTemporaryCluster(ctx, func(ctx context.Context, epoch *commit.Epoch, sqlEngine *engine.Engine) error {
@@ -43,11 +43,20 @@ func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, files 
 				MemoryBudget: n.MemoryBudget, Logger: n.Logger,
 			}
 			replayed, err := stream.Replay(ctx, epoch, backup, options, request.Target)
-			if restoration.Replayed = &replayed; err != nil || len(request.Tables) == 0 {
+			if restoration.Replayed = &replayed; err != nil {
 				return err
 			}
 		}
-		return dropOtherTables(ctx, epoch, request.Tables, restoration)
+		if len(request.Tables) > 0 {
+			if err := dropOtherTables(ctx, epoch, request.Tables, restoration); err != nil {
+				return err
+			}
+		}
+		// A backup from during a migration keeps its mode, which already rejects writes to the migrated databases.
+		if !request.IsReadOnly || backup.AccessPolicy.Mode != logentry.AccessOpen {
+			return nil
+		}
+		return epoch.Commit(ctx, &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessReadOnly}})
 	})
 }
 

@@ -33,6 +33,8 @@ type RestoreRequest struct {
 	Target          binlogfile.Target
 	// Tables is empty for all.
 	Tables source.TableNames
+	// IsReadOnly sets super_read_only.
+	IsReadOnly bool
 	// ReportProgress is called concurrently.
 	ReportProgress func(copiedBytes, totalBytes int64)
 }

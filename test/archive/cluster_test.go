@@ -44,13 +44,7 @@ func (a application) waitForCommits(t *testing.T) {
 func (a application) requirePrefix(t *testing.T, node *localcluster.Process, coveredTime time.Time) {
 	t.Helper()
 	a.Stop()
-	history := a.History()
-	for index, record := range history {
-		if record.Outcome == workload.Acknowledged && record.End.After(coveredTime) {
-			history[index].Outcome = workload.Unknown
-		}
-	}
-	restoredIDs, err := a.Check(clustertest.NewContext(t), node.Endpoint, history)
+	restoredIDs, err := a.Check(clustertest.NewContext(t), node.Endpoint, a.History().ForgetOutcomesAfter(coveredTime))
 	require.NoError(t, err)
 	var lastRestoredStart time.Time
 	firstLostEnd := time.Now()

@@ -28,12 +28,12 @@ const (
 
 // nextPhases lists the transitions. Apply rejects any other.
 var nextPhases = map[Phase][]Phase{
-	PhaseNone:            {PhaseLoading},
+	PhaseNone:            {PhaseLoading, PhaseFollowing},
 	PhaseLoading:         {PhaseFollowing, PhaseAborted, PhaseCompleted},
 	PhaseFollowing:       {PhaseCuttingOver, PhaseAborted, PhaseCompleted},
 	PhaseCuttingOver:     {PhaseCompleted, PhaseUnfencing, PhaseFollowing},
 	PhaseUnfencing:       {PhaseFollowing, PhaseCompleted},
-	PhaseCompleted:       {PhaseRollingBack, PhaseLoading},
+	PhaseCompleted:       {PhaseRollingBack, PhaseLoading, PhaseFollowing},
 	PhaseRollingBack:     {PhaseRestoringSource, PhaseCompleted, PhaseRolledBack},
 	PhaseRestoringSource: {PhaseRolledBack, PhaseCompleted},
 	PhaseRolledBack:      {PhaseCuttingOver, PhaseAborted, PhaseCompleted, PhaseNone, PhaseLoading},

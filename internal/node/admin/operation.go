@@ -54,6 +54,7 @@ var (
 	RollBack        = Operation[migration.RollbackRequest, migration.Status]{"migrate_rollback", true}
 	Promote         = Operation[migration.PromoteRequest, migration.Status]{"migrate_promote", true}
 	FinishMigration = Operation[migration.FinishRequest, migration.Status]{"migrate_finish", true}
+	StartStandby    = Operation[migration.StandbyRequest, migration.Status]{"standby_start", true}
 
 	AddMember          = Operation[MemberRequest, Empty]{"member_add", false}
 	RemoveMember       = Operation[MemberRequest, Empty]{"member_remove", false}

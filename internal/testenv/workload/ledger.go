@@ -145,3 +145,14 @@ func (h History) CheckCommitted(committedIDs []int64) error {
 	}
 	return nil
 }
+
+// ForgetOutcomesAfter returns the history of a copy that has the commits acknowledged until endTime, and may have later ones.
+func (h History) ForgetOutcomesAfter(endTime time.Time) History {
+	relaxed := slices.Clone(h)
+	for index, record := range relaxed {
+		if record.Outcome == Acknowledged && record.End.After(endTime) {
+			relaxed[index].Outcome = Unknown
+		}
+	}
+	return relaxed
+}
