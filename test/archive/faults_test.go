@@ -71,7 +71,7 @@ func rejectWrites(statusCode int) *storeFault {
 func TestFaultyStoreBlocksNoWriteAndLosesNone(t *testing.T) {
 	t.Parallel()
 	location, fault := startFaultyStore(t)
-	cluster := clustertest.Start(t, 3, "--retention=1s")
+	cluster := clustertest.Start(t, 3, "--retention=1s", "--log-retention=1")
 	traffic := startApplication(t, cluster.Endpoints()...)
 	enableArchive(cluster, location, "--backup-interval=2s")
 	waitUntilArchived(t, cluster)
@@ -95,9 +95,16 @@ func TestFaultyStoreBlocksNoWriteAndLosesNone(t *testing.T) {
 	fault.Store(rejectWrites(http.StatusForbidden))
 	status := waitForStatus(t, cluster, func(status *archive.Status) bool { return status.Error != "" && status.LagSeconds > 3 })
 	during, _ := restoreCluster(t, location)
-	cluster.KillLeader()
+	replaced := cluster.KillLeader()
 	traffic.waitForCommits(t)
 	traffic.requirePrefix(t, during.Nodes[0], status.RecoveryTime)
+	// A node that has lost its disk must obtain the unshipped binlog too.
+	require.NoError(t, os.RemoveAll(replaced.DataDirectory))
+	cluster.StartNodes()
+	clustertest.WaitUntil(t, func() error {
+		_, err := cluster.TryCLI("member", "transfer-leader", replaced.Address)
+		return err
+	})
 
 	fault.Store(newIntermittentFault())
 	require.Nil(t, waitUntilArchived(t, cluster).LastGap)
@@ -180,4 +187,34 @@ func TestArchiveCoversLoadRecopyAndCutover(t *testing.T) {
 	restored, output := restoreCluster(t, location)
 	require.Contains(t, output, "Replayed")
 	traffic.requirePrefix(t, restored.Nodes[0], time.Now())
+}
+
+func TestArchiveCoversSettingsThatTheBinlogLacks(t *testing.T) {
+	t.Parallel()
+	cluster, location := clustertest.Start(t, 1), t.TempDir()
+	enableArchive(cluster, location)
+	for _, statement := range []string{"SET GLOBAL wait_timeout = 777", "ALTER USER root WITH MAX_USER_CONNECTIONS 888"} {
+		generation := waitUntilArchived(t, cluster).LastBackup.Generation
+		executeOnLeader(t, cluster, statement)
+		waitForStatus(t, cluster, func(status *archive.Status) bool { return status.LastBackup.Generation > generation })
+	}
+	restored, _ := restoreCluster(t, location)
+	require.Equal(t, []string{"777"}, queryValues(t, restored, "SELECT @@global.wait_timeout"))
+	require.Contains(t, queryValues(t, restored, "SHOW CREATE USER root")[0], "888")
+}
+
+func TestArchiveWaitsForTheUpgradeOfEveryMember(t *testing.T) {
+	t.Parallel()
+	cluster, location := clustertest.New(t, 2), t.TempDir()
+	old := cluster.Nodes[1]
+	old.Executable = clustertest.GetPreviousBinaryPath(t)
+	cluster.StartNodes()
+	cluster.RunCLI("member", "transfer-leader", cluster.Nodes[0].Address)
+	require.Contains(t, runFailingCLI(t, "archive", "enable", "--cluster", cluster.FormatAddresses(), "--to", location), "upgrade every member")
+	old.Executable = clustertest.GetBinaryPath(t)
+	clustertest.Restart(t, old)
+	clustertest.WaitUntil(t, func() error {
+		_, err := cluster.TryCLI("archive", "enable", "--to", location)
+		return err
+	})
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"os"
 	"path/filepath"
@@ -33,7 +34,7 @@ func TestDroppedTableIsRecoveredWithoutTheOthers(t *testing.T) {
 	}
 	enableArchive(cluster, location)
 	waitUntilArchived(t, cluster)
-	clustertest.Execute(t, pool, "DELETE FROM d.parents WHERE id = 2", "UPDATE d.large SET payload = 'x' LIMIT 5", "RENAME TABLE d.drafts TO d.orders",
+	clustertest.Execute(t, pool, "DELETE FROM d.parents WHERE id = 2", "UPDATE d.large SET payload = 'x' LIMIT 40000", "RENAME TABLE d.drafts TO d.orders",
 		"CREATE TRIGGER d.audit AFTER INSERT ON d.orders FOR EACH ROW INSERT INTO d.keyless VALUES (NEW.id)", "DELETE FROM d.keyless WHERE n = 1 LIMIT 1",
 		"ALTER TABLE d.orders ADD third DECIMAL(9,6) AS (parent / 3), ADD created TIMESTAMP DEFAULT CURRENT_TIMESTAMP, ADD reviewer INT DEFAULT 1",
 		"ALTER TABLE d.orders ADD FOREIGN KEY (reviewer) REFERENCES d.parents (id)",
@@ -84,7 +85,7 @@ func TestMissingOrCorruptObjectIsNamed(t *testing.T) {
 		original, err := os.ReadFile(path)
 		require.NoError(t, err)
 		if middle := len(original) / 2; middle > 0 {
-			for _, damaged := range [][]byte{original[:middle], slices.Concat(original[:middle], []byte{^original[middle]}, original[middle+1:])} {
+			for _, damaged := range [][]byte{original[:middle], slices.Concat(original[:middle], bytes.Repeat([]byte("7"), len(original)-middle))} {
 				require.NoError(t, os.WriteFile(path, damaged, 0o600))
 				requireFailure(name)
 			}

@@ -3,6 +3,7 @@ package archive
 
 import (
 	"context"
+	"encoding/pem"
 	"errors"
 	"io"
 	"log"
@@ -35,6 +36,7 @@ func TestMain(m *testing.M) {
 		if err = errors.Join(err, s3test.SetCredentials()); err == nil {
 			defer os.RemoveAll(directory) //nolint:errcheck // It is temporary.
 			s3Server, err = s3test.Start(ctx, directory)
+			err = errors.Join(err, trustProxyCertificate(filepath.Join(directory, "proxy.crt")))
 		}
 		if err != nil {
 			panic(err)
@@ -42,6 +44,14 @@ func TestMain(m *testing.M) {
 		defer s3Server.Stop()
 	}
 	m.Run()
+}
+
+// trustProxyCertificate relies on all servers of httptest having one certificate.
+func trustProxyCertificate(path string) error {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	return errors.Join(os.WriteFile(path, certificate, 0o600), os.Setenv("SSL_CERT_FILE", path))
 }
 
 func getS3Address(t *testing.T) string {
@@ -71,7 +81,7 @@ func startFaultyStore(t *testing.T) (location string, fault *atomic.Pointer[stor
 	fault = new(atomic.Pointer[storeFault])
 	server := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: getS3Address(t)})
 	server.ErrorLog, server.FlushInterval = log.New(io.Discard, "", 0), -1
-	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	proxy := httptest.NewTLSServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if current := fault.Load(); current != nil {
 			(*current)(response, request, server)
 		} else {
@@ -79,7 +89,7 @@ func startFaultyStore(t *testing.T) (location string, fault *atomic.Pointer[stor
 		}
 	}))
 	t.Cleanup(proxy.Close)
-	return s3test.NewLocation(proxy.Listener.Addr().String()), fault
+	return strings.Replace(s3test.NewLocation(proxy.Listener.Addr().String()), "http:", "https:", 1), fault
 }
 
 // newIntermittentFault fails one request in five with an error, and closes the connection inside each large response.

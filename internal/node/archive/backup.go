@@ -87,7 +87,9 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 	}
 	failpoint.Trigger("archive-manifest-saved")
 	w.Logger.Info("saved a backup in the archive", "generation", id.Generation, "bytes", copied.SumSizes())
-	return w.updateProgress(ctx, func(progress *progressRecord) { progress.LastBackup, progress.Generation = &id, id.Generation+1 })
+	return w.updateProgress(ctx, func(progress *progressRecord) {
+		progress.LastBackup, progress.Generation, progress.SavedSettingsDigest = &id, id.Generation+1, computeSettingsDigest(state)
+	})
 }
 
 // fileVersion identifies the content of a checkpoint's file on this node.

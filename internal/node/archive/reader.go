@@ -210,35 +210,6 @@ func (r *Reader) readManifest(ctx context.Context, id BackupID) (backup.Stored, 
 	return backup.Stored{Manifest: stored.Backup, Store: r.store, GetObjectName: stored.getObjectName}, err
 }
 
-// Verify reads once every object that any restore needs, and names each that is missing or corrupt.
-func (r *Reader) Verify(ctx context.Context) error {
-	failures, isVerified := []error{r.checkLastBackup()}, map[string]bool{}
-	for _, id := range r.backups {
-		stored, err := r.readManifest(ctx, id)
-		stored.Files = slices.DeleteFunc(stored.Files, func(file backup.File) bool { return isVerified[stored.GetObjectName(file)] })
-		for _, file := range stored.Files {
-			isVerified[stored.GetObjectName(file)] = true
-		}
-		if err = cmp.Or(err, stored.Verify(ctx)); ctx.Err() != nil || errors.Is(err, objectstore.ErrUnavailable) {
-			return cmp.Or(err, ctx.Err())
-		}
-		failures = append(failures, err)
-	}
-	for _, covered := range r.ListRanges() {
-		id := covered.Backups[0]
-		sequence, nextNumber := r.getSequence(id), id.LastNumber+1
-		failures = append(failures, r.checkHead(id.Timeline))
-		for _, file := range append(slices.Clone(sequence.Files), binlogfile.File{LastNumber: sequence.LastNumber}) {
-			err := sequence.WriteEvents(ctx, io.Discard, nextNumber, file.LastNumber)
-			if ctx.Err() != nil || errors.Is(err, objectstore.ErrUnavailable) {
-				return cmp.Or(err, ctx.Err())
-			}
-			failures, nextNumber = append(failures, err), max(nextNumber, file.LastNumber+1)
-		}
-	}
-	return errors.Join(failures...)
-}
-
 // WriteBinlog writes one binlog file with the transactions after the backup of generation, or after the oldest if that is zero.
 func (r *Reader) WriteBinlog(ctx context.Context, output io.Writer, generation uint64) error {
 	if generation != 0 && !slices.ContainsFunc(r.backups, func(id BackupID) bool { return id.Generation == generation }) {

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
 
 	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -71,6 +74,9 @@ type progressRecord struct {
 	// Generation is that of the next backup.
 	Generation uint64    `json:"generation"`
 	LastBackup *BackupID `json:"last_backup,omitempty"`
+	// SettingsDigest is computeSettingsDigest at the head, and SavedSettingsDigest in LastBackup.
+	SettingsDigest      string `json:"settings_digest"`
+	SavedSettingsDigest string `json:"saved_settings_digest"`
 	// RecoveryTime is the time to which a restore gets.
 	RecoveryTime time.Time `json:"recovery_time,omitzero"`
 	LastGap      *Gap      `json:"last_gap,omitempty"`
@@ -85,6 +91,19 @@ func computeFingerprint(state *statemachine.State) string {
 		return followingFingerprint
 	}
 	return fmt.Sprintf("%x", sha256.Sum256(state.SourceGTIDSet().AppendBinary(nil)))
+}
+
+// computeSettingsDigest covers what clients can change outside the binlog: global variables and the reserved accounts.
+func computeSettingsDigest(state *statemachine.State) string {
+	hash := sha256.New()
+	for name, value := range state.ScanRecords(engine.SettingRecordPrefix) {
+		fmt.Fprintf(hash, "%q=%q", name, value)
+	}
+	if set, err := accounts.Decode(state.Record(accounts.RecordName)); err == nil {
+		reserved := slices.DeleteFunc(slices.Clone(set.List()), func(account *accounts.Account) bool { return !account.IsReserved() })
+		_ = json.NewEncoder(hash).Encode(reserved) // They were decoded from JSON.
+	}
+	return fmt.Sprintf("%x", hash.Sum(nil))
 }
 
 func (p *progressRecord) isFollowing() bool { return p.Fingerprint == followingFingerprint }
@@ -125,14 +144,15 @@ func (p *progressRecord) advanceRecoveryTime() {
 	}
 }
 
-// followingIntervalFactor times the ship interval separates the backups of a cluster that follows a source.
-const followingIntervalFactor = 3
+// unloggedIntervalFactor times the ship interval separates backups while the cluster has changes that its binlog lacks.
+const unloggedIntervalFactor = 3
 
 func (p *progressRecord) isBackupDue(setting Setting, now time.Time) bool {
-	if p.isFollowing() {
-		return p.LastBackup == nil || now.Sub(p.LastBackup.Time).Abs() >= followingIntervalFactor*setting.ShipInterval
+	interval := setting.BackupInterval
+	if p.isFollowing() || p.SettingsDigest != p.SavedSettingsDigest {
+		interval = min(interval, unloggedIntervalFactor*setting.ShipInterval)
 	}
-	return !p.ShippedTime.IsZero() && (!p.hasCurrentBackup() || now.Sub(p.LastBackup.Time).Abs() >= setting.BackupInterval)
+	return (p.isFollowing() || !p.ShippedTime.IsZero()) && (!p.hasCurrentBackup() || now.Sub(p.LastBackup.Time).Abs() >= interval)
 }
 
 // decodeRecord returns the zero value if the record is absent.
