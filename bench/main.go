@@ -95,6 +95,7 @@ var measures = []measure{
 	newWorkloadMeasure("sustained", workload.Database, newSustainedWorkload),
 	{"proxy", setupOwn, measureProxy},
 	{"freight", setupOwn, measureFreight},
+	{"recovery", setupOwn, measureRecovery},
 	{"queries", setupOwn, measureQueries},
 	{"shapes", setupOwn, measureShapes},
 	{"many-locks", setupOwn, manyLocksCase.measure},

@@ -178,19 +178,24 @@ func (t *transloadTarget) readPeakMegabytes() (float64, error) {
 		if err != nil {
 			return 0, err
 		}
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		megabytes, err := readProcessPeakMegabytes(pid)
 		if err != nil {
 			return 0, err
 		}
-		match := peakMemoryPattern.FindSubmatch(status)
-		if match == nil {
-			return 0, fmt.Errorf("process %d reports no VmHWM", pid)
-		}
-		kibibytes, err := strconv.ParseFloat(string(match[1]), 64)
-		if err != nil {
-			return 0, err
-		}
-		peak = max(peak, kibibytes*1024/1e6)
+		peak = max(peak, megabytes)
 	}
 	return peak, nil
+}
+
+func readProcessPeakMegabytes(pid int) (float64, error) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if err != nil {
+		return 0, err
+	}
+	match := peakMemoryPattern.FindSubmatch(status)
+	if match == nil {
+		return 0, fmt.Errorf("process %d reports no VmHWM", pid)
+	}
+	kibibytes, err := strconv.ParseFloat(string(match[1]), 64)
+	return kibibytes * 1024 / 1e6, err
 }

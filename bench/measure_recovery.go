@@ -1,0 +1,208 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/base/ports"
+	"github.com/transload/transload/internal/base/secret"
+	"github.com/transload/transload/internal/cli/localcluster"
+	"github.com/transload/transload/internal/node/archive"
+	"github.com/transload/transload/internal/node/backup"
+	"github.com/transload/transload/internal/testenv/s3test"
+	"github.com/transload/transload/internal/testenv/workload"
+)
+
+// recoveryRun is a cluster with the freight database.
+type recoveryRun struct {
+	*benchmark
+	systemName string
+	target     *transloadTarget
+	dataset    *workload.Dataset
+	ledger     *workload.Ledger
+}
+
+// measureRecovery times the archive's replay, and a backup and a restore with each kind of store.
+func measureRecovery(ctx context.Context, b *benchmark) error {
+	if b.usesRunningServers() {
+		return errors.New("the measure needs local nodes")
+	}
+	if err := s3test.SetCredentials(); err != nil {
+		return err
+	}
+	return b.alternateOnNewTargets(ctx, b.listSystemsExcept(peerNames...), func(ctx context.Context, name string, t target) error {
+		dataset := workload.NewDataset(b.seed, b.sourceMegabytes*1e6)
+		r := recoveryRun{b, name, t.(*transloadTarget), dataset, workload.NewLedger(dataset)}
+		endpoints, err := t.listEndpoints(ctx)
+		if err != nil {
+			return err
+		}
+		r.target.endpoints = endpoints
+		if err := dataset.Populate(ctx, endpoints[0], nil); err != nil {
+			return err
+		}
+		var peakRate float64
+		err = r.runInDirectory(func(directory string) (err error) {
+			peakRate, err = r.measureReplay(ctx, directory)
+			return err
+		})
+		if err == nil {
+			err = r.runInDirectory(func(directory string) error { return r.measureBackup(ctx, "directory", directory, peakRate) })
+		}
+		if err != nil || os.Getenv(s3test.PrefixVariable) == "" {
+			return err
+		}
+		return r.runInDirectory(func(directory string) error {
+			server, err := s3test.Start(ctx, directory)
+			if err != nil {
+				return err
+			}
+			defer server.Stop()
+			return r.measureBackup(ctx, "S3", s3test.NewLocation(server.Address), peakRate)
+		})
+	})
+}
+
+func (r recoveryRun) runInDirectory(use func(directory string) error) error {
+	directory, err := r.newDirectory()
+	if err != nil {
+		return err
+	}
+	defer removeDirectory(directory)
+	return use(directory)
+}
+
+type commandUsage struct{ seconds, peakMegabytes float64 }
+
+func (r recoveryRun) runCommand(ctx context.Context, arguments ...string) (usage commandUsage, err error) {
+	var output bytes.Buffer
+	command, startTime := exec.CommandContext(ctx, r.target.cluster.Nodes[0].Executable, arguments...), time.Now()
+	command.Env, command.Stderr = append(os.Environ(), secret.PasswordVariable+"="+r.target.endpoints[0].Password), &output
+	if err := command.Start(); err != nil {
+		return usage, err
+	}
+	// An exited process reports no memory.
+	for megabytes := 0.0; err == nil && poll.Sleep(ctx, 10*time.Millisecond) == nil; megabytes, err = readProcessPeakMegabytes(command.Process.Pid) {
+		usage.peakMegabytes = megabytes
+	}
+	if err := command.Wait(); err != nil {
+		return usage, fmt.Errorf("transload %s: %w\n%s", arguments[0], err, output.Bytes())
+	}
+	usage.seconds = time.Since(startTime).Seconds()
+	return usage, nil
+}
+
+// restoreNode checks the restored rows against history, unless that is nil.
+func (r recoveryRun) restoreNode(ctx context.Context, history workload.History, flags ...string) (usage commandUsage, err error) {
+	reservation, err := ports.ReserveBlock()
+	if err != nil {
+		return usage, err
+	}
+	defer reservation.Release()
+	err = r.runInDirectory(func(directory string) (err error) {
+		launcher := localcluster.Launcher{Executable: r.target.cluster.Nodes[0].Executable, Password: r.target.endpoints[0].Password}
+		cluster := launcher.NewCluster(directory, localcluster.Layout{NodeCount: 1, BasePort: reservation.First}, r.nodeArguments...)
+		node := cluster.Nodes[0]
+		usage, err = r.runCommand(ctx, slices.Concat([]string{"restore", "--data-dir", node.DataDirectory, "--listen", node.Address}, r.nodeArguments, flags)...)
+		if err != nil || history == nil {
+			return err
+		}
+		node.Arguments = append([]string{"node", "--data-dir", node.DataDirectory, "--listen", node.Address}, r.nodeArguments...)
+		if err := node.Start(ctx); err != nil {
+			return err
+		}
+		if err = poll.WaitUntil(ctx, func() error { return execute(ctx, node.Endpoint, "USE "+workload.Database) }); err == nil {
+			_, err = r.dataset.Check(ctx, node.Endpoint, history)
+		}
+		return errors.Join(err, node.Kill(context.WithoutCancel(ctx)))
+	})
+	return usage, err
+}
+
+// waitForArchive returns once the archive restores to endTime, with its largest lag until then.
+func (r recoveryRun) waitForArchive(ctx context.Context, endTime time.Time) (maxLagSeconds float64, err error) {
+	err = poll.WaitUntil(ctx, func() error {
+		status, err := r.target.admin.WaitForLeader(ctx)
+		if err != nil {
+			return err
+		}
+		if maxLagSeconds = max(maxLagSeconds, status.Archive.LagSeconds); status.Archive.RecoveryTime.Before(endTime) {
+			return fmt.Errorf("the archive lags: %s", status.Archive.Error)
+		}
+		return nil
+	})
+	return maxLagSeconds, err
+}
+
+func (r recoveryRun) startTraffic(ctx context.Context, transactionsPerSecond int) *workload.Run {
+	return r.dataset.Start(ctx, r.ledger, workload.Options{Endpoints: r.target.endpoints[:1], ClientCount: r.threadCount, Rate: transactionsPerSecond})
+}
+
+// measureReplay archives unlimited traffic. The replay takes the time by which its restore exceeds that of the backup alone.
+func (r recoveryRun) measureReplay(ctx context.Context, location string) (peakRate float64, err error) {
+	if _, err := r.runCommand(ctx, "archive", "enable", "--cluster", r.target.endpoints[0].Address, "--to", location); err != nil {
+		return 0, err
+	}
+	if _, err := r.waitForArchive(ctx, time.Now()); err != nil {
+		return 0, err
+	}
+	startTime, traffic := time.Now(), r.startTraffic(ctx, 0)
+	lagSeconds, err := r.waitForArchive(ctx, startTime.Add(r.duration))
+	traffic.Stop()
+	transactionCount := float64(r.ledger.AcknowledgedCount())
+	peakRate = transactionCount / time.Since(startTime).Seconds()
+	_, waitErr := r.waitForArchive(ctx, time.Now())
+	_, disableErr := r.runCommand(ctx, "archive", "disable", "--cluster", r.target.endpoints[0].Address)
+	backupOnly, backupErr := r.restoreNode(ctx, nil, "--input", location, "--stop-before-time", archive.FormatTime(startTime))
+	complete, completeErr := r.restoreNode(ctx, r.ledger.History(), "--input", location)
+	if err := errors.Join(err, waitErr, disableErr, backupErr, completeErr); err != nil {
+		return 0, err
+	}
+	r.results.add(metric{"recovery, peak writes with an archive", "tx/s", true}, r.systemName, peakRate)
+	r.results.add(metric{"recovery, largest archive lag", "s", false}, r.systemName, lagSeconds)
+	r.results.add(metric{"recovery, replay", "tx/s", true}, r.systemName, transactionCount/(complete.seconds-backupOnly.seconds))
+	r.results.add(metric{"recovery, replay, memory", "MB", false}, r.systemName, complete.peakMegabytes)
+	return peakRate, nil
+}
+
+// measureBackup takes a backup from the leader, under half of peakRate or the target of 6,000 tx/s.
+func (r recoveryRun) measureBackup(ctx context.Context, storeName, location string, peakRate float64) error {
+	baselineTime, traffic := time.Now(), r.startTraffic(ctx, min(int(peakRate/2), 6000))
+	defer traffic.Stop()
+	sleepErr, startTime := poll.Sleep(ctx, r.duration), time.Now()
+	saving, err := r.runCommand(ctx, "backup", "--cluster", r.target.endpoints[0].Address, "--output", location)
+	traffic.Stop()
+	store, openErr := objectstore.Open(location, nil)
+	if err := errors.Join(sleepErr, err, openErr); err != nil {
+		return err
+	}
+	stored, openErr := backup.Open(ctx, store)
+	history := r.ledger.History()
+	before := history.Filter(func(record workload.Record) bool {
+		return record.Start.After(baselineTime) && record.End.Before(startTime)
+	})
+	during := history.Filter(func(record workload.Record) bool { return record.End.After(startTime) })
+	restoring, err := r.restoreNode(ctx, history.ForgetOutcomesAfter(startTime), "--input", location)
+	if err := errors.Join(openErr, err); err != nil {
+		return err
+	}
+	addResult := func(name, unit string, value float64) {
+		r.results.add(metric{"recovery, " + storeName + ", " + name, unit, unit == "MB/s"}, r.systemName, value)
+	}
+	megabytes := float64(stored.SumSizes()) / 1e6
+	addResult("size", "MB", megabytes)
+	addResult("backup", "MB/s", megabytes/saving.seconds)
+	addResult("restore", "MB/s", megabytes/restoring.seconds)
+	addResult("memory", "MB", max(saving.peakMegabytes, restoring.peakMegabytes))
+	addResult("p99 before", "ms", before.ComputeLatency(0.99).Seconds()*1000)
+	addResult("p99 during", "ms", during.ComputeLatency(0.99).Seconds()*1000)
+	return nil
+}
