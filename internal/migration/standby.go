@@ -45,7 +45,7 @@ func (m *Manager) StartStandby(ctx context.Context, request StandbyRequest) (Sta
 		if err != nil {
 			return fmt.Errorf("cannot start a standby: %w", err)
 		}
-		return c.commitRecord(&checked, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+		return c.store.CommitRecord(&checked, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
 			if !applied.ExecutedGTIDSet().Equal(checkedState.ExecutedGTIDSet()) {
 				return nil, errors.New("cannot start a standby: this cluster has committed a transaction during the checks")
 			}
