@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -140,4 +141,15 @@ func startWithFailpoints(t *testing.T, nodeCount int, flags ...string) (*cluster
 		require.NoFileExists(t, filepath.Join(directory, name))
 		cluster.StartNodes()
 	}
+}
+
+// retryCLI repeats a command until it succeeds.
+func retryCLI(t *testing.T, cluster *clustertest.Cluster, arguments ...string) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		if output, err := cluster.TryCLI(arguments...); err != nil {
+			return errors.New(output)
+		}
+		return nil
+	})
 }

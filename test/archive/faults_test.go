@@ -101,10 +101,7 @@ func TestFaultyStoreBlocksNoWriteAndLosesNone(t *testing.T) {
 	// A node that has lost its disk must obtain the unshipped binlog too.
 	require.NoError(t, os.RemoveAll(replaced.DataDirectory))
 	cluster.StartNodes()
-	clustertest.WaitUntil(t, func() error {
-		_, err := cluster.TryCLI("member", "transfer-leader", replaced.Address)
-		return err
-	})
+	retryCLI(t, cluster, "member", "transfer-leader", replaced.Address)
 
 	fault.Store(newIntermittentFault())
 	require.Nil(t, waitUntilArchived(t, cluster).LastGap)
@@ -143,7 +140,7 @@ func TestUnusableLocationIsRejected(t *testing.T) {
 	owner, other, location := clustertest.Start(t, 1), clustertest.New(t, 2), t.TempDir()
 	other.Nodes[1].Arguments = append(other.Nodes[1].Arguments, newKeyFlag(t, "d"))
 	other.StartNodes()
-	other.RunCLI("member", "transfer-leader", other.Nodes[0].Address)
+	retryCLI(t, other, "member", "transfer-leader", other.Nodes[0].Address)
 	enableArchive(owner, location)
 	waitUntilArchived(t, owner)
 	for to, expected := range map[string]string{
@@ -207,14 +204,15 @@ func TestArchiveWaitsForTheUpgradeOfEveryMember(t *testing.T) {
 	t.Parallel()
 	cluster, location := clustertest.New(t, 2), t.TempDir()
 	old := cluster.Nodes[1]
-	old.Executable = clustertest.GetPreviousBinaryPath(t)
+	for _, node := range cluster.Nodes {
+		node.Executable = clustertest.GetPreviousBinaryPath(t)
+	}
 	cluster.StartNodes()
-	cluster.RunCLI("member", "transfer-leader", cluster.Nodes[0].Address)
+	cluster.Nodes[0].Executable = clustertest.GetBinaryPath(t)
+	clustertest.Restart(t, cluster.Nodes[0])
+	retryCLI(t, cluster, "member", "transfer-leader", cluster.Nodes[0].Address)
 	require.Contains(t, runFailingCLI(t, "archive", "enable", "--cluster", cluster.FormatAddresses(), "--to", location), "upgrade every member")
 	old.Executable = clustertest.GetBinaryPath(t)
 	clustertest.Restart(t, old)
-	clustertest.WaitUntil(t, func() error {
-		_, err := cluster.TryCLI("archive", "enable", "--to", location)
-		return err
-	})
+	retryCLI(t, cluster, "archive", "enable", "--to", location)
 }
