@@ -34,7 +34,7 @@ func TestMain(m *testing.M) {
 		defer cancel()
 		directory, err := os.MkdirTemp("", "s3test")
 		if err = errors.Join(err, s3test.SetCredentials()); err == nil {
-			defer os.RemoveAll(directory) //nolint:errcheck // It is temporary.
+			defer os.RemoveAll(directory)
 			s3Server, err = s3test.Start(ctx, directory)
 			err = errors.Join(err, trustProxyCertificate(filepath.Join(directory, "proxy.crt")))
 		}

@@ -52,7 +52,7 @@ func (d directoryStore) Put(ctx context.Context, name string, content io.Reader,
 	if err != nil {
 		return err
 	}
-	defer os.Remove(temporaryPath) //nolint:errcheck // It is absent after the rename.
+	defer os.Remove(temporaryPath)
 	file = diskfile.WithBackgroundWriteback(file)
 	var writtenSize int64
 	if err = os.Chmod(temporaryPath, 0o600); err == nil {

@@ -75,7 +75,7 @@ func (r objectReader) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	length, err := r.input.Read(buffer)
-	if err != io.EOF {
+	if err != io.EOF { //nolint:errorlint // A wrapped io.EOF is a failure.
 		err = DescribeReadError(r.name, err)
 	}
 	return length, err

@@ -66,7 +66,7 @@ func (s Sequence) scanFile(ctx context.Context, name string, visit visitor) erro
 		return errors.New("it is not a binlog file")
 	}
 	for unreadSize := int64(0); ctx.Err() == nil; unreadSize -= int64(len(event)) {
-		if _, err := input.Peek(1); err == io.EOF && unreadSize <= 0 { //nolint:errorlint // A wrapped io.EOF is a failure.
+		if _, err := input.Peek(1); err == io.EOF && unreadSize <= 0 {
 			return nil
 		}
 		header, body, err := binlog.ReadVerifiedEvent(input, &event, min(max(unreadSize, bufferSize), maxEventSize))
