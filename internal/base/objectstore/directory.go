@@ -48,12 +48,11 @@ func (d directoryStore) Put(ctx context.Context, name string, content io.Reader,
 		return err
 	}
 	temporaryPath := finalPath + "." + rand.Text() + TemporarySuffix
-	file, err := vfs.Default.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, err := diskfile.CreateLarge(vfs.Default, temporaryPath)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(temporaryPath)
-	file = diskfile.WithBackgroundWriteback(file)
 	var writtenSize int64
 	if err = os.Chmod(temporaryPath, 0o600); err == nil {
 		writtenSize, err = io.CopyBuffer(file, content, make([]byte, min(size+1, copyBufferSize)))
