@@ -11,7 +11,7 @@ Only this design was built; the others were rejected by reading the code.
 |---|---|
 | Pipe `mysqlbinlog` into the restored cluster | It needs a second row applier behind the `BINLOG` statement, and checks no gap. |
 | Replay on the running new cluster | Clients could read a partial state, and the replay would need its own record to survive a failover. |
-| Read binlog files | A running node buffers its last events, and the checks for gaps and identity would need a second implementation. It would help after the loss of a whole cluster, and remains open. |
+| Read binlog files | A running node buffers its last events, and the checks for gaps and identity would need a second implementation. It would help after the loss of a whole cluster, and was [built later](continuous-archive.md). |
 
 The stream relies on a later load or cutover in four places, and a replay has neither:
 

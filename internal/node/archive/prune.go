@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -39,12 +40,11 @@ func pruneStore(ctx context.Context, store objectstore.Store, progress progressR
 		return nil
 	}
 	backups, err := listBackups(ctx, store)
-	if err == nil {
-		err = putFences(ctx, store, backups, progress.Generation)
-	}
 	if err != nil {
 		return err
 	}
+	// A full store rejects the fences, and must be pruned nevertheless. Without one, a late manifest of an expired generation counts until the next pruning.
+	fenceErr := putFences(ctx, store, backups, progress.Generation)
 	// firstNumbers has the first transaction that a retained backup lacks, by timeline.
 	isUsed, firstNumbers := map[string]bool{}, map[uint64]uint64{}
 	for _, id := range selectRetainedBackups(backups, *progress.LastBackup, retention, now) {
@@ -76,7 +76,7 @@ func pruneStore(ctx context.Context, store objectstore.Store, progress progressR
 			return isExpired(id.timeline) || id.lastNumber < firstNumbers[id.timeline]
 		})
 	}
-	return err
+	return errors.Join(fenceErr, err)
 }
 
 // putFences gives a fence to each term that has a backup before endGeneration.

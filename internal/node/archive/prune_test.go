@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,4 +131,19 @@ func TestDelayedRequestsOfDeposedLeadersDamageNothing(t *testing.T) {
 			require.Less(t, len(direct.objects), 30+int(s.term), "pruning bounds the archive")
 		})
 	}
+}
+
+type fullStore struct{ memoryStore }
+
+func (fullStore) Put(context.Context, string, io.Reader, int64) error { return syscall.ENOSPC }
+
+func TestFullStoreIsPruned(t *testing.T) {
+	store, startTime := memoryStore{map[string][]byte{}, func(string) {}}, time.Unix(1e9, 0).UTC()
+	expired, last := BackupID{Generation: 1, Term: 1, Time: startTime}, BackupID{Generation: 2, Term: 2, Time: startTime}
+	for _, id := range []BackupID{expired, last} {
+		require.NoError(t, putDocument(t.Context(), store, id.formatName(), manifest{}))
+	}
+	err := pruneStore(t.Context(), fullStore{store}, progressRecord{Generation: 3, LastBackup: &last}, time.Second, startTime.Add(time.Hour))
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, []string{last.formatName()}, slices.Collect(maps.Keys(store.objects)))
 }

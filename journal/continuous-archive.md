@@ -1,0 +1,49 @@
+# The continuous archive, object stores and standby clusters
+
+**Problem.** A lost cluster lost every write since the last manual backup. A replay needed the original cluster, and backups went only to a local directory, as base64 in JSON, at under 100 MB/s.
+A model that tried the product as a DBA would ranked this first among its gaps.
+
+## What is shipped
+
+Only the first option was built. The others were rejected by reading the code.
+
+| Option | Result |
+|---|---|
+| The binlog, read through the node's own dump interface | It reuses retention, repair from peers, and the existing replay. `mysqlbinlog` can search it. It lacks a source's transactions, `SET GLOBAL` and root. |
+| Raft entries and their bulk files | Complete. But the log has no backfill after a snapshot installation, and a restore of single tables would have to filter sstables. |
+| Only incremental backups | They upload all output of compactions, and reach no moment between them. They now cover only what the binlog lacks. |
+
+The cost: writes after a cutover are restorable only once one more incremental backup ends. The old source has them meanwhile.
+
+## Fencing
+
+Conditional writes differ among S3 servers and network file systems, and do not stop a delayed `DELETE`. So no request depends on a lock; `internal/node/archive/layout.go` has the invariants.
+Names of plain content hashes are unsafe: a deposed leader deletes a file that it saw unused, just after its successor has reused it. Names with the term are safe,
+but a leader that is elected again could not reuse an unfinished upload. Names with a replicated generation have neither problem.
+
+`TestDelayedRequestsOfDeposedLeadersDamageNothing` interleaves the requests of many leaders, and verifies the archive after each.
+It found a case that had been dismissed as too rare: a late manifest counted again once its replacement had expired. Fence objects fix that.
+The test fails without the fences, without the rule for reuse, and without the generation bound of pruning.
+
+## Other choices
+
+| Choice | Reason |
+|---|---|
+| minio-go | One small client. gocloud.dev was not tried. |
+| One streamed request for each file | It needs no buffer, and a crash leaves no parts. The reader withholds the last bytes until the checksum matches, so no wrong object is stored. |
+| The machine's role only with `?credentials=role` | Missing credentials then fail at once, without a request. |
+| The node verifies the blocks of an sstable | The command has no local copy to verify. |
+| Single tables: sparse placeholders, then excision | The checkpoint's own manifest gives each file's key range, so the backup format is unchanged. One table needed 4.3 MB of 269 MB. |
+| Single tables: all DDL is replayed on empty tables | `CREATE TABLE ... LIKE` and foreign keys need the other definitions. Only a rename or exchange into a named table must be rejected. |
+| A standby is a migration without a load | The way back is the same operation, because the former primary is an earlier state of the new one. It keeps the comparison before a cutover, which costs a scan after each start. |
+
+## Measurements
+
+`docs/backup.md` has the figures. The backup is bound by its default rate limit. The replay is the migration's stream, and misses the target of five times the write rate.
+The first directory store called a helper whose writeback covers only `WriteAt`, so each file was synced in one burst. It now uses `diskfile.CreateLarge`. That change was not timed by itself.
+
+## Open
+
+- The files of an unfinished backup are pruned only after a backup succeeds, because a late manifest may still refer to them.
+- Copied binlog files that end exactly between two GTIDs of one commit replay its first part. An archive's segments end only between commits.
+- A node of another site or a follower could take the archive's backups, which would keep them incremental across leader changes.
