@@ -40,6 +40,8 @@ The test fails without the fences, without the rule for reuse, and without the g
 ## Measurements
 
 `docs/backup.md` has the figures. The backup is bound by its default rate limit. The replay is the migration's stream, and misses the target of five times the write rate.
+One goroutine decompresses and verifies the events, in 33 µs for each freight transaction, which bounds the replay at 30,000 tx/s. A concurrent zstd decoder was tried on a busy host, with 7,000 transactions:
+a restore took 1.1, 0.8 and 1.2 s instead of 1.3, 2.2 and 2.3 s, but reading alone took 0.41, 0.20 and 0.46 s instead of 0.24, 0.27 and 0.25 s. That proves nothing, so it was not kept. Decoding whole segments in parallel is the next step.
 The first directory store called a helper whose writeback covers only `WriteAt`, so each file was synced in one burst. It now uses `diskfile.CreateLarge`. That change was not timed by itself.
 
 ## Open

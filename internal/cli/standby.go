@@ -95,17 +95,16 @@ func connectToPrimary(ctx context.Context, session *remote, addresses []string) 
 		endpoints[index].Address = address
 	}
 	client := admin.NewClient(endpoints)
-	primary, err := client.WaitForLeader(ctx)
+	primary, err := admin.GetStandbyRelation.Call(ctx, client, admin.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("--primary: %w", err)
 	}
-	standby, err := session.client.WaitForKnownPhase(ctx)
-	switch followed := standby.Migration; {
+	switch standby, err := admin.GetStandbyRelation.Call(ctx, session.client, admin.Empty{}); {
 	case err != nil:
 		return nil, err
-	case followed.SourceUUID == "" || followed.SourceUUID != primary.Reporter.ServerUUID:
+	case standby.SourceUUID != primary.ServerUUID:
 		return nil, errors.New("--cluster is not a standby of --primary")
-	case len(followed.Databases)+len(followed.ExcludedTables) > 0:
+	case standby.IsPartial:
 		return nil, errors.New("--cluster has only a part of the primary's data, so the primary could not follow it; use `transload migrate cutover`")
 	}
 	return client, nil

@@ -135,9 +135,6 @@ type Status struct {
 	// IsFollowing is true in PhaseFollowing, and in PhaseRolledBack once the stream has started again.
 	IsFollowing bool `json:"following"`
 	Paused      bool `json:"paused"`
-	// SourceUUID is the server_uuid of the source at the start. IsFinished is true after Finish.
-	SourceUUID string `json:"source_uuid,omitempty"`
-	IsFinished bool   `json:"finished,omitempty"`
 	// Failure is the cause and remedy of a stop: of everything until Resume, or of some tables until Recopy.
 	Failure string `json:"failure,omitempty"`
 	// CutoverFailure says why the last cutover or rollback attempt was aborted.

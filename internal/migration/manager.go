@@ -122,7 +122,7 @@ func (m *Manager) Status() Status {
 	}
 	status := Status{
 		Phase: current.Phase, AppliedGTIDSet: applied.AppliedGTIDSet().String(), Databases: current.Databases,
-		SourceUUID: current.SourceUUID, IsFinished: current.IsFinished, Paused: current.Paused, Failure: current.Failure, CutoverFailure: current.AttemptFailure,
+		Paused: current.Paused, Failure: current.Failure, CutoverFailure: current.AttemptFailure,
 		MaxBytesPerSecond: current.MaxBytesPerSecond, StartedAt: current.StartedAt, Cutover: current.Cutover,
 		SourceOnlyGTIDSet: current.SourceOnlyGTIDSet, AttemptNumber: current.GetPendingAttemptNumber(),
 		ExcludedTables: current.ExcludedTables.Format(), IsFollowing: current.IsFollowing(),

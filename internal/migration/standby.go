@@ -22,6 +22,28 @@ type StandbyRequest struct {
 	SourceURL string `json:"source_url"`
 }
 
+// StandbyRelation says which cluster this one follows, or last followed.
+type StandbyRelation struct {
+	ServerUUID string `json:"server_uuid"`
+	SourceUUID string `json:"source_uuid"`
+	// IsPartial means that the migration omits databases or tables.
+	IsPartial bool `json:"is_partial"`
+	// MayBePrimary means that the cluster has no migration, or a finished one.
+	MayBePrimary bool `json:"may_be_primary"`
+}
+
+// StandbyRelationOperation is the name of the admin operation that calls ReadStandbyRelation.
+const StandbyRelationOperation = "standby_relation"
+
+// ReadStandbyRelation describes the cluster that has applied.
+func ReadStandbyRelation(applied *statemachine.State) (StandbyRelation, error) {
+	current, err := state.Read(applied)
+	return StandbyRelation{
+		ServerUUID: gtid.FormatUUID(applied.ServerUUID), SourceUUID: current.SourceUUID,
+		IsPartial: len(current.Databases)+len(current.ExcludedTables) > 0, MayBePrimary: current.CheckStandbyMayStart() == nil,
+	}, err
+}
+
 // StartStandby makes this cluster follow another one, of which it has an earlier state: it was restored from a backup
 // of that cluster, or has been its source. It is then a migration in PhaseFollowing.
 func (m *Manager) StartStandby(ctx context.Context, request StandbyRequest) (Status, error) {
@@ -89,17 +111,16 @@ func validatePrimary(ctx context.Context, config source.Config, applied *statema
 
 // rejectMigratingPrimary fails if the cluster of conn may apply transactions that its binlog lacks, or may fence this one as its old source.
 func rejectMigratingPrimary(ctx context.Context, conn *source.Conn) error {
-	var status struct {
-		Response struct {
-			Migration Status `json:"migration"`
-		} `json:"response"`
+	var result struct {
+		Response StandbyRelation `json:"response"`
+		Error    string          `json:"error"`
 	}
-	row, err := conn.QueryRow(ctx, fmt.Sprintf("TRANSLOAD ADMIN status %x", "{}"), 1)
+	row, err := conn.QueryRow(ctx, fmt.Sprintf("TRANSLOAD ADMIN %s %x", StandbyRelationOperation, "{}"), 1)
 	if err == nil {
-		err = json.Unmarshal([]byte(row[0]), &status)
+		err = json.Unmarshal([]byte(row[0]), &result)
 	}
-	if phase := status.Response.Migration.Phase; err == nil && phase != PhaseNone && (phase != PhaseCompleted || !status.Response.Migration.IsFinished) {
-		return fmt.Errorf("the primary has a migration in phase %s; upgrade it to this release, and run `transload migrate finish` on it", phase)
+	if err == nil && !result.Response.MayBePrimary {
+		return errors.New(cmp.Or(result.Error, "the primary has an unfinished migration; run `transload migrate finish` on it after its cutover"))
 	}
 	return err
 }

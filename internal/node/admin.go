@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/node/admin"
 	"github.com/transload/transload/internal/node/archive"
 	"github.com/transload/transload/internal/node/backup"
@@ -31,6 +32,12 @@ func (n *node) newAdminServer(binlog *binlogserver.Server) (*admin.Server, error
 	admin.Promote.Handle(server, n.migration.Promote)
 	admin.FinishMigration.Handle(server, n.migration.Finish)
 	admin.StartStandby.Handle(server, n.migration.StartStandby)
+	admin.GetStandbyRelation.Handle(server, func(ctx context.Context, _ admin.Empty) (migration.StandbyRelation, error) {
+		if err := n.consensus.ReadIndex(ctx); err != nil {
+			return migration.StandbyRelation{}, err
+		}
+		return migration.ReadStandbyRelation(n.machine.State())
+	})
 
 	admin.AddMember.Handle(server, adaptMemberChange(n.consensus.AddMember))
 	admin.RemoveMember.Handle(server, adaptMemberChange(n.removeMember))

@@ -10,7 +10,6 @@ import (
 
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration"
-	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/node/admin"
 	"github.com/transload/transload/internal/sql/schemachange"
 )
@@ -56,7 +55,7 @@ func (n *node) GetStatus() admin.Status {
 			SQLAddress: n.Consensus.SQLAddress, Version: n.Version, ClusterID: status.ClusterID, Role: status.Role, Term: status.Term,
 			WaitingFor: status.WaitingFor, Snapshot: status.Snapshot, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 			DataBytes: n.machine.Size(), LogBytes: status.LogBytes, BinlogBytes: binlogUsage.Bytes, BinlogLimitBytes: binlogUsage.LimitBytes,
-			ServerUUID: gtid.FormatUUID(n.machine.State().ServerUUID), IsCorrupt: n.isCorrupt.Load() || len(n.listOccupiedQuarantines()) > 0,
+			IsCorrupt: n.isCorrupt.Load() || len(n.listOccupiedQuarantines()) > 0,
 		},
 	}
 	if status.ClusterID == "" {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/node/archive"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/s3test"
@@ -104,6 +106,14 @@ func TestFaultyStoreBlocksNoWriteAndLosesNone(t *testing.T) {
 	retryCLI(t, cluster, "member", "transfer-leader", replaced.Address)
 
 	fault.Store(newIntermittentFault())
+	// A new backup can advance the recovery time before the binlog is shipped.
+	lastGTID, err := gtid.Parse(queryLastGTID(t, cluster))
+	require.NoError(t, err)
+	waitUntilTrue(t, "the binlog after the first backup has the last transaction", func() bool {
+		var ranges []archive.Range
+		require.NoError(t, json.Unmarshal([]byte(clustertest.RunCLI(t, "archive", "list", "--json", "--input", location)), &ranges))
+		return ranges[0].GTIDs.ContainsSet(lastGTID)
+	})
 	require.Nil(t, waitUntilArchived(t, cluster).LastGap)
 	after, _ := restoreCluster(t, location, "--backup=1")
 	traffic.requirePrefix(t, after.Nodes[0], time.Now())

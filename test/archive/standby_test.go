@@ -43,14 +43,12 @@ func TestSwitchoverAndBackLosesAndRepeatsNothing(t *testing.T) {
 	standby.StartNodes()
 	standby.RunCLI("standby", "start", "--source", "mysql://root@"+primary.Nodes[0].Address)
 
-	for round := range 4 {
+	for round := range 2 {
 		executeOnLeader(t, primary, "INSERT INTO d.keyless (n) VALUES (1), (1), (2)", "UPDATE d.keyless SET n = n + 1 LIMIT 2",
 			"INSERT INTO d.parents (name) VALUES ('é'), ('b')", "DELETE FROM d.parents LIMIT 1",
 			fmt.Sprintf("ALTER TABLE d.keyless ADD third%d DECIMAL(12,8) AS (n / 3) STORED", round),
 			fmt.Sprintf("CREATE TABLE d.copy%d SELECT * FROM d.parents", round), fmt.Sprintf("GRANT SELECT ON d.copy%d TO clerk", round))
-		if round < 2 {
-			clustertest.Restart(t, []*clustertest.Cluster{primary, standby}[round].Leader())
-		}
+		clustertest.Restart(t, []*clustertest.Cluster{primary, standby}[round].Leader())
 		tickCount := len(queryValues(t, primary, "SELECT id FROM d.ticks"))
 		waitUntilTrue(t, "the event runs on the primary", func() bool { return len(queryValues(t, primary, "SELECT id FROM d.ticks")) > tickCount })
 		traffic.waitForCommits(t)

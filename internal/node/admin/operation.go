@@ -54,7 +54,9 @@ var (
 	RollBack        = Operation[migration.RollbackRequest, migration.Status]{"migrate_rollback", true}
 	Promote         = Operation[migration.PromoteRequest, migration.Status]{"migrate_promote", true}
 	FinishMigration = Operation[migration.FinishRequest, migration.Status]{"migrate_finish", true}
-	StartStandby    = Operation[migration.StandbyRequest, migration.Status]{"standby_start", true}
+
+	StartStandby       = Operation[migration.StandbyRequest, migration.Status]{"standby_start", true}
+	GetStandbyRelation = Operation[Empty, migration.StandbyRelation]{migration.StandbyRelationOperation, true}
 
 	AddMember          = Operation[MemberRequest, Empty]{"member_add", false}
 	RemoveMember       = Operation[MemberRequest, Empty]{"member_remove", false}

@@ -26,7 +26,6 @@ type Reporter struct {
 	SQLAddress string         `json:"sql_address"`
 	Version    string         `json:"version"`
 	ClusterID  string         `json:"cluster_id"`
-	ServerUUID string         `json:"server_uuid"`
 	Role       consensus.Role `json:"role"`
 	Term       uint64         `json:"term"`
 	// FounderAddress is, from a node without a cluster, the peer address of the node that decides its init requests.

@@ -193,16 +193,26 @@ func (r *Reader) PlanRestore(ctx context.Context, target binlogfile.Target, gene
 			return plan, fmt.Errorf("%w; pass --backup %d to restore what remains", err, id.Generation)
 		}
 	}
-	for timeline, end := range r.heads {
-		if target == (binlogfile.Target{}) && timeline != id.Timeline && end.Time.After(sequence.EndTime) {
-			plan.Warning = fmt.Sprintf("The archive has a gap at %s, so the cluster's later writes are not restored.", FormatTime(sequence.EndTime))
-		}
+	if target == (binlogfile.Target{}) && r.findLastWriteTime().After(sequence.EndTime) {
+		plan.Warning = fmt.Sprintf("The binlog after backup %d ends at %s, and the cluster ran beyond that. Its later writes are not restored.",
+			id.Generation, FormatTime(sequence.EndTime))
 	}
 	if id.Timeline != 0 {
 		plan.Binlog = &sequence
 	}
 	plan.Backup, err = r.readManifest(ctx, id)
 	return plan, err
+}
+
+// findLastWriteTime returns the time of the newest backup or head.
+func (r *Reader) findLastWriteTime() time.Time {
+	lastTime := r.backups[len(r.backups)-1].Time
+	for _, end := range r.heads {
+		if end.Time.After(lastTime) {
+			lastTime = end.Time
+		}
+	}
+	return lastTime
 }
 
 func (r *Reader) readManifest(ctx context.Context, id BackupID) (backup.Stored, error) {
