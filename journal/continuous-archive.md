@@ -25,6 +25,9 @@ but a leader that is elected again could not reuse an unfinished upload. Names w
 It found a case that had been dismissed as too rare: a late manifest counted again once its replacement had expired. Fence objects fix that.
 The test fails without the fences, without the rule for reuse, and without the generation bound of pruning.
 
+A fault test found that the status promised too much. It took a backup's time as the recovery time, but that is read after the checkpoint, so some earlier commits are missing
+until the binlog is shipped. The recovery time now advances to the start of the backup. Only a head can cover a stop time.
+
 ## Other choices
 
 | Choice | Reason |

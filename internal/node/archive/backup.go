@@ -55,6 +55,7 @@ func (w *writer) pruneArchive(ctx context.Context) error {
 }
 
 func (w *writer) takeBackup(ctx context.Context) (err error) {
+	startTime := time.Now().UTC()
 	// The timeline is read before the checkpoint, so its segments start at or before that.
 	progress, err := w.prepareTask(ctx)
 	if err != nil {
@@ -88,7 +89,7 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 	failpoint.Trigger("archive-manifest-saved")
 	w.Logger.Info("saved a backup in the archive", "generation", id.Generation, "bytes", copied.SumSizes())
 	return w.updateProgress(ctx, func(progress *progressRecord) {
-		progress.LastBackup, progress.Generation, progress.SavedSettingsDigest = &id, id.Generation+1, computeSettingsDigest(state)
+		progress.addBackup(id, startTime, computeSettingsDigest(state))
 	})
 }
 

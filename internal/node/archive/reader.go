@@ -88,10 +88,7 @@ func (r *Reader) checkHead(timeline uint64) error {
 // getSequence returns the binlog after the backup id.
 func (r *Reader) getSequence(id BackupID) binlogfile.Sequence {
 	end := r.heads[id.Timeline]
-	sequence := binlogfile.Sequence{Source: r.source, OpenFile: r.openSegment, LastNumber: max(end.LastNumber, id.LastNumber), EndTime: id.Time}
-	if end.Time.After(id.Time) {
-		sequence.EndTime = end.Time
-	}
+	sequence := binlogfile.Sequence{Source: r.source, OpenFile: r.openSegment, LastNumber: max(end.LastNumber, id.LastNumber), EndTime: end.Time}
 	for _, segment := range r.segments {
 		// Beyond the head, parallel uploads may have left a gap.
 		if segment.timeline == id.Timeline && segment.lastNumber > id.LastNumber && segment.firstNumber <= sequence.LastNumber+1 {
@@ -100,6 +97,11 @@ func (r *Reader) getSequence(id BackupID) binlogfile.Sequence {
 		}
 	}
 	return sequence
+}
+
+// getEndTime returns the time of the backup id, or of its timeline's head if that is later.
+func (r *Reader) getEndTime(id BackupID) time.Time {
+	return slices.MaxFunc([]time.Time{id.Time, r.heads[id.Timeline].Time}, time.Time.Compare)
 }
 
 func (r *Reader) openSegment(ctx context.Context, name string) (io.ReadCloser, error) {
@@ -135,13 +137,10 @@ func (r *Reader) ListRanges() (ranges []Range) {
 	for index, id := range r.backups {
 		if index == 0 || id.Timeline == 0 || id.Timeline != r.backups[index-1].Timeline {
 			sequence := r.getSequence(id)
-			ranges = append(ranges, Range{Start: id.Time, End: sequence.EndTime, GTIDs: sequence.BuildSet(id.LastNumber+1, sequence.LastNumber)})
+			ranges = append(ranges, Range{Start: id.Time, End: r.getEndTime(id), GTIDs: sequence.BuildSet(id.LastNumber+1, sequence.LastNumber)})
 		}
 		last := &ranges[len(ranges)-1]
 		last.Backups = append(last.Backups, id)
-		if id.Time.After(last.End) {
-			last.End = id.Time
-		}
 	}
 	return ranges
 }
@@ -186,16 +185,16 @@ func (r *Reader) PlanRestore(ctx context.Context, target binlogfile.Target, gene
 	}
 	sequence := r.getSequence(id)
 	if target.StopTime.After(sequence.EndTime) {
-		return plan, cmp.Or(r.checkHead(id.Timeline), fmt.Errorf("the archive ends or has a gap at %s, before the stop time; %s", FormatTime(sequence.EndTime), listHint))
+		return plan, cmp.Or(r.checkHead(id.Timeline), fmt.Errorf("the archive ends or has a gap at %s, before the stop time; %s", FormatTime(r.getEndTime(id)), listHint))
 	}
 	if target == (binlogfile.Target{}) && generation == 0 {
 		if err := errors.Join(r.checkLastBackup(), r.checkHead(id.Timeline)); err != nil {
 			return plan, fmt.Errorf("%w; pass --backup %d to restore what remains", err, id.Generation)
 		}
 	}
-	if target == (binlogfile.Target{}) && r.findLastWriteTime().After(sequence.EndTime) {
+	if target == (binlogfile.Target{}) && r.findLastWriteTime().After(r.getEndTime(id)) {
 		plan.Warning = fmt.Sprintf("The binlog after backup %d ends at %s, and the cluster ran beyond that. Its later writes are not restored.",
-			id.Generation, FormatTime(sequence.EndTime))
+			id.Generation, FormatTime(r.getEndTime(id)))
 	}
 	if id.Timeline != 0 {
 		plan.Binlog = &sequence

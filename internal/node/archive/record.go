@@ -77,7 +77,7 @@ type progressRecord struct {
 	// SettingsDigest is computeSettingsDigest at the head, and SavedSettingsDigest in LastBackup.
 	SettingsDigest      string `json:"settings_digest"`
 	SavedSettingsDigest string `json:"saved_settings_digest"`
-	// RecoveryTime is the time to which a restore gets.
+	// A restore has every write that was acknowledged before RecoveryTime.
 	RecoveryTime time.Time `json:"recovery_time,omitzero"`
 	LastGap      *Gap      `json:"last_gap,omitempty"`
 }
@@ -128,11 +128,16 @@ func (p *progressRecord) startTimeline(state *statemachine.State, cause string) 
 	}
 }
 
+// addBackup takes the time before the checkpoint, because the backup lacks some commits before id.Time.
+func (p *progressRecord) addBackup(id BackupID, startTime time.Time, settingsDigest string) {
+	p.LastBackup, p.Generation, p.SavedSettingsDigest = &id, id.Generation+1, settingsDigest
+	if startTime.After(p.RecoveryTime) {
+		p.RecoveryTime = startTime
+	}
+}
+
 // advanceRecoveryTime follows each change of p.
 func (p *progressRecord) advanceRecoveryTime() {
-	if p.LastBackup != nil && p.LastBackup.Time.After(p.RecoveryTime) {
-		p.RecoveryTime = p.LastBackup.Time
-	}
 	if !p.hasCurrentBackup() {
 		return
 	}
