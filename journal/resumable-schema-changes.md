@@ -45,10 +45,22 @@ The checkpoint also proves that the statement has not committed. A leader that c
 A conversion between integer types keeps the order of the keys, unless it can clamp them. It then needs neither the sort nor the temporary index.
 `BenchmarkChangePrimaryKeyType` rewrites 100,000 rows twice. On one core of a busy host, alternated: 693, 559 and 667 ms before; 410, 445 and 429 ms after.
 
+## Measurements
+
+`go run ./bench --measures online-ddl --peers= --rounds 1 --nodes 3 --ddl-rows 7000000 --node-argument=--memory=2GiB`, twice. The nodes and 256 clients shared four cores of a host
+with a load average of 50 to 150. The first run had the earlier adjustment of the delay. Each statement had one leader kill, and the table and index were checked afterward.
+
+| | Duration | Updates/s of 6,000 requested | Longest write outside the election | Election |
+|---|---|---|---|---|
+| Index | 28 s, 52 s | 5,426, 4,808 | 189 ms, 359 ms | 613 ms, 840 ms |
+| Type change | 65 s, 102 s | 5,434, 3,648 | 353 ms, 438 ms | 645 ms, 649 ms |
+
+A node's peak memory was 1.9 GB. Neither 50 million rows nor the earlier design was measured this way.
+
 ## Cost
 
 A write to the table carries its before image once more while the statement runs, and for up to 10 minutes after an interruption. Each round adds a sorted run to each new index.
-The first run of a statement has at least two more log entries.
+A statement has at least two more log entries.
 
 ## Tests
 
