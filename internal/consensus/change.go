@@ -87,8 +87,11 @@ func (n *Node) TransferLeadership(ctx context.Context, address string) (err erro
 	return n.requestChange(ctx, changeRequest{operationTransfer, member})
 }
 
-// WasLeadershipTransferred reports whether the previous leader requested the election of the current term. A learner cannot tell.
-func (n *Node) WasLeadershipTransferred() bool { return n.transferTerm.Load() == n.views.load().term }
+// WasLeadershipTransferred reports whether the previous leader requested the election of the current term.
+// A learner receives no message of an election, and assumes so.
+func (n *Node) WasLeadershipTransferred() bool {
+	return n.transferTerm.Load() == n.views.load().term || n.Self().Learner
+}
 
 func (n *Node) findMember(address string) (Member, error) {
 	if configuration := n.views.load().configuration; configuration != nil {
