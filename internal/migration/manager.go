@@ -32,8 +32,10 @@ type Config struct {
 	Transactions *txn.Manager
 	// Engine plans and repeats the statements of applications.
 	Engine *engine.Engine
-	// DataDirectory is the node's directory. The preflight checks its free space.
+	// DataDirectory is the node's directory.
 	DataDirectory string
+	// ListFreeBytes is that of preflight.Options.
+	ListFreeBytes func(context.Context) map[string]int64
 	// ReadFreeBytes and Members are those of verify.Options.
 	ReadFreeBytes func() (uint64, error)
 	Members       verify.Members

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/consensus/membership"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/node/admin"
 	"github.com/transload/transload/internal/sql/schemachange"
@@ -20,6 +21,8 @@ const (
 	statusWriteTimeout = 5 * time.Second
 	// inheritedEntryTimeout is below the clients' timeout for a status, which must also describe a leader that is stuck.
 	inheritedEntryTimeout = time.Second
+	// freeSpaceTimeout is how long an unreachable member delays a preflight.
+	freeSpaceTimeout = time.Second
 )
 
 // getConsensusStatus lets a new leader apply its predecessor's entries first, and reports whether it is still doing so.
@@ -86,15 +89,35 @@ func (n *node) FetchLeaderStatus(ctx context.Context) (status admin.Status, err 
 	if !isKnown {
 		return status, consensus.ErrNoQuorum
 	}
-	connection, err := n.consensus.Dial(ctx, leader, statusService)
+	return n.fetchStatus(ctx, leader)
+}
+
+// listFreeBytes implements migration.Config.ListFreeBytes.
+func (n *node) listFreeBytes(ctx context.Context) map[string]int64 {
+	own := n.GetStatus()
+	freeBytes := map[string]int64{own.Reporter.SQLAddress: own.Reporter.DiskFreeBytes}
+	for _, member := range own.Nodes {
+		if member.SQLAddress == own.Reporter.SQLAddress {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, freeSpaceTimeout)
+		status, err := n.fetchStatus(callContext, member.Member)
+		if cancel(); err == nil {
+			freeBytes[member.SQLAddress] = status.Reporter.DiskFreeBytes
+		}
+	}
+	return freeBytes
+}
+
+func (n *node) fetchStatus(ctx context.Context, member membership.Member) (status admin.Status, err error) {
+	connection, err := n.consensus.Dial(ctx, member, statusService)
 	if err != nil {
 		return status, err
 	}
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-	var leaderStatus admin.Status
-	err = json.NewDecoder(connection).Decode(&leaderStatus)
-	return leaderStatus, err
+	err = json.NewDecoder(connection).Decode(&status)
+	return status, err
 }
 
 func (n *node) serveStatus(connection net.Conn) {

@@ -125,7 +125,7 @@ func testVerifyNamesDifferences(f *fixture) {
 
 func testPreflightNamesEachProblem(f *fixture) {
 	run := func(options preflight.Options) (*preflight.Report, string) {
-		options.Source, options.Databases, options.DataDirectory = f.config, []string{f.database}, f.t.TempDir()
+		options.Source, options.Databases = f.config, []string{f.database}
 		report, err := preflight.Run(f.ctx, options)
 		require.NoError(f.t, err)
 		var text string

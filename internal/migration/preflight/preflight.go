@@ -82,8 +82,8 @@ type Options struct {
 	source.Selection
 	// DumpPath names the dump that will be loaded, if any.
 	DumpPath string
-	// DataDirectory is a directory on the file system that will hold the data. Empty skips the check of free space.
-	DataDirectory string
+	// ListFreeBytes, if set, returns the free disk space of each reachable node, by SQL address.
+	ListFreeBytes func(context.Context) map[string]int64
 	// MaxBytesPerSecond is the throttle of the load. Zero is unlimited.
 	MaxBytesPerSecond int64
 	// StoresUnencrypted accepts tables that the source encrypts at rest.

@@ -1,18 +1,18 @@
 package preflight
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/dump"
 	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/store/commit"
 )
@@ -21,10 +21,14 @@ import (
 const (
 	assumedBytesPerSecond              = 200e6
 	assumedBytesPerSecondPerConnection = 40e6
-	// bestCompressionRatio is what the data would need at least; shortRetention is a plausible outage.
-	bestCompressionRatio = 3
-	shortRetention       = time.Hour
+	// assumedKeysPerSecond counts rows and index entries. It limits tables of narrow rows.
+	assumedKeysPerSecond = 2e6
+	// shortRetention is a plausible outage.
+	shortRetention = time.Hour
 )
+
+// A node's measured bytes for each byte of InnoDB's rows and indexes, and the peak during compaction. See journal/one-pass-check.md.
+const storedRowRatio, storedIndexRatio, compactionRatio = 0.45, 0.95, 1.18
 
 func (c *checker) estimateDuration(byteCount int64, bytesPerSecond float64) time.Duration {
 	if c.options.MaxBytesPerSecond > 0 {
@@ -39,7 +43,8 @@ func (c *checker) checkSize(ctx context.Context, schema *source.Schema, planned 
 		return err
 	}
 	const raiseRetention = "raise binlog_expire_logs_seconds"
-	var storedBytes int64
+	var indexBytes, keyCount int64
+	var longestSingleRead time.Duration
 	for _, summary := range schema.Tables {
 		table := planned.Table(summary.Database, summary.Name)
 		if table == nil {
@@ -48,15 +53,20 @@ func (c *checker) checkSize(ctx context.Context, schema *source.Schema, planned 
 		c.report.TableCount++
 		c.report.EstimatedRows += summary.RowCount
 		c.report.EstimatedBytes += summary.DataBytes
-		storedBytes += summary.DataBytes + summary.IndexBytes
+		indexBytes += summary.IndexBytes
+		keyCount += summary.RowCount * int64(1+len(table.Indexes))
 		duration := c.estimateDuration(summary.DataBytes, assumedBytesPerSecondPerConnection)
+		if !scan.IsOrdered(table) {
+			longestSingleRead = max(longestSingleRead, duration)
+		}
 		if retention > 0 && duration > retention && load.NeedsSingleSnapshot(planned, table) {
 			c.addWarning("TABLE "+table.QualifiedName(), fmt.Sprintf("it has no key to resume from, or is in a cycle of cascades, so one snapshot "+
 				"must copy it; that takes about %s, and the source purges its binlog after %s, so the leader keeps the table's changes on its disk meanwhile",
 				duration.Round(time.Second), retention), "leave room for them, add a primary key, or "+raiseRetention)
 		}
 	}
-	duration := c.estimateDuration(c.report.EstimatedBytes, assumedBytesPerSecond)
+	keyDuration := time.Duration(float64(keyCount) / assumedKeysPerSecond * float64(time.Second))
+	duration := max(c.estimateDuration(c.report.EstimatedBytes, assumedBytesPerSecond)+keyDuration, longestSingleRead)
 	c.report.EstimatedSeconds, c.report.RetentionSeconds = duration.Seconds(), retention.Seconds()
 	if retention > 0 && retention < shortRetention {
 		c.addWarning("binlog_expire_logs_seconds", fmt.Sprintf("a pause or an outage of more than %s forces a new load", retention), raiseRetention)
@@ -65,7 +75,8 @@ func (c *checker) checkSize(ctx context.Context, schema *source.Schema, planned 
 		c.addWarning("binlog_expire_logs_seconds", fmt.Sprintf("the dump takes about %s to load, and the source must keep its binlog since the dump "+
 			"until then, but purges after %s", duration.Round(time.Second), retention), raiseRetention+", or load without --dump")
 	}
-	return cmp.Or(c.checkSchemaSize(planned), c.checkFreeSpace(storedBytes))
+	c.checkFreeSpace(ctx, c.report.EstimatedBytes, indexBytes)
+	return c.checkSchemaSize(planned)
 }
 
 // checkSchemaSize requires room in one log entry for the definitions, and for the progress record of each table.
@@ -79,23 +90,23 @@ func (c *checker) checkSchemaSize(planned *catalog.Catalog) error {
 	return err
 }
 
-func (c *checker) checkFreeSpace(storedBytes int64) error {
-	if c.options.DataDirectory == "" {
-		return nil
+func (c *checker) checkFreeSpace(ctx context.Context, rowBytes, indexBytes int64) {
+	if c.options.ListFreeBytes == nil {
+		return
 	}
-	var status unix.Statfs_t
-	if err := unix.Statfs(c.options.DataDirectory, &status); err != nil {
-		return fmt.Errorf("read the free space of %s: %w", c.options.DataDirectory, err)
+	sourceBytes := float64(rowBytes + indexBytes)
+	requiredBytes := (storedRowRatio*float64(rowBytes) + storedIndexRatio*float64(indexBytes)) * compactionRatio
+	freeBytesByNode := c.options.ListFreeBytes(ctx)
+	for _, address := range slices.Sorted(maps.Keys(freeBytesByNode)) {
+		freeBytes := float64(freeBytesByNode[address])
+		problem := fmt.Sprintf("the source has %.1f GB of rows and indexes, which need about %.1f GB, and this node has %.1f GB free", sourceBytes/1e9, requiredBytes/1e9, freeBytes/1e9)
+		const hint = "give every node at least 1.5 times the size of the data"
+		if freeBytes < requiredBytes {
+			c.addError("disk of "+address, problem, hint)
+		} else if freeBytes < sourceBytes*1.5 {
+			c.addWarning("disk of "+address, problem+", which suffices only if the data compresses", hint)
+		}
 	}
-	freeBytes := int64(status.Bavail) * int64(status.Bsize) //nolint:unconvert // Bsize is narrower on some systems.
-	problem := fmt.Sprintf("the source has %.1f GB of rows and indexes, and the leader has %.1f GB free", float64(storedBytes)/1e9, float64(freeBytes)/1e9)
-	const hint = "give every node at least 1.5 times the size of the data"
-	if freeBytes < storedBytes/bestCompressionRatio {
-		c.addError("disk", problem, hint)
-	} else if freeBytes < storedBytes*3/2 {
-		c.addWarning("disk", problem+", which suffices only if the data compresses", hint)
-	}
-	return nil
 }
 
 func (c *checker) checkDump(ctx context.Context) error {
