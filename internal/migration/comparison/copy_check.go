@@ -3,11 +3,13 @@ package comparison
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/verify/copycheck"
@@ -72,7 +74,14 @@ func (c *Comparer) finishCopyCheck(ctx context.Context, current state.Record) (e
 	}
 	var progress []byte
 	if checker != nil {
-		if progress, err = checker.Finish(ctx, c.config.OpenViewAt); ctx.Err() != nil || stream.IsTransient(err) {
+		// The stream reconnects once it has applied what the load had received, which ends a wait for a view.
+		const maximumTryCount = 3
+		for range maximumTryCount {
+			if progress, err = checker.Finish(ctx, c.config.OpenViewAt); !errors.Is(err, source.ErrRetry) {
+				break
+			}
+		}
+		if ctx.Err() != nil || stream.IsTransient(err) {
 			return cmp.Or(err, context.Cause(ctx))
 		} else if err != nil {
 			c.store.Logger.Warn("check of copied rows failed; all tables are compared in full", "error", err)
