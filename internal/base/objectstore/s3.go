@@ -144,7 +144,9 @@ func (r *errorRecorder) Read(buffer []byte) (int, error) {
 
 func (s *s3Store) Put(ctx context.Context, name string, content io.Reader, size int64) error {
 	recorder := &errorRecorder{Reader: content}
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, recorder, size, minio.PutObjectOptions{DisableMultipart: size <= maxSinglePutSize})
+	// Without TLS, the library would send an empty signed content without Content-Length, which a server may require.
+	options := minio.PutObjectOptions{DisableMultipart: size <= maxSinglePutSize, DisableContentSha256: size == 0}
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, recorder, size, options)
 	if contentErr := recorder.err.Load(); contentErr != nil {
 		return *contentErr
 	}
