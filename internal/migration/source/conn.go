@@ -54,6 +54,11 @@ func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn
 	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}
 	socket, err := dialer.DialContext(ctx, "tcp", config.Address)
 	if err != nil {
+		// The dialer can notice the deadline before ctx does, and reports no cause.
+		if deadline, _ := ctx.Deadline(); !time.Now().Before(deadline) {
+			<-ctx.Done()
+			err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		}
 		return nil, fmt.Errorf("connect to source %s: %w", config, err)
 	}
 	stop := context.AfterFunc(ctx, func() { socket.Close() })
