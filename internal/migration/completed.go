@@ -2,6 +2,7 @@ package migration
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/transload/transload/internal/migration/fence"
@@ -33,8 +34,9 @@ func (c *leaderController) runCompletedPhase(ctx context.Context, current state.
 		err = reserver.ReserveLocks(startContext, session, current)
 	}
 	var duties []upkeep.Duty
-	if err == nil && current.Reverse != nil {
+	if err == nil {
 		duties, err = c.reverse.Start(startContext, session, current)
+		duties = append(duties, listFenceDuties(session, &reserver, current)...)
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -42,31 +44,35 @@ func (c *leaderController) runCompletedPhase(ctx context.Context, current state.
 	if recordError := c.recordCutoverResult(current, err); recordError != nil {
 		return recordError
 	}
-	areEventsFenced := false
-	if current.Reverse == nil {
-		duties = c.reverse.ListDutiesWithoutStream(session, current)
-	}
-	duties = append(duties,
-		upkeep.Duty{Name: "reserve named locks", Run: func(ctx context.Context) error { return reserver.ReserveLocks(ctx, session, current) }},
-		upkeep.Duty{Name: "disable events", Run: func(ctx context.Context) (err error) {
-			if !areEventsFenced {
-				areEventsFenced, err = session.CompleteEventFence(ctx, current)
-			}
-			return err
-		}})
-	for err == nil {
-		c.switchTask.setRetryError(nil)
-		for index := 0; index < len(duties) && err == nil; index++ {
-			err = duties[index].Run(ctx)
-		}
+	// Any failure ends the session after its round, because a new one restores the fence and restarts the channel.
+	for {
 		if err == nil {
+			c.switchTask.setRetryError(nil)
+		}
+		if err = errors.Join(err, upkeep.RunRound(ctx, duties, session.Ping)); err == nil {
 			err = c.reverse.ServeRequest(ctx, session)
+		}
+		if err != nil {
+			break
 		}
 	}
 	if ctx.Err() == nil {
 		c.reverse.SetError(err)
 	}
 	return err
+}
+
+func listFenceDuties(session fence.Session, reserver *fence.LockReserver, current state.Record) []upkeep.Duty {
+	areEventsFenced := false
+	return []upkeep.Duty{
+		{Name: "reserve named locks", Run: func(ctx context.Context) error { return reserver.ReserveLocks(ctx, session, current) }},
+		{Name: "disable events", Run: func(ctx context.Context) (err error) {
+			if !areEventsFenced {
+				areEventsFenced, err = session.CompleteEventFence(ctx, current)
+			}
+			return err
+		}},
+	}
 }
 
 func (c *leaderController) recordCutoverResult(expected state.Record, reverseError error) error {

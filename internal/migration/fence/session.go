@@ -105,3 +105,10 @@ func runInBackground(ctx context.Context, config source.Config, step func(contex
 	}()
 	return cancel, nil
 }
+
+// Ping returns nil if the session still works.
+func (s Session) Ping(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, StepTimeout)
+	defer cancel()
+	return s.Execute(ctx, "DO 0")
+}

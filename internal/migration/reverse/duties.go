@@ -8,50 +8,57 @@ import (
 	"github.com/transload/transload/internal/migration/upkeep"
 )
 
-// Start makes the source follow the cluster, and returns the duties that keep it following for as long as session lasts.
+// Start makes the source follow the cluster if current has a reverse stream. It returns the duties for session.
+// After an error, those are the ones that do not need the stream.
 func (s *Stream) Start(ctx context.Context, session fence.Session, current state.Record) ([]upkeep.Duty, error) {
-	resync, tuner := &memoryResync{stream: s, session: session}, &reverseTuner{stream: s, session: session}
-	if err := s.detectSourceRestart(ctx, session); err != nil {
-		return nil, err
+	resync := &memoryResync{stream: s, session: session}
+	duties := []upkeep.Duty{{Name: "detect writes", Run: func(ctx context.Context) error { return s.detectSourceWrites(ctx, resync, current) }}}
+	if current.Reverse == nil {
+		return duties, nil
 	}
-	if err := resync.begin(ctx, current); err != nil {
-		return nil, err
+	fenceExtension := upkeep.Duty{Name: "extend the schema fence", Run: session.ExtendSchemaFence}
+	err := s.detectSourceRestart(ctx, session)
+	if err == nil {
+		err = resync.begin(ctx, current)
 	}
-	if err := s.startChannel(ctx, session, current); err != nil {
-		return nil, err
+	if err != nil { // Only begin tells implicit truncations from writes.
+		return []upkeep.Duty{fenceExtension}, err
 	}
-	var status *Status
+	if err = s.startChannel(ctx, session, current); err == nil {
+		duties = append(duties, s.listChannelDuties(resync, current)...)
+	}
+	return append(duties, fenceExtension), err
+}
+
+func (s *Stream) listChannelDuties(resync *memoryResync, current state.Record) []upkeep.Duty {
+	session := resync.session
+	tuner := &reverseTuner{stream: s, session: session}
+	var status *Status // It is nil if the measurement of this round has failed.
 	return []upkeep.Duty{
-		s.newWriteDetection(resync, current),
 		{Name: "measure the reverse stream", Run: func(ctx context.Context) (err error) {
 			status, err = s.measureLag(ctx, session)
 			return err
 		}},
-		{Name: "tune the applier", Run: func(ctx context.Context) error { return tuner.adaptSettings(ctx, current, status) }},
+		{Name: "tune the applier", Run: func(ctx context.Context) error {
+			if status == nil {
+				return nil
+			}
+			return tuner.adaptSettings(ctx, current, status)
+		}},
 		{Name: "detect unsynced commits", Run: func(ctx context.Context) error { return s.detectUnsyncedCommits(ctx, session, current) }},
 		{Name: "resync tables", Run: func(ctx context.Context) error { return resync.advance(ctx, current) }},
 		{Name: "redirect the channel", Run: func(ctx context.Context) error { return s.redirectReverseStream(ctx, session, current) }},
 		{Name: "unblock the applier", Run: func(ctx context.Context) error {
-			if status.LagTransactions > 0 {
+			if status != nil && status.LagTransactions > 0 {
 				s.endApplierBlockers(ctx, session)
 			}
 			return nil
 		}},
 		{Name: "correct local accounts", Run: func(ctx context.Context) error {
-			if status.LagTransactions > 0 {
+			if status == nil || status.LagTransactions > 0 {
 				return nil
 			}
 			return s.unmarkReplicatedAccounts(ctx, session)
 		}},
-		{Name: "extend the schema fence", Run: session.ExtendSchemaFence},
-	}, nil
-}
-
-// ListDutiesWithoutStream replaces Start for an old source that does not follow the cluster.
-func (s *Stream) ListDutiesWithoutStream(session fence.Session, current state.Record) []upkeep.Duty {
-	return []upkeep.Duty{s.newWriteDetection(&memoryResync{stream: s, session: session}, current)}
-}
-
-func (s *Stream) newWriteDetection(resync *memoryResync, current state.Record) upkeep.Duty {
-	return upkeep.Duty{Name: "detect writes", Run: func(ctx context.Context) error { return s.detectSourceWrites(ctx, resync, current) }}
+	}
 }
