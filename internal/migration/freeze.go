@@ -1,20 +1,55 @@
 package migration
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/unlogged"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
+
+// readServerState updates snapshot, and rejects a cutover after which the cluster would lack a setting, an account or an object.
+func (c *leaderController) readServerState(ctx context.Context, conn *source.Conn, current state.Record, snapshot *unlogged.Snapshot) error {
+	if err := snapshot.ReadServerState(ctx, conn, current.Selection); err != nil {
+		return err
+	}
+	options := preflight.Options{Source: current.Source, Selection: source.Selection{Databases: snapshot.Databases, ExcludedTables: current.ExcludedTables}, Exclusions: current.Exclusions}
+	if current.IsFollowing() {
+		// Binding every definition takes too long to repeat during the freeze.
+		options.Definitions = c.manager.config.Definitions
+	}
+	return preflight.ValidateOmissions(ctx, conn, snapshot.Server, c.machine.State().Catalog, options)
+}
+
+// prepareFreeze leaves to the freeze only the accounts and counters that change after the call.
+func (c *leaderController) prepareFreeze(ctx context.Context, conn *source.Conn, current state.Record, snapshot *unlogged.Snapshot) error {
+	// Each pass reads what has changed during the previous one.
+	const maxPassCount, smallReadCount = 3, 100
+	err := conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1")
+	for passCount, readCount := 0, smallReadCount; err == nil && passCount < maxPassCount && readCount >= smallReadCount; passCount++ {
+		schema := c.machine.State().Catalog
+		if readCount, err = 0, snapshot.ReadServerState(ctx, conn, current.Selection); err == nil && schema.TableCount() >= unlogged.MinProvenTableCount {
+			readCount, err = snapshot.Counters.Update(ctx, conn, current.Selection, schema)
+		}
+	}
+	c.preparedSnapshot.Store(new(*snapshot))
+	if source.GetErrorNumber(err) != 0 || errors.Is(err, source.ErrRetry) {
+		err = nil // Concurrent DDL has failed a pass. The freeze reads the rest.
+	}
+	return cmp.Or(err, conn.Execute(ctx, "SET SESSION lock_wait_timeout = DEFAULT"))
+}
 
 // drainStream returns when the cluster is equal to the fenced source at final.
 func (c *leaderController) drainStream(ctx context.Context, session fence.Session, current state.Record, final gtid.Set) error {
@@ -64,14 +99,13 @@ func (c *leaderController) commitAtFinalSet(ctx context.Context, session fence.S
 	return commit(latest)
 }
 
-func (c *leaderController) commitCutover(current state.Record, final gtid.Set, taken *unloggedState) error {
+func (c *leaderController) commitCutover(current state.Record, final gtid.Set, snapshot *unlogged.Snapshot) error {
 	failpoint.Trigger("cutover-before-enable")
 	return c.store.CommitRecord(&current, func(latest state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
-		taken.addToTransaction(transaction, applied.Catalog)
-		err := taken.events.addToTransaction(transaction, applied, &latest, c.manager.config.Engine.IsEventSchedulerOn(applied))
+		err := snapshot.AddToTransaction(transaction, applied, &latest, c.manager.config.Engine.IsEventSchedulerOn(applied))
 		return state.CutoverCompleted{
 			FinalGTIDSet: final, PreparedXIDs: stream.ListPreparedXIDs(applied), ReverseStreamError: reverse.RejectClusterOnlyTables(applied),
-			ReversePassword: reverse.GeneratePassword(), SourceStart: taken.serverStart,
+			ReversePassword: reverse.GeneratePassword(), SourceStart: snapshot.ServerStart,
 			AccountsDigest: reverse.ComputeAccountsDigest(applied, transaction.Records...), Settings: engine.ExportSettings(applied, transaction.Records...),
 		}, err
 	})

@@ -21,6 +21,7 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/switchover"
+	"github.com/transload/transload/internal/migration/unlogged"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -49,6 +50,9 @@ type leaderController struct {
 	sourceAddress atomic.Pointer[source.AddressMonitor]
 	// releasedLockNames are the named locks whose holders the last cutover has ended. Only switchTask uses them.
 	releasedLockNames []string
+	// preparedSnapshot is the result of prepareFreeze, or nil.
+	preparedSnapshot atomic.Pointer[unlogged.Snapshot]
+	spareConnections spareConnections
 	// freezeDuration is that of the cutover that this term completed.
 	freezeDuration atomic.Int64
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/unlogged"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -85,7 +86,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			if current.GetFenceGuarantee() == state.FencedContinuously {
 				return promoted, nil
 			}
-			return promoted, promoteEvents(transaction, applied, &current)
+			return promoted, unlogged.PromoteEvents(transaction, applied, &current)
 		})
 	})
 }

@@ -25,6 +25,7 @@ func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status
 		// The wait for the source and the comparisons each have timeout.
 		checkContext, cancel := context.WithTimeoutCause(ctx, 2*timeout-request.ElapsedTime, fmt.Errorf("timeout of %s expired", timeout))
 		defer cancel()
+		defer c.spareConnections.closeAll()
 		if err := c.beginRollback(ctx, checkContext, timeout, request.AttemptNumber); err != nil {
 			return err
 		}
@@ -74,6 +75,7 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 		return fmt.Errorf("cannot roll back: %w", err)
 	}
 	defer resumeEvents()
+	c.spareConnections.open(checkContext, checked.Source)
 	if checked.Proxy != nil {
 		c.reverse.WaitForLowLag(ctx, checked)
 	}

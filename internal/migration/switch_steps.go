@@ -5,14 +5,19 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/reverse"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/switchover"
+	"github.com/transload/transload/internal/migration/unlogged"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/store/logentry"
@@ -27,7 +32,11 @@ type switchLeader struct {
 }
 
 func (l *switchLeader) OpenSession(ctx context.Context, current state.Record) (switchover.Session, error) {
-	session, err := fence.OpenSession(ctx, l.Store, current)
+	conn, err := l.controller.spareConnections.connect(ctx, current.Source)
+	if err != nil {
+		return nil, err
+	}
+	session, err := fence.StartSession(ctx, l.Store, conn, current)
 	if err != nil {
 		return nil, err
 	}
@@ -64,10 +73,11 @@ type switchSession struct {
 	fence.Session
 	leader  *switchLeader
 	current state.Record
-	// unlogged is set by DrainStream.
-	unlogged *unloggedState
+	// snapshot is set by DrainStream.
+	snapshot unlogged.Snapshot
 	// The ends of the steps of a cutover's freeze are only logged.
-	fenceEnd, handoverEnd, drainEnd time.Time
+	fenceEnd, handoverEnd, drainEnd, countersEnd time.Time
+	counterCount                                 int
 	// lastEventTime is set by RestoreEvents in a rollback.
 	lastEventTime int64
 }
@@ -98,26 +108,61 @@ func (s *switchSession) StopWrites(ctx context.Context) error {
 
 func (s *switchSession) DrainStream(ctx context.Context, final gtid.Set) (err error) {
 	c := s.leader.controller
-	if s.unlogged, err = c.readUnloggedState(ctx, s.Conn, s.current); err != nil {
+	if prepared := c.preparedSnapshot.Load(); prepared != nil {
+		s.snapshot = *prepared
+	}
+	// The proof for the counters takes longest, so it overlaps the drain. Any error shows again on the session.
+	schema := c.machine.State().Catalog
+	var concurrentRead errgroup.Group
+	readContext, cancelRead := context.WithCancel(ctx)
+	defer cancelRead()
+	concurrentRead.Go(func() error { return s.updateCountersOnNewConnection(readContext, schema) })
+	if err = s.readAndDrain(ctx, final); err != nil {
+		cancelRead()
+	}
+	if readError, latest := concurrentRead.Wait(), c.machine.State().Catalog; err == nil && (readError != nil || latest.Version != schema.Version) {
+		s.counterCount, err = s.snapshot.Counters.Update(ctx, s.Conn, s.current.Selection, latest)
+	}
+	if s.countersEnd = time.Now(); err == nil {
+		c.releasedLockNames, err = s.EndNamedLockHolders(ctx, s.current)
+	}
+	return err
+}
+
+func (s *switchSession) updateCountersOnNewConnection(ctx context.Context, schema *catalog.Catalog) error {
+	conn, err := s.leader.controller.spareConnections.connect(ctx, s.current.Source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err = conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", source.DisableStatisticsCache); err == nil {
+		s.counterCount, err = s.snapshot.Counters.Update(ctx, conn, s.current.Selection, schema)
+	}
+	return err
+}
+
+func (s *switchSession) readAndDrain(ctx context.Context, final gtid.Set) error {
+	c := s.leader.controller
+	if err := c.readServerState(ctx, s.Conn, s.current, &s.snapshot); err != nil {
+		return err
+	}
+	if err := s.snapshot.ReadEvents(ctx, s.Conn); err != nil {
 		return err
 	}
 	s.handoverEnd = time.Now()
-	if err := c.drainStream(ctx, s.Session, s.current, final); err != nil {
-		return err
-	}
-	c.releasedLockNames, err = s.EndNamedLockHolders(ctx, s.current)
+	err := c.drainStream(ctx, s.Session, s.current, final)
 	s.drainEnd = time.Now()
 	return err
 }
 
 func (s *switchSession) CompleteCutover(ctx context.Context, final gtid.Set) error {
 	c, freezeStart := s.leader.controller, s.leader.freezeStart
-	if err := c.commitAtFinalSet(ctx, s.Session, final, func(final gtid.Set) error { return c.commitCutover(s.current, final, s.unlogged) }); err != nil {
+	if err := c.commitAtFinalSet(ctx, s.Session, final, func(final gtid.Set) error { return c.commitCutover(s.current, final, &s.snapshot) }); err != nil {
 		return err
 	}
 	c.freezeDuration.Store(int64(time.Since(freezeStart)))
 	c.logger.Info("write freeze ended", "fence", s.fenceEnd.Sub(freezeStart), "handover", s.handoverEnd.Sub(s.fenceEnd),
-		"drain", s.drainEnd.Sub(s.handoverEnd), "commit", time.Since(s.drainEnd))
+		"drain", s.drainEnd.Sub(s.handoverEnd), "counters", s.countersEnd.Sub(s.drainEnd), "counter_count", s.counterCount, "commit", time.Since(s.countersEnd))
 	failpoint.Trigger("cutover-after-enable")
 	return nil
 }

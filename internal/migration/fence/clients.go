@@ -42,15 +42,30 @@ func queryClients(ctx context.Context, conn *source.Conn, query, ownUser string)
 // include removed members, so it is needed even if areAllDrained.
 func (s Session) EndUndrainedSessions(ctx context.Context, ownUser string, drainedNodes map[string]proxy.Response, areAllDrained bool) error {
 	clients, err := newSourceServer(s.Conn).listClients(ctx, ownUser, func() map[string]proxy.Response { return drainedNodes })
-	for _, client := range clients {
-		if _, isDrained := drainedNodes[client.node]; isDrained || !client.mayBeProxied || client.node == "" && areAllDrained {
-			continue
-		}
-		if err := KillSession(ctx, s.Conn, client.connectionID); err != nil {
-			return fmt.Errorf("node %s does not answer, and ending its sessions on the source needs CONNECTION_ADMIN: %w", client.node, err)
-		}
+	if err != nil {
+		return err
+	}
+	denied, err := s.killClients(ctx, slices.DeleteFunc(clients, func(client sourceClient) bool {
+		_, isDrained := drainedNodes[client.node]
+		return isDrained || !client.mayBeProxied || client.node == "" && areAllDrained
+	}))
+	if denied != nil {
+		return fmt.Errorf("node %s does not answer, and ending its sessions on the source needs CONNECTION_ADMIN", denied.node)
 	}
 	return err
+}
+
+// killClients ends clients in one round trip, and returns the first that the account may not end, or nil.
+func (s Session) killClients(ctx context.Context, clients []sourceClient) (denied *sourceClient, err error) {
+	var ids []uint64
+	for _, client := range clients {
+		ids = append(ids, client.connectionID)
+	}
+	deniedIDs, err := s.KillSessions(ctx, ids)
+	if len(deniedIDs) > 0 {
+		denied = &clients[slices.Index(ids, deniedIDs[0])]
+	}
+	return denied, err
 }
 
 // EndClientSessions ends the applications' sessions whose connection IDs query returns, if the account may run it. They hold heldLock.
@@ -70,17 +85,22 @@ func (s Session) EndClientSessions(ctx context.Context, heldLock, query string) 
 		// This includes the migration's sessions, which hold no row lock.
 		clients, err = queryClients(ctx, s.Conn, "SELECT ID, USER, HOST, '', '' FROM information_schema.PROCESSLIST WHERE USER <> 'system user'", current.Source.User)
 	}
+	if err != nil {
+		return err
+	}
 	holderIDs := slices.Concat(rows...)
+	clients = slices.DeleteFunc(clients, func(client sourceClient) bool {
+		return !slices.Contains(holderIDs, strconv.FormatUint(client.connectionID, 10))
+	})
+	if denied, err := s.killClients(ctx, clients); err != nil {
+		return err
+	} else if denied != nil {
+		return fmt.Errorf("connection %d of the source holds %s; %w", denied.connectionID, heldLock, errKillDenied)
+	}
 	for _, client := range clients {
-		if !slices.Contains(holderIDs, strconv.FormatUint(client.connectionID, 10)) {
-			continue
-		}
-		if err := KillSession(ctx, s.Conn, client.connectionID); err != nil {
-			return fmt.Errorf("connection %d of the source holds %s; end it with KILL: %w", client.connectionID, heldLock, err)
-		}
 		s.store.Logger.Warn("ended a session of the old source", "connection_id", client.connectionID, "held", heldLock)
 	}
-	return err
+	return nil
 }
 
 // ListDirectClients returns the unproxied clients that two consecutive lists have. One list is no snapshot: a session that ends

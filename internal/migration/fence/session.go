@@ -36,6 +36,11 @@ func OpenSession(ctx context.Context, store *recordstore.Store, expected state.R
 	if err != nil {
 		return Session{}, err
 	}
+	return StartSession(ctx, store, conn, expected)
+}
+
+// StartSession is OpenSession with a new connection, of which it takes ownership.
+func StartSession(ctx context.Context, store *recordstore.Store, conn *source.Conn, expected state.Record) (_ Session, err error) {
 	if err = rejectOwnCluster(ctx, store, conn); err == nil {
 		// While the fence waits for a running write statement, all other writers wait too.
 		err = conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", source.DisableStatisticsCache)

@@ -32,24 +32,30 @@ type ServerState struct {
 
 // ReadServerState reads the current settings and accounts.
 func ReadServerState(ctx context.Context, conn *source.Conn) (*ServerState, error) {
-	globals, err := conn.ReadSettings(ctx)
-	if err != nil {
-		return nil, err
-	}
 	definitions, err := conn.ReadAccounts(ctx)
 	if err != nil && !source.IsAccessDenied(err) {
 		return nil, err
 	}
-	server := &ServerState{Settings: engine.ImportSettings(globals)}
-	if !conn.Capabilities().HasServerOptions {
-		// Its other variables have no effect there either.
-		server.Settings.Unsupported, server.Settings.Unclassified = nil, nil
-	}
+	var server ServerState
 	for _, definition := range definitions {
 		server.AccountNames = append(server.AccountNames, definition.Name)
 	}
 	server.carried, server.AccountFailures = accounts.Import(definitions)
-	return server, nil
+	return server.ReadSettings(ctx, conn)
+}
+
+// ReadSettings returns a state with the accounts of s and the current settings.
+func (s *ServerState) ReadSettings(ctx context.Context, conn *source.Conn) (*ServerState, error) {
+	globals, err := conn.ReadSettings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	server := *s
+	if server.Settings = engine.ImportSettings(globals); !conn.Capabilities().HasServerOptions {
+		// Its other variables have no effect there either.
+		server.Settings.Unsupported, server.Settings.Unclassified = nil, nil
+	}
+	return &server, nil
 }
 
 // AddToTransaction makes transaction replace the settings and accounts that were taken from the source earlier. It removes the accounts

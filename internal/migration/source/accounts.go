@@ -53,26 +53,40 @@ func (c *Conn) readAccounts(ctx context.Context) ([]accounts.Definition, error) 
 			return nil, err
 		}
 		account.PasswordHistory = history[account.Name]
-		if !account.Name.IsReserved() {
-			for _, query := range []string{"SHOW CREATE USER ", "SHOW GRANTS FOR "} {
-				rows, err := c.Query(ctx, query+account.Name.Quote())
-				if number := GetErrorNumber(err); number == mysql.ER_CANNOT_USER || number == mysql.ER_NONEXISTING_GRANT {
-					err = fmt.Errorf("account %s was dropped while it was read: %w", account.Name, ErrRetry)
-				}
-				if err != nil {
-					return nil, err
-				}
-				for _, row := range rows {
-					if hasPartialRevokes {
-						row[0] = EscapeGrantedDatabase(row[0], "", lexer.Mode{})
-					}
-					account.Statements = append(account.Statements, row[0])
-				}
-			}
-		}
 		result = append(result, account)
 	}
+	if err := c.readAccountStatements(ctx, result, hasPartialRevokes); err != nil {
+		return nil, err
+	}
 	return result, nil
+}
+
+// readAccountStatements sets the Statements of each of definitions that is not reserved, in one round trip.
+func (c *Conn) readAccountStatements(ctx context.Context, definitions []accounts.Definition, hasPartialRevokes bool) error {
+	var queries []string
+	var subjects []*accounts.Definition
+	for index := range definitions {
+		if account := &definitions[index]; !account.Name.IsReserved() {
+			queries = append(queries, "SHOW CREATE USER "+account.Name.Quote(), "SHOW GRANTS FOR "+account.Name.Quote())
+			subjects = append(subjects, account, account)
+		}
+	}
+	results, err := c.QueryPipelined(ctx, queries)
+	for index, result := range results {
+		account := subjects[index]
+		if number := GetErrorNumber(result.Err); number == mysql.ER_CANNOT_USER || number == mysql.ER_NONEXISTING_GRANT {
+			return fmt.Errorf("account %s was dropped while it was read: %w", account.Name, ErrRetry)
+		} else if result.Err != nil {
+			return result.Err
+		}
+		for _, row := range result.Rows {
+			if hasPartialRevokes {
+				row[0] = EscapeGrantedDatabase(row[0], "", lexer.Mode{})
+			}
+			account.Statements = append(account.Statements, row[0])
+		}
+	}
+	return err
 }
 
 // HasPartialRevokes reports whether the database names in the source's grants are literal.

@@ -191,15 +191,20 @@ func (c *Conn) Execute(ctx context.Context, statements ...string) error {
 // Query returns all rows of query as text. NULL is the empty string.
 func (c *Conn) Query(ctx context.Context, query string) ([][]string, error) {
 	var rows [][]string
-	err := c.VisitRows(ctx, query, func(cells [][]byte) error {
+	err := c.VisitRows(ctx, query, newRowCollector(&rows))
+	return rows, err
+}
+
+// newRowCollector returns a visitor that appends each row to rows.
+func newRowCollector(rows *[][]string) func(cells [][]byte) error {
+	return func(cells [][]byte) error {
 		row := make([]string, len(cells))
 		for i, cell := range cells {
 			row[i] = string(cell)
 		}
-		rows = append(rows, row)
+		*rows = append(*rows, row)
 		return nil
-	})
-	return rows, err
+	}
 }
 
 // ConnectAgain opens another session on the server of c.
@@ -263,6 +268,10 @@ func (c *Conn) streamRows(query string, visit func(cells [][]byte) error) error 
 	if err := c.sendQuery(query); err != nil {
 		return err
 	}
+	return c.readResult(visit)
+}
+
+func (c *Conn) readResult(visit func(cells [][]byte) error) error {
 	packet, err := c.readPacket()
 	if err != nil {
 		return err

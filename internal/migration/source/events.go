@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -45,11 +46,20 @@ func (c *Conn) ListEvents(ctx context.Context, databases []string) (states []Eve
 
 // ReadEventDefinitions returns a schema with the definitions of states.
 func (c *Conn) ReadEventDefinitions(ctx context.Context, states []EventState) (*Schema, error) {
-	schema, definitions := &Schema{Definitions: make([]Definition, len(states))}, make([]*Definition, len(states))
-	for i, state := range states {
-		schema.Definitions[i], definitions[i] = Definition{Kind: string(catalog.ObjectEvent), Database: state.Database, Name: state.Name}, &schema.Definitions[i]
+	schema := &Schema{Definitions: make([]Definition, len(states))}
+	if len(states) == 0 {
+		return schema, nil
 	}
-	return schema, c.readDefinitions(ctx, definitions)
+	queries := []string{"SET SESSION character_set_results = 'utf8mb4'"} // As in readDefinitions.
+	for index, state := range states {
+		schema.Definitions[index] = Definition{Kind: string(catalog.ObjectEvent), Database: state.Database, Name: state.Name}
+		queries = append(queries, "SHOW CREATE "+schema.Definitions[index].Describe())
+	}
+	rowSets, err := c.QueryAll(ctx, queries)
+	for index := 0; index < len(states) && err == nil; index++ {
+		err = c.completeDefinition(ctx, &schema.Definitions[index], rowSets[index+1])
+	}
+	return schema, cmp.Or(err, c.Execute(ctx, "SET SESSION character_set_results = 'binary'"))
 }
 
 // IsSystemTimeZoneUTC reports whether the zone SYSTEM has the same meaning as on the cluster.

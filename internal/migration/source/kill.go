@@ -1,7 +1,6 @@
 package source
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,28 +9,19 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
-// killsPerRoundTrip keeps the unread responses within the socket buffers.
-const killsPerRoundTrip = 1000
-
 // KillSessions ends the sessions connectionIDs in order, with pipelined statements. It returns those that the account may not end.
 func (c *Conn) KillSessions(ctx context.Context, connectionIDs []uint64) (deniedIDs []uint64, err error) {
-	defer context.AfterFunc(ctx, c.Close)()
-	for batch := range slices.Chunk(connectionIDs, killsPerRoundTrip) {
-		for _, id := range batch {
-			if err := c.sendQuery(fmt.Sprintf("KILL %d", id)); err != nil {
-				return nil, cmp.Or(context.Cause(ctx), err)
-			}
-		}
-		for _, id := range batch {
-			_, err := c.readPacket()
-			if number := GetErrorNumber(err); err != nil && number == 0 {
-				return nil, cmp.Or(context.Cause(ctx), err)
-			} else if err != nil && number != sqlerror.NoSuchThread {
-				deniedIDs = append(deniedIDs, id)
-			}
+	var statements []string
+	for _, id := range connectionIDs {
+		statements = append(statements, fmt.Sprintf("KILL %d", id))
+	}
+	results, err := c.QueryPipelined(ctx, statements)
+	for index, result := range results {
+		if result.Err != nil && GetErrorNumber(result.Err) != sqlerror.NoSuchThread {
+			deniedIDs = append(deniedIDs, connectionIDs[index])
 		}
 	}
-	return deniedIDs, nil
+	return deniedIDs, err
 }
 
 // ListClientSessionIDs returns the connection IDs in the process list, without server threads, binlog readers and the sessions

@@ -14,6 +14,7 @@ import (
 // MemoryEngine is the engine whose tables a restart empties.
 const MemoryEngine = "MEMORY"
 
+// ListMigratedDatabases returns the databases of selection that the source has.
 func ListMigratedDatabases(ctx context.Context, conn *Conn, selection Selection) ([]string, error) {
 	databases, err := conn.ListDatabases(ctx, nil)
 	return slices.DeleteFunc(databases, func(name string) bool { return !selection.IncludesDatabase(name) }), err
@@ -40,18 +41,20 @@ func ReadUnversionedEngines(ctx context.Context, conn *Conn, selection Selection
 	return engines, err
 }
 
+// OpenTables makes the source open each table of names, in one round trip.
 func OpenTables(ctx context.Context, conn *Conn, names []ddl.Name) error {
 	const tablesPerQuery = 50
 	var selects []string
 	for _, name := range names {
 		selects = append(selects, "SELECT 1 FROM "+catalog.QuoteQualifiedName(name.Database, name.Name)+" WHERE 0")
 	}
+	var queries []string
 	for chunk := range slices.Chunk(selects, tablesPerQuery) {
-		if _, err := conn.Query(ctx, strings.Join(chunk, " UNION ALL ")); GetErrorNumber(err) == sqlerror.NoSuchTable {
-			return fmt.Errorf("the stream has not applied the last DDL (%s): %w", err.Error(), ErrRetry)
-		} else if err != nil {
-			return err
-		}
+		queries = append(queries, strings.Join(chunk, " UNION ALL "))
 	}
-	return nil
+	_, err := conn.QueryAll(ctx, queries)
+	if GetErrorNumber(err) == sqlerror.NoSuchTable {
+		return fmt.Errorf("the stream has not applied the last DDL (%s): %w", err.Error(), ErrRetry)
+	}
+	return err
 }

@@ -225,14 +225,23 @@ func (c *Conn) listObjects(ctx context.Context, schema *Schema) ([]Definition, e
 }
 
 func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error {
-	columns, ok := showCreateColumns[definition.Kind]
-	if !ok {
+	if _, isKnown := showCreateColumns[definition.Kind]; !isKnown {
 		return fmt.Errorf("%s has an unknown object type", definition.Describe())
 	}
-	row, err := c.QueryRow(ctx, "SHOW CREATE "+definition.Describe(), max(columns.sql, columns.collation, columns.databaseCollation)+1)
+	rows, err := c.Query(ctx, "SHOW CREATE "+definition.Describe())
 	if err != nil {
 		return err
 	}
+	return c.completeDefinition(ctx, definition, rows)
+}
+
+// completeDefinition sets definition from the rows of its SHOW CREATE statement, and reads what those show inexactly.
+func (c *Conn) completeDefinition(ctx context.Context, definition *Definition, rows [][]string) error {
+	columns := showCreateColumns[definition.Kind]
+	if len(rows) != 1 || len(rows[0]) <= max(columns.sql, columns.collation, columns.databaseCollation) {
+		return fmt.Errorf("SHOW CREATE %s returned %d rows; expected one with all columns", definition.Describe(), len(rows))
+	}
+	row := rows[0]
 	if definition.SQL = row[columns.sql]; definition.SQL == "" {
 		return fmt.Errorf("the source hides the body of %s; grant SHOW_ROUTINE to the account", definition.Describe())
 	}

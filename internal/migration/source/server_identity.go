@@ -23,10 +23,12 @@ const (
 	addressCheckTimeout = 10 * time.Second
 )
 
+// ServerStartQuery is the query of ReadServerStart. MySQL derives both terms from the start of the statement.
+const ServerStartQuery = "SELECT UNIX_TIMESTAMP() - CAST(VARIABLE_VALUE AS SIGNED) FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Uptime'"
+
 // ReadServerStart returns the start time of the source's process, in Unix seconds.
 func (c *Conn) ReadServerStart(ctx context.Context) (string, error) {
-	// MySQL derives both terms from the start of the statement.
-	row, err := c.QueryRow(ctx, "SELECT UNIX_TIMESTAMP() - CAST(VARIABLE_VALUE AS SIGNED) FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Uptime'", 1)
+	row, err := c.QueryRow(ctx, ServerStartQuery, 1)
 	if err != nil {
 		return "", err
 	}

@@ -34,7 +34,11 @@ type editor struct {
 // edit applies a client's statement, or a replicated one if schema is nil. What it accepts from a client, a MySQL
 // replica must accept too.
 func (s *Set) edit(statement *Statement, actor *Access, schema *catalog.Catalog) (*editor, error) {
-	e := &editor{accounts: maps.Clone(s.byName), actor: actor, session: statement.session, replicated: schema == nil, schema: schema, loggedText: statement.text}
+	return editAccounts(maps.Clone(s.byName), statement, actor, schema)
+}
+
+func editAccounts(byName map[Name]*Account, statement *Statement, actor *Access, schema *catalog.Catalog) (*editor, error) {
+	e := &editor{accounts: byName, actor: actor, session: statement.session, replicated: schema == nil, schema: schema, loggedText: statement.text}
 	if err := statement.apply(e); err != nil {
 		return nil, err
 	}
@@ -53,18 +57,23 @@ func (s *Set) edit(statement *Statement, actor *Access, schema *catalog.Catalog)
 // and returns the new set. Parts that name reserved, local or absent accounts have no effect. A statement that is not an
 // account statement, or that uses an unsupported clause, is an error.
 func (s *Set) ApplyReplicated(session Session, text string) (*Set, error) {
-	statement, remainder, err := Parse(session, text)
+	statement, err := parseReplicated(session, text)
 	if err != nil {
 		return nil, err
-	}
-	if statement == nil || statement.IsQuery() || remainder != "" {
-		return nil, sqlerror.NewUnsupported("%s as an account statement", lexer.Redact(text, session.Mode, 100))
 	}
 	e, err := s.edit(statement, NewUnrestrictedAccess(), nil)
 	if err != nil {
 		return nil, err
 	}
 	return newSet(e.accounts), nil
+}
+
+func parseReplicated(session Session, text string) (*Statement, error) {
+	statement, remainder, err := Parse(session, text)
+	if err == nil && (statement == nil || statement.IsQuery() || remainder != "") {
+		return nil, sqlerror.NewUnsupported("%s as an account statement", lexer.Redact(text, session.Mode, 100))
+	}
+	return statement, err
 }
 
 // includes reports whether the statement applies to name.

@@ -21,7 +21,8 @@ type Definition struct {
 // Import returns the accounts of a source, and the cause for each one that it leaves out. An account with a
 // clause that is not supported is left out entirely, since the clause may restrict it.
 func Import(definitions []Definition) (imported *Set, failures map[Name]error) {
-	imported, failures = newSet(map[Name]*Account{}), map[Name]error{}
+	byName := map[Name]*Account{}
+	failures = map[Name]error{}
 	apply := func(name Name, statements []string) {
 		for _, statement := range statements {
 			if failures[name] != nil {
@@ -29,10 +30,8 @@ func Import(definitions []Definition) (imported *Set, failures map[Name]error) {
 			}
 			if strings.HasPrefix(statement, "REVOKE ") {
 				failures[name] = sqlerror.NewUnsupported("partial revokes")
-			} else if next, err := imported.ApplyReplicated(Session{}, statement); err != nil {
+			} else if err := importStatement(byName, name, statement); err != nil {
 				failures[name] = err
-			} else {
-				imported = next
 			}
 		}
 	}
@@ -43,7 +42,7 @@ func Import(definitions []Definition) (imported *Set, failures map[Name]error) {
 	for _, definition := range definitions {
 		apply(definition.Name, definition.Statements[min(1, len(definition.Statements)):])
 	}
-	e := &editor{accounts: imported.byName}
+	e := &editor{accounts: byName}
 	for _, definition := range definitions {
 		if account := e.accounts[definition.Name]; failures[definition.Name] != nil {
 			e.drop(definition.Name)
@@ -65,4 +64,19 @@ func (s *Set) Merge(imported *Set, dropped []Name) *Set {
 	}
 	maps.Copy(e.accounts, imported.byName)
 	return newSet(e.accounts)
+}
+
+// importStatement is ApplyReplicated in place, for a statement that changes only the account name.
+func importStatement(byName map[Name]*Account, name Name, text string) error {
+	statement, err := parseReplicated(Session{}, text)
+	if err != nil {
+		return err
+	}
+	previous := byName[name]
+	if _, err = editAccounts(byName, statement, NewUnrestrictedAccess(), nil); err != nil {
+		if delete(byName, name); previous != nil {
+			byName[name] = previous
+		}
+	}
+	return err
 }

@@ -1,8 +1,7 @@
-package migration
+package unlogged
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -19,21 +18,14 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-// unloggedEventState has the source's events. The binlog lacks their start times, and the change of status when they complete.
-type unloggedEventState struct {
+// sourceEvents has the source's events. The binlog lacks their start times, and the change of status when they complete.
+type sourceEvents struct {
 	states      []source.EventState
 	definitions *source.Schema
 }
 
-func readUnloggedEventState(ctx context.Context, conn *source.Conn, databases []string) (taken unloggedEventState, err error) {
-	if taken.states, err = conn.ListEvents(ctx, databases); err == nil {
-		taken.definitions, err = conn.ReadEventDefinitions(ctx, taken.states)
-	}
-	return taken, err
-}
-
 // addToTransaction replaces the events of the migrated databases in applied. isSchedulerOn is event_scheduler there.
-func (h unloggedEventState) addToTransaction(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record, isSchedulerOn bool) error {
+func (h sourceEvents) addToTransaction(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record, isSchedulerOn bool) error {
 	followsLostCluster := slices.ContainsFunc(h.states, func(event source.EventState) bool { return isDisabledByLostCluster(applied, current, event) })
 	if current.Fence.StopsEventScheduler || followsLostCluster && isSchedulerOn {
 		transaction.Records = append(transaction.Records, engine.ImportSettings(map[string]string{"event_scheduler": "ON"}).Records...)
@@ -105,8 +97,8 @@ func applyExclusion(event *catalog.Object, current *state.Record) *catalog.Objec
 	return event
 }
 
-// promoteEvents replaces the handover if the source is lost. That server may have started any time until now.
-func promoteEvents(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record) error {
+// PromoteEvents replaces the handover if the source is lost. That server may have started any time until now.
+func PromoteEvents(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record) error {
 	change := &catalog.Change{BaseVersion: applied.Catalog.Version}
 	for _, event := range applied.Catalog.ListEvents() {
 		if disabled := applyExclusion(event, current); disabled != event {

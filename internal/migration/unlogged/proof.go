@@ -1,0 +1,87 @@
+package unlogged
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/gob"
+	"strings"
+
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/ddl"
+)
+
+// processQuery identifies the source's process, whose statistics begin at zero.
+const processQuery = "SELECT @@global.server_uuid, (" + source.ServerStartQuery + ")"
+
+// formatStatementCountQuery returns a query for the number of statements of each of kinds that the source has begun.
+func formatStatementCountQuery(kinds ...string) string {
+	return "SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_" + strings.Join(kinds, "', 'Com_") + "')"
+}
+
+func computeDigest(rowSets [][][]string) string {
+	digest := sha256.New()
+	_ = gob.NewEncoder(digest).Encode(rowSets) // Strings always encode.
+	return string(digest.Sum(nil))
+}
+
+// readAccountsProof returns a value that differs after any change of an account, or "" if the source withholds a part of it.
+// The statement counts cover a change that is undone, and FLUSH PRIVILEGES after an earlier edit of a grant table.
+func readAccountsProof(ctx context.Context, conn *source.Conn) (string, error) {
+	queries := []string{processQuery, "SHOW GLOBAL VARIABLES LIKE 'partial_revokes'", formatStatementCountQuery("flush", "create_user", "alter_user", "alter_user_default_role",
+		"rename_user", "drop_user", "create_role", "drop_role", "set_password", "grant", "grant_roles", "revoke", "revoke_all", "revoke_roles")}
+	tables := []string{"user", "db", "tables_priv", "columns_priv", "procs_priv", "proxies_priv"}
+	if conn.Dialect() == source.MySQL8 {
+		tables = append(tables, "global_grants", "default_roles", "role_edges", "password_history")
+	}
+	for _, table := range tables {
+		queries = append(queries, "SELECT * FROM mysql."+table)
+	}
+	rowSets, err := conn.QueryAll(ctx, queries)
+	if source.IsRejection(err) {
+		return "", nil
+	}
+	return computeDigest(rowSets), err
+}
+
+// uncountedWritesQuery returns a row if performance_schema may not count a write to a user's table.
+const uncountedWritesQuery = `SELECT 1 FROM DUAL WHERE NOT @@performance_schema
+OR EXISTS (SELECT 1 FROM performance_schema.setup_instruments WHERE ENABLED = 'NO' AND NAME = 'wait/io/table/sql/handler')
+OR EXISTS (SELECT 1 FROM performance_schema.setup_consumers WHERE ENABLED = 'NO' AND NAME = 'global_instrumentation')
+OR EXISTS (SELECT 1 FROM performance_schema.setup_objects WHERE ENABLED = 'NO' AND OBJECT_TYPE = 'TABLE'
+  AND OBJECT_SCHEMA NOT IN ('mysql', 'performance_schema', 'information_schema'))
+OR NOT EXISTS (SELECT 1 FROM performance_schema.setup_objects WHERE OBJECT_TYPE = 'TABLE' AND OBJECT_SCHEMA = '%' AND OBJECT_NAME = '%')
+OR EXISTS (SELECT 1 FROM performance_schema.setup_actors WHERE ENABLED = 'NO')
+OR NOT EXISTS (SELECT 1 FROM performance_schema.setup_actors WHERE HOST = '%' AND USER = '%')
+OR EXISTS (SELECT 1 FROM performance_schema.threads WHERE INSTRUMENTED = 'NO')
+OR EXISTS (SELECT 1 FROM performance_schema.global_status WHERE VARIABLE_VALUE <> '0' AND VARIABLE_NAME IN ('Performance_schema_table_handles_lost',
+  'Performance_schema_table_instances_lost', 'Performance_schema_index_stat_lost', 'Performance_schema_thread_instances_lost', 'Performance_schema_locker_lost'))`
+
+// counterProof shows which AUTO_INCREMENT values may have changed between two readings.
+type counterProof struct {
+	// digest covers the statements that set such a value without a write, or reset writeCounts.
+	digest string
+	// writeCounts also counts the rows that failed or were rolled back. It lacks each table of which the source proves nothing.
+	writeCounts map[ddl.Name]string
+}
+
+func readCounterProof(ctx context.Context, conn *source.Conn) (counterProof, error) {
+	rowSets, err := conn.QueryAll(ctx, []string{
+		processQuery, formatStatementCountQuery("alter_table", "rename_table", "truncate"), uncountedWritesQuery,
+		"SELECT OBJECT_SCHEMA, OBJECT_NAME, COUNT_WRITE FROM performance_schema.table_io_waits_summary_by_table",
+	})
+	if source.IsRejection(err) {
+		return counterProof{}, nil
+	} else if err != nil || len(rowSets[2]) > 0 {
+		return counterProof{}, err
+	}
+	proof := counterProof{computeDigest(rowSets[:2]), make(map[ddl.Name]string, len(rowSets[3]))}
+	for _, row := range rowSets[3] {
+		proof.writeCounts[ddl.Name{Database: row[0], Name: row[1]}] = row[2]
+	}
+	return proof, nil
+}
+
+func (p counterProof) isUnchangedSince(earlier counterProof, name ddl.Name) bool {
+	count, isCounted := p.writeCounts[name]
+	return isCounted && p.digest == earlier.digest && count == earlier.writeCounts[name]
+}

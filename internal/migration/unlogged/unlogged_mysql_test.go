@@ -1,0 +1,101 @@
+//go:build mysql
+
+package unlogged
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/testenv/mysqltest"
+)
+
+func TestSnapshotReadsAgainWhateverMayHaveChanged(t *testing.T) {
+	config, err := source.ParseURL(mysqltest.Start(t, "--innodb-file-per-table=OFF", "--innodb-flush-log-at-trx-commit=0", "--sync-binlog=0").FormatURL())
+	require.NoError(t, err)
+	connect := func() *source.Conn {
+		conn, err := source.Connect(t.Context(), config)
+		require.NoError(t, err)
+		t.Cleanup(conn.Close)
+		require.NoError(t, conn.Execute(t.Context(), source.DisableStatisticsCache))
+		return conn
+	}
+	conn, application, schema := connect(), connect(), catalog.New()
+	statements := []string{"CREATE DATABASE d", "CREATE TABLE d.Parted (id INT AUTO_INCREMENT PRIMARY KEY) PARTITION BY HASH (id) PARTITIONS 2"}
+	for index := range MinProvenTableCount - 1 {
+		statements = append(statements, fmt.Sprintf("CREATE TABLE d.t%d (id INT AUTO_INCREMENT PRIMARY KEY, code INT UNIQUE)", index))
+	}
+	for _, statement := range statements {
+		require.NoError(t, application.Execute(t.Context(), statement))
+		planned, err := ddl.Plan(schema, ddl.Session{Origin: ddl.OriginStream}, statement)
+		require.NoError(t, err)
+		schema, err = schema.Apply(planned.Change)
+		require.NoError(t, err)
+	}
+	require.NoError(t, application.Execute(t.Context(), "USE d", "INSERT INTO t1 VALUES (1, 1)", "INSERT INTO t2 VALUES (1, 1)", "CREATE USER clerk",
+		"CREATE TRIGGER copy AFTER INSERT ON t3 FOR EACH ROW INSERT INTO t4 VALUES ()"))
+	var snapshot Snapshot
+	readAfter := func(script string) int {
+		results, err := application.QueryPipelined(t.Context(), strings.Split(script, "; "))
+		require.NoError(t, err)
+		for _, result := range results {
+			require.Contains(t, []uint16{0, sqlerror.DuplicateEntry}, source.GetErrorNumber(result.Err), "%v", result.Err)
+		}
+		require.NoError(t, snapshot.ReadServerState(t.Context(), conn, source.Selection{}))
+		readCount, err := snapshot.Counters.Update(t.Context(), conn, source.Selection{}, schema)
+		require.NoError(t, err)
+		return readCount
+	}
+
+	const all, setInstrument = MinProvenTableCount, "UPDATE performance_schema.setup_instruments SET ENABLED = '%s' WHERE NAME = 'wait/io/table/sql/handler'"
+	for _, test := range []struct {
+		script, table     string
+		expectedValue     uint64
+		expectedReadCount int
+	}{
+		{"DO 0", "t1", 2, all},
+		{"SELECT * FROM t1", "t1", 2, 0},
+		{"BEGIN; INSERT INTO t0 VALUES (); ROLLBACK", "t0", 2, 1},
+		{"INSERT INTO t1 (code) VALUES (1)", "t1", 3, 1},
+		{"INSERT IGNORE INTO t1 (code) VALUES (1); FLUSH TABLES", "t1", 4, 1},
+		{"INSERT INTO t1 (code) VALUES (1) ON DUPLICATE KEY UPDATE code = 1", "t1", 5, 1},
+		{"BEGIN; UPDATE t2 SET id = 50; ROLLBACK", "t2", 51, 1},
+		{"BEGIN; INSERT INTO t3 VALUES (); ROLLBACK", "t4", 2, 2},
+		{"BEGIN; INSERT INTO Parted VALUES (); ROLLBACK", "Parted", 2, 1},
+		{"ALTER TABLE t5 AUTO_INCREMENT = 70", "t5", 70, all},
+		{"INSERT INTO t6 VALUES (); TRUNCATE performance_schema.table_io_waits_summary_by_table", "t6", 2, all},
+		{fmt.Sprintf(setInstrument, "NO") + "; INSERT INTO t7 VALUES ()", "t7", 2, all},
+		{"INSERT INTO t7 VALUES (); " + fmt.Sprintf(setInstrument, "YES"), "t7", 3, all},
+		{"UPDATE performance_schema.threads SET INSTRUMENTED = 'NO' WHERE PROCESSLIST_ID = CONNECTION_ID(); INSERT INTO t8 VALUES ()", "t8", 2, all},
+	} {
+		require.Equal(t, test.expectedReadCount, readAfter(test.script), test.script)
+		require.Equal(t, test.expectedValue, snapshot.Counters.byName[ddl.Name{Database: "d", Name: test.table}].nextValue, test.script)
+		var complete Counters
+		_, err := complete.Update(t.Context(), conn, source.Selection{}, schema)
+		require.NoError(t, err)
+		require.Equal(t, complete.byName, snapshot.Counters.byName, test.script)
+	}
+
+	proof := snapshot.accountsProof
+	readAfter("INSERT INTO t0 VALUES ()")
+	require.True(t, proof != "" && proof == snapshot.accountsProof, "a write of a row must not change the proof of the accounts")
+	for _, script := range []string{
+		"GRANT SELECT (id) ON d.t0 TO clerk", "SET GLOBAL sql_mode = 'ANSI'", "UPDATE mysql.user SET Insert_priv = 'Y' WHERE User = 'clerk'", "FLUSH PRIVILEGES",
+		"UPDATE mysql.user SET password_lifetime = 9 WHERE User = 'clerk'", "DROP USER clerk",
+	} {
+		previous := snapshot.Server
+		readAfter(script)
+		expected, err := load.ReadServerState(t.Context(), conn)
+		require.NoError(t, err)
+		require.Equal(t, expected, snapshot.Server, script)
+		require.Equal(t, strings.Contains(script, "Insert_priv"), assert.ObjectsAreEqual(previous, expected), script)
+	}
+}
