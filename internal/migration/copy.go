@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -119,7 +120,7 @@ func (c *leaderController) openViewAt(ctx context.Context, openSnapshot func(con
 		return nil, errStreamNotRunning
 	}
 	view, err := follower.ViewAt(ctx, openSnapshot)
-	if err == nil && view.Record(stream.MissingProgramsRecordName) != nil {
+	if err == nil && view.Record(statement.MissingProgramsRecordName) != nil {
 		view.Close()
 		return nil, fmt.Errorf("stored programs are being copied again: %w", source.ErrRetry)
 	}

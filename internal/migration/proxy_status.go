@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/migration/rehearsal"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/server/proxy"
 )
@@ -40,7 +41,7 @@ func (c *leaderController) runShadowValidation(ctx context.Context, current stat
 // openViewsBetween implements rehearsal.Options.OpenViews.
 func (c *leaderController) openViewsBetween(ctx context.Context, openSnapshot func(context.Context) (first, last gtid.Set, err error)) (stream.Views, error) {
 	follower := c.follower.Load()
-	if follower == nil || c.machine.State().Record(stream.MissingProgramsRecordName) != nil {
+	if follower == nil || c.machine.State().Record(statement.MissingProgramsRecordName) != nil {
 		return nil, errStreamNotRunning
 	}
 	return follower.OpenViewsBetween(ctx, openSnapshot)

@@ -21,6 +21,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/migration/verify/copycheck"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -208,7 +209,7 @@ func (c *Comparer) CheckTablesForPromotion(current *state.Record) error {
 	for _, table := range applied.Catalog.ListRecopiedTables() {
 		findings = append(findings, table.QualifiedName()+" was not copied again, so it could only be dropped")
 	}
-	if cause := applied.Record(stream.MissingProgramsRecordName); cause != nil {
+	if cause := applied.Record(statement.MissingProgramsRecordName); cause != nil {
 		findings = append(findings, "stored programs are missing after "+string(cause))
 	}
 	for _, check := range summary.pending {

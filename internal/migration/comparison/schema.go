@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -142,7 +143,7 @@ func (c *Comparer) compareSchema(ctx context.Context, current state.Record, isSe
 			return nil, nil, err
 		}
 		after, isMismatched := c.store.Machine.State(), map[string]bool{}
-		mayLackPrograms := before.Record(stream.MissingProgramsRecordName) != nil || after.Record(stream.MissingProgramsRecordName) != nil
+		mayLackPrograms := before.Record(statement.MissingProgramsRecordName) != nil || after.Record(statement.MissingProgramsRecordName) != nil
 		mismatches = slices.DeleteFunc(mismatches, func(mismatch verify.Mismatch) bool {
 			isDueForCopy := mayLackPrograms && mismatch.Kind != source.KindTable && !mismatch.ExistsIn(after.Catalog)
 			isMismatched[mismatch.Describe()] = !isDueForCopy && !hasChanged(mismatch.Definition, before.Catalog, after.Catalog)

@@ -11,7 +11,7 @@ import (
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
-	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
@@ -37,7 +37,7 @@ func IsPending(state *statemachine.State) bool {
 }
 
 func needsDefinitions(state *statemachine.State) bool {
-	return state.Record(stream.MissingProgramsRecordName) != nil || len(state.Catalog.ListRecopiedTables(catalog.RecopyPending)) > 0
+	return state.Record(statement.MissingProgramsRecordName) != nil || len(state.Catalog.ListRecopiedTables(catalog.RecopyPending)) > 0
 }
 
 // ownsTable reports whether the load copies the rows of table.
@@ -82,7 +82,7 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 	if err != nil {
 		return nil, err
 	}
-	dependentViews := stream.ListDependentViews(current, pending)
+	dependentViews := statement.ListDependentViews(current, pending)
 	var views []source.Definition
 	for _, definition := range schema.Definitions {
 		if isView(definition) && (isRedefined(definition, current) || slices.Contains(dependentViews, definition.GetTableName())) {
@@ -113,7 +113,7 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 		return nil, fmt.Errorf("%w, then run `transload migrate resume`", cause)
 	}
 	transaction := &logentry.Transaction{
-		Catalog: catalog.Diff(current, plan.Catalog), Counters: plan.Counters, Records: []logentry.RecordWrite{{Name: stream.MissingProgramsRecordName}},
+		Catalog: catalog.Diff(current, plan.Catalog), Counters: plan.Counters, Records: []logentry.RecordWrite{{Name: statement.MissingProgramsRecordName}},
 	}
 	for _, table := range pending {
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: getTableRecordName(table)})

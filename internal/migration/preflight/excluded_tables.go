@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 )
@@ -38,7 +38,7 @@ func (c *checker) checkExcludedTables(ctx context.Context) error {
 // checkProgramsOfExcludedTables reports the triggers and routines that would fail on the cluster. A view fails to bind instead.
 func (c *checker) checkProgramsOfExcludedTables(schema *catalog.Catalog) {
 	for _, object := range schema.AllObjects() {
-		names := stream.ListNames(object, schema.NameCase)
+		names := statement.ListNames(object, schema.NameCase)
 		if index := slices.IndexFunc(names, c.options.ExcludedTables.Contains); index >= 0 && object.Kind != catalog.ObjectView {
 			c.reportUnsupportedDefinition(string(object.Kind), object.Database, object.Name,
 				sqlerror.NewUnsupported("the use of the excluded table %s", catalog.QuoteQualifiedName(names[index].Database, names[index].Name)))

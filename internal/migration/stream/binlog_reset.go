@@ -10,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
@@ -75,7 +76,7 @@ func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serv
 		for origin := range gtidSet.Subtract(current.Purged).Intervals() {
 			if gtid.FormatUUID(origin.UUID) == serverUUID {
 				return fmt.Errorf("%w: its binlog was reset, and other transactions now have the applied GTIDs %s; %s",
-					ErrDiverged, gtidSet.Subtract(current.Purged).FilterByUUID(origin.UUID), restartHint)
+					ErrDiverged, gtidSet.Subtract(current.Purged).FilterByUUID(origin.UUID), statement.RestartHint)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
@@ -60,7 +61,7 @@ func (e binlogEnd) validateAgainst(current binlogEnd) error {
 		return nil
 	}
 	return fmt.Errorf("%w: it was restored, or has restarted without the end of its binlog, and another transaction now has the applied GTID %s; %s",
-		ErrDiverged, e.GTID, restartHint)
+		ErrDiverged, e.GTID, statement.RestartHint)
 }
 
 // CheckBinlogEnd fails if the source has another transaction under the last applied GTID. It may be called while f runs.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -162,7 +163,7 @@ func (r *rowResolver) executeAction(action referentialAction, before, after rowc
 // as a multi-table DELETE does, logs that row as it was before the cascade.
 func (r *rowResolver) resolveCascadedRow(row *decodedRow, cause error) error {
 	hasUpdated, hasCascaded := r.cascadedTables[row.table.ID]
-	switch _, isDivergence := errors.AsType[*Invalidation](cause); {
+	switch _, isDivergence := errors.AsType[*statement.Invalidation](cause); {
 	case !hasCascaded || !isDivergence:
 		return cause
 	case row.after.exists() || (hasUpdated && row.table.HasRowID()):

@@ -10,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -19,14 +20,14 @@ import (
 func isUnsupportedCollation(id uint16) bool { return id != 0 && !catalog.Collation(id).IsSupported() }
 
 // decodeText returns the text of statement in UTF-8. The source converts the character sets that the cluster lacks.
-func (f *Follower) decodeText(ctx context.Context, statement *binlog.Statement) (string, error) {
-	if collation := catalog.Collation(statement.ClientCollation); collation == 0 {
-		return statement.SQL, nil
+func (f *Follower) decodeText(ctx context.Context, logged *binlog.Statement) (string, error) {
+	if collation := catalog.Collation(logged.ClientCollation); collation == 0 {
+		return logged.SQL, nil
 	} else if collation.IsSupported() {
-		text, _ := rowcodec.Transcode(nil, catalog.CollationDefault, collation, []byte(statement.SQL))
+		text, _ := rowcodec.Transcode(nil, catalog.CollationDefault, collation, []byte(logged.SQL))
 		return string(text), nil
 	}
-	name, err := f.readCollationName(ctx, statement.ClientCollation)
+	name, err := f.readCollationName(ctx, logged.ClientCollation)
 	if err != nil {
 		return "", err
 	}
@@ -36,9 +37,9 @@ func (f *Follower) decodeText(ctx context.Context, statement *binlog.Statement) 
 	}
 	defer conn.Close()
 	characterSet, _, _ := strings.Cut(name, "_")
-	text, err := conn.ConvertToUTF8(ctx, statement.SQL, characterSet)
+	text, err := conn.ConvertToUTF8(ctx, logged.SQL, characterSet)
 	if err == nil && text == "" {
-		return "", fmt.Errorf("%w: a statement is not valid in its session's character set %s; %s", binlog.ErrUnsupported, characterSet, restartHint)
+		return "", fmt.Errorf("%w: a statement is not valid in its session's character set %s; %s", binlog.ErrUnsupported, characterSet, statement.RestartHint)
 	}
 	return text, err
 }

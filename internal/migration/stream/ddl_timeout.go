@@ -44,7 +44,7 @@ func (r *resolver) runBuild(ctx context.Context, transaction *binlog.Transaction
 	return errBuildTimeout
 }
 
-// waitForLagLimit returns when ctx has ended, or the stream can no longer wait at the transaction of commitTime.
+// waitForLagLimit returns when ctx has ended, or the stream can no longer wait at the transaction of CommitTime.
 // It waits while the source does not answer.
 func (f *Follower) waitForLagLimit(ctx context.Context, commitTime time.Time, guaranteedDuration time.Duration) {
 	for startTime := time.Now(); poll.Sleep(ctx, buildCheckInterval) == nil; {

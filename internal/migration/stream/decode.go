@@ -9,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -18,7 +19,7 @@ import (
 type decodedTransaction struct {
 	*binlog.Transaction
 	// classified is set by the resolver if there is a Statement. decodeAgain clears it.
-	classified *classifiedStatement
+	classified *statement.Classified
 	rows       []decodedRow
 	// err is why the rows could not be decoded with the decoder's catalog.
 	err error
@@ -117,7 +118,7 @@ func (d *decoder) appendRows(rows []decodedRow, events []binlog.RowsEvent, optio
 		case !isSelected || (table != nil && table.IsInvalid()):
 			err = checkSkippedEvent(event, schema, options.Selection)
 		case table == nil:
-			err = &Invalidation{Tables: []ddl.Name{name}, MayCascade: true, Cause: "the cluster has no table " + catalog.QuoteQualifiedName(name.Database, name.Name)}
+			err = &statement.Invalidation{Tables: []ddl.Name{name}, MayCascade: true, Cause: "the cluster has no table " + catalog.QuoteQualifiedName(name.Database, name.Name)}
 		case table.IsCopiedWithoutSnapshot():
 			err = newReplayFailure(table, errors.New("it was written during its copy, and its engine has no consistent snapshots"))
 		default:
@@ -147,7 +148,7 @@ func checkSkippedEvent(event *binlog.RowsEvent, schema *catalog.Catalog, selecti
 	}
 	changes := []change{{getEventTableName(event), event.Operation == binlog.OperationDelete}}
 	for i := 0; i < len(changes); i++ {
-		for _, reference := range listReferences(schema, changes[i].table) {
+		for _, reference := range statement.ListReferences(schema, changes[i].table) {
 			action, child := reference.ForeignKey.OnUpdate, reference.Child
 			if changes[i].isDelete {
 				action = reference.ForeignKey.OnDelete

@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -27,8 +28,8 @@ func (r *resolver) rejectEncryption(isEncrypted bool) error {
 }
 
 // invalidateEncryptedTablespace returns an Invalidation if statement encrypts a tablespace, until its tables are invalid.
-func (r *resolver) invalidateEncryptedTablespace(ctx context.Context, statement *classifiedStatement) error {
-	if cursor := lexer.NewCursor(statement.SQL, r.getLexerMode(statement.Statement)); !cursor.Accept("ALTER", "TABLESPACE") || !source.DeclaresEncryption(statement.SQL) {
+func (r *resolver) invalidateEncryptedTablespace(ctx context.Context, classified *statement.Classified) error {
+	if cursor := lexer.NewCursor(classified.SQL, r.getLexerMode(classified.Statement)); !cursor.Accept("ALTER", "TABLESPACE") || !source.DeclaresEncryption(classified.SQL) {
 		return nil
 	}
 	names, err := r.listEncryptedTables(ctx, nil)
@@ -36,7 +37,7 @@ func (r *resolver) invalidateEncryptedTablespace(ctx context.Context, statement 
 		return err
 	}
 	names = slices.DeleteFunc(names, func(name ddl.Name) bool { return r.rows.catalog.Table(name.Database, name.Name) == nil })
-	return r.requireInvalidation(&Invalidation{Tables: names, Cause: encryptionCause})
+	return r.requireInvalidation(&statement.Invalidation{Tables: names, Cause: encryptionCause})
 }
 
 // listEncryptedRenameTargets returns the names for markEncryptedTables.
@@ -66,8 +67,8 @@ func markEncryptedTables(change *catalog.Change, id gtid.GTID, names []ddl.Name)
 	}
 	for index, table := range change.PutTables {
 		if slices.Contains(names, ddl.GetTableName(table)) {
-			invalid := Invalidation{Cause: fmt.Sprintf("transaction %s: %s", id, encryptionCause)}
-			change.PutTables[index] = table.WithRecopy(invalid.advanceMark(table.Recopy))
+			invalid := statement.Invalidation{Cause: fmt.Sprintf("transaction %s: %s", id, encryptionCause)}
+			change.PutTables[index] = table.WithRecopy(invalid.AdvanceMark(table.Recopy))
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -47,7 +48,7 @@ func GetCascadeRevision(getRecord func(name string) []byte, child *catalog.Table
 
 // cascadeChecks is what one connection keeps for recordFirstCascade.
 type cascadeChecks struct {
-	// serverStartTime is that of serverProcess, and commitTime that of the current transaction.
+	// serverStartTime is that of serverProcess, and CommitTime that of the current transaction.
 	serverStartTime int64
 	commitTime      time.Time
 	// queryCounts has, by record name, the number of queries for orphans that are still due.
@@ -157,7 +158,7 @@ func (r *rowResolver) checkOrphans() error {
 	}
 	results, references := checks.evaluateConditions(r.ctx, r.options.Source), checks.references
 	checks.conditions, checks.references = nil, nil
-	invalid := &Invalidation{MayCascade: true}
+	invalid := &statement.Invalidation{MayCascade: true}
 	for index, result := range results {
 		if child := references[index].Child; result == "1" {
 			invalid.Tables = append(invalid.Tables, ddl.GetTableName(child))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -24,8 +25,8 @@ var errAmbiguousIndex = sqlerror.NewUnsupported("DDL that may replace the index 
 
 // inferImplicitIndexes runs before statement, of transaction id, and commits which of the indexes that it may replace are implicit.
 // It fails with errAmbiguousIndex if no assumption explains the source's current indexes, or if several do and another table depends on which is true.
-func (r *resolver) inferImplicitIndexes(ctx context.Context, id gtid.GTID, statement *classifiedStatement) error {
-	schema, classification := r.epoch.State().Catalog, statement.classification
+func (r *resolver) inferImplicitIndexes(ctx context.Context, id gtid.GTID, statement *statement.Classified) error {
+	schema, classification := r.epoch.State().Catalog, statement.Classification
 	if len(classification.Targets) == 0 || r.options.replay != nil || r.options.Progress.skipsSourceChecks() {
 		return nil
 	}
@@ -33,7 +34,7 @@ func (r *resolver) inferImplicitIndexes(ctx context.Context, id gtid.GTID, state
 	if table == nil || !classification.NamesTables() {
 		return nil
 	}
-	current := laterStatement{session: statement.session, sql: statement.SQL, names: classification.Targets, redefinedTables: classification.Targets}
+	current := laterStatement{session: statement.Session, sql: statement.SQL, names: classification.Targets, redefinedTables: classification.Targets}
 	ambiguous := listAmbiguousIndexes(schema, table, current)
 	if len(ambiguous) == 0 {
 		return nil

@@ -3,135 +3,25 @@ package stream
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// MissingProgramsRecordName exists while the catalog may lack triggers or routines of the source. Its value is the cause.
-const MissingProgramsRecordName = "migration/missing_programs"
-
-const (
-	maxCauseLength        = 1000
-	placeholderColumnName = "not_copied_yet"
-)
-
-// Invalidation names what must be copied from the source again. As an error, it makes the resolver
-// commit the invalidation and then resolve the transaction again, without those tables.
-type Invalidation struct {
-	// Tables may also name views, and tables that the catalog lacks. Such a name gets a placeholder table.
-	Tables []ddl.Name
-	// Programs are triggers and routines, which the catalog may lack.
-	Programs []catalog.ObjectKey
-	Cause    string
-	// MayCascade adds the tables that referential actions reach from Tables.
-	MayCascade bool
-	// IsBlocked leaves the copy to the operator, and IsRequested is the operator's request.
-	IsBlocked, IsRequested bool
-	// isDivergence means that the cluster's table is not a past state of the source's.
-	isDivergence bool
+func newDivergence(table *catalog.Table, cause string) *statement.Invalidation {
+	return &statement.Invalidation{Tables: []ddl.Name{ddl.GetTableName(table)}, Cause: cause, MayCascade: true, IsBlocked: true, IsDivergence: true}
 }
 
-func (i *Invalidation) Error() string { return i.Cause }
-
-func newDivergence(table *catalog.Table, cause string) *Invalidation {
-	return &Invalidation{Tables: []ddl.Name{ddl.GetTableName(table)}, Cause: cause, MayCascade: true, IsBlocked: true, isDivergence: true}
-}
-
-func newReplayFailure(table *catalog.Table, cause error) *Invalidation {
-	return &Invalidation{Tables: []ddl.Name{ddl.GetTableName(table)}, Cause: fmt.Sprintf("table %s: %v", table.QualifiedName(), cause), MayCascade: true}
-}
-
-// listReferences returns the foreign keys that reference parent, which schema need not have.
-func listReferences(schema *catalog.Catalog, parent ddl.Name) []catalog.Reference {
-	return schema.ReferencingForeignKeys(&catalog.Table{Database: parent.Database, Name: parent.Name})
-}
-
-// AddToTransaction adds the changes of schema that the invalidation needs, which may be none.
-func (i *Invalidation) AddToTransaction(transaction *logentry.Transaction, schema *catalog.Catalog, selection source.Selection) error {
-	change := &catalog.Change{BaseVersion: schema.Version, LastID: schema.LastID, DropObjects: slices.Clone(i.Programs)}
-	isVisited := map[ddl.Name]bool{}
-	for queue := slices.Clone(i.Tables); len(queue) > 0; queue = queue[1:] {
-		name := queue[0]
-		if isVisited[name] {
-			continue
-		}
-		isVisited[name] = true
-		for _, reference := range listReferences(schema, name) {
-			if i.MayCascade && reference.ForeignKey.ChangesChild() {
-				queue = append(queue, ddl.GetTableName(reference.Child))
-			}
-		}
-		if !selection.IncludesTable(name) {
-			continue
-		}
-		table := schema.Table(name.Database, name.Name)
-		if table == nil {
-			var err error
-			if table, err = planPlaceholder(change, schema, name); err != nil {
-				return err
-			}
-		}
-		if mark := i.advanceMark(table.Recopy); mark != table.Recopy {
-			change.PutTables = append(change.PutTables, table.WithRecopy(mark))
-		}
-	}
-	if len(i.Programs) > 0 {
-		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: MissingProgramsRecordName, Value: []byte(i.Cause)})
-	}
-	if len(change.PutTables)+len(change.DropObjects) > 0 {
-		transaction.Catalog = change
-	}
-	return nil
-}
-
-// advanceMark returns previous, which may be nil, if it needs no change.
-func (i *Invalidation) advanceMark(previous *catalog.Recopy) *catalog.Recopy {
-	mark := &catalog.Recopy{State: catalog.RecopyPending, Cause: fmt.Sprintf("%.*s", maxCauseLength, i.Cause)}
-	if i.IsBlocked {
-		mark.State = catalog.RecopyBlocked
-	}
-	switch {
-	case previous == nil:
-	case previous.State == catalog.RecopyRunning:
-		mark.RestartCount = previous.RestartCount + 1
-	case !i.IsRequested:
-		return previous
-	}
-	return mark
-}
-
-// planPlaceholder returns an empty table that holds the mark of name, and adds what it requires to change.
-func planPlaceholder(change *catalog.Change, schema *catalog.Catalog, name ddl.Name) (*catalog.Table, error) {
-	database := &catalog.Database{Name: name.Database, Collation: catalog.CollationDefault}
-	isolated, err := catalog.New().Apply(&catalog.Change{LastID: change.LastID, PutDatabases: []*catalog.Database{database}})
-	if err != nil {
-		return nil, err
-	}
-	result, err := ddl.Plan(isolated, ddl.Session{Origin: ddl.OriginDefinition},
-		"CREATE TABLE "+catalog.QuoteQualifiedName(name.Database, name.Name)+" ("+placeholderColumnName+" INT PRIMARY KEY)")
-	if err != nil {
-		return nil, err
-	}
-	if schema.Database(name.Database) == nil {
-		change.PutDatabases = append(change.PutDatabases, database)
-	}
-	change.LastID = result.Change.LastID
-	change.DropObjects = append(change.DropObjects, catalog.NewObjectKey(catalog.ObjectView, name.Database, name.Name))
-	return result.Change.PutTables[0], nil
-}
-
-func isPlaceholder(table *catalog.Table) bool {
-	return table.IsInvalid() && table.Columns[0].Name == placeholderColumnName
+func newReplayFailure(table *catalog.Table, cause error) *statement.Invalidation {
+	return &statement.Invalidation{Tables: []ddl.Name{ddl.GetTableName(table)}, Cause: fmt.Sprintf("table %s: %v", table.QualifiedName(), cause), MayCascade: true}
 }
 
 // requireInvalidation returns invalid as an error, unless its tables are already invalid.
-func (r *resolver) requireInvalidation(invalid *Invalidation) error {
+func (r *resolver) requireInvalidation(invalid *statement.Invalidation) error {
 	var transaction logentry.Transaction
 	if err := invalid.AddToTransaction(&transaction, r.epoch.State().Catalog, r.options.Selection); err != nil || transaction.Catalog == nil {
 		return err
@@ -140,7 +30,7 @@ func (r *resolver) requireInvalidation(invalid *Invalidation) error {
 }
 
 // commitInvalidation runs before the transaction id commits, so no state has that GTID and the outdated rows.
-func (r *resolver) commitInvalidation(ctx context.Context, id gtid.GTID, invalid Invalidation) error {
+func (r *resolver) commitInvalidation(ctx context.Context, id gtid.GTID, invalid statement.Invalidation) error {
 	if r.options.replay != nil {
 		return fmt.Errorf("it cannot be replayed: %s", invalid.Cause)
 	}
@@ -148,7 +38,7 @@ func (r *resolver) commitInvalidation(ctx context.Context, id gtid.GTID, invalid
 		return err
 	}
 	// A dump may lack rows, and the defaults that its databases had. No client has read such a table yet.
-	if invalid.isDivergence && r.options.Filter != nil && r.options.Filter.IsFollowingDump() {
+	if invalid.IsDivergence && r.options.Filter != nil && r.options.Filter.IsFollowingDump() {
 		invalid.IsBlocked = false
 	}
 	if id != (gtid.GTID{}) {

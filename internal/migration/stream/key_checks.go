@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/ddl"
 )
@@ -71,8 +71,8 @@ func listMixedKeyCheckTables(objects []*catalog.Object, nameCase catalog.NameCas
 		if object.Kind != catalog.ObjectFunction && object.Kind != catalog.ObjectTrigger {
 			continue
 		}
-		if names, _ := programs.expandNames(getProgramText(object).parseNames(nameCase), nameCase); names.usesKeyChecks {
-			for _, name := range append(names.targets, ddl.Name{Database: object.Database, Name: object.Table}) {
+		if names, _ := programs.expandNames(statement.GetProgramText(object).ParseNames(nameCase), nameCase); names.UsesKeyChecks {
+			for _, name := range append(names.Targets, ddl.Name{Database: object.Database, Name: object.Table}) {
 				tables[name] = true
 			}
 		}
@@ -81,9 +81,5 @@ func listMixedKeyCheckTables(objects []*catalog.Object, nameCase catalog.NameCas
 }
 
 func programUsesKeyChecks(object *catalog.Object) bool {
-	return usesKeyChecks(getProgramText(object).sql)
-}
-
-func usesKeyChecks(sql string) bool {
-	return strings.Contains(strings.ToLower(sql), "foreign_key_checks")
+	return statement.UsesKeyChecks(statement.GetProgramText(object).Sql)
 }

@@ -9,12 +9,10 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
-
-// restartHint ends the message of a failure that only a new load repairs.
-const restartHint = "run `transload migrate abort --discard` and then `transload migrate start` to load again"
 
 // divergenceTimeout allows for transactions that the source has streamed but not yet added to gtid_executed.
 const divergenceTimeout = 3 * time.Second
@@ -33,7 +31,7 @@ func CheckGTIDSet(ctx context.Context, config source.Config, gtidSet gtid.Set) e
 		return err
 	}
 	return fmt.Errorf("%w (error %d): missing %s. If a replica still has them, run `transload migrate resume --source URL` with its address; "+
-		"otherwise raise the source's binlog retention, %s", ErrPurged, sqlerror.BinlogReadFailed, purged.Subtract(gtidSet), restartHint)
+		"otherwise raise the source's binlog retention, %s", ErrPurged, sqlerror.BinlogReadFailed, purged.Subtract(gtidSet), statement.RestartHint)
 }
 
 // readGTIDSetsAfter returns the source's sets once it has executed applied.
@@ -53,7 +51,7 @@ func readGTIDSetsAfter(ctx context.Context, config source.Config, applied gtid.S
 		}
 		if time.Now().After(deadline) {
 			return executed, purged, fmt.Errorf("%w: %s lacks the applied transactions %s. If it is a replica, let it catch up and run "+
-				"`transload migrate resume`; otherwise %s", ErrDiverged, config, applied.Subtract(executed), restartHint)
+				"`transload migrate resume`; otherwise %s", ErrDiverged, config, applied.Subtract(executed), statement.RestartHint)
 		}
 		if err := poll.Sleep(ctx, divergenceTimeout/100); err != nil {
 			return executed, purged, err

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -16,7 +17,7 @@ import (
 func TestTargetsOfStatementWrites(t *testing.T) {
 	programs := programTexts{}
 	add := func(kind catalog.ObjectKind, name, sql string) {
-		programs.add(kind, "d", name, programText{sql: sql, defaultDatabase: "d"})
+		programs.add(kind, "d", name, statement.ProgramText{Sql: sql, DefaultDatabase: "d"})
 	}
 	add(catalog.ObjectTrigger, "triggering", "BEGIN SELECT 1 INTO @x FROM c FOR UPDATE; IF @x THEN INSERT a SELECT * FROM c; END IF; CALL purge_rows; END")
 	add(catalog.ObjectProcedure, "purge_rows", "BEGIN DELETE FROM b WHERE id IN (SELECT id FROM c); CALL purge_rows(); END")
@@ -36,21 +37,21 @@ func TestTargetsOfStatementWrites(t *testing.T) {
 		"SELECT `d`.`add_row`()":                                                             "b",
 		"CREATE TEMPORARY TABLE t SELECT * FROM a":                                           "",
 	} {
-		names, isComplete := programs.expandNames(parseStatementNames(sql, "d", lexer.Mode{}, catalog.NameCaseSensitive), catalog.NameCaseSensitive)
-		actual := slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return !slices.Contains(names.targets, ddl.Name{Database: "d", Name: name}) })
+		names, isComplete := programs.expandNames(statement.ParseNames(sql, "d", lexer.Mode{}, catalog.NameCaseSensitive), catalog.NameCaseSensitive)
+		actual := slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return !slices.Contains(names.Targets, ddl.Name{Database: "d", Name: name}) })
 		require.Equal(t, expected, strings.Join(actual, ""), sql)
 		require.True(t, isComplete, sql)
 	}
 }
 
 func TestObjectsOfUnparsableDDL(t *testing.T) {
-	for sql, expected := range map[string]*Invalidation{
+	for sql, expected := range map[string]*statement.Invalidation{
 		"ALTER TABLE a FUTURE CLAUSE, RENAME e.b": {Tables: []ddl.Name{{Database: "d", Name: "a"}, {Database: "e", Name: "b"}}, MayCascade: true},
 		"create future index i on a (x)":          {Tables: []ddl.Name{{Database: "d", Name: "i"}, {Database: "d", Name: "a"}}, MayCascade: true},
 		"CREATE FUTURE FUNCTION F() AS x":         {Programs: []catalog.ObjectKey{{Kind: catalog.ObjectFunction, Database: "d", Name: "f"}}},
 		"ALTER DATABASE d FUTURE CLAUSE":          nil,
 		"DROP FUTURE TABLE a, b":                  nil,
 	} {
-		require.Equal(t, expected, findNamedObjects(&binlog.Statement{SQL: sql, Database: "d"}, lexer.Mode{}, catalog.New()), sql)
+		require.Equal(t, expected, statement.FindNamedObjects(&binlog.Statement{SQL: sql, Database: "d"}, lexer.Mode{}, catalog.New()), sql)
 	}
 }

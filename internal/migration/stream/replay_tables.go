@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
@@ -15,14 +16,14 @@ func (o *Options) omitsRows(name ddl.Name) bool {
 }
 
 // rejectOmittedRows fails if plan would give a restored table the rows of another one.
-func (r *resolver) rejectOmittedRows(statement *classifiedStatement, plan *ddl.Result) error {
+func (r *resolver) rejectOmittedRows(statement *statement.Classified, plan *ddl.Result) error {
 	if len(r.options.RestoredTables) == 0 || plan.Change == nil {
 		return nil
 	}
 	isOmitted := func(table *catalog.Table) bool { return table != nil && r.options.omitsRows(ddl.GetTableName(table)) }
 	for _, table := range plan.Change.PutTables {
 		origins := []*catalog.Table{r.epoch.State().Catalog.TableByID(table.ID)}
-		if statement.classification.IsExchange {
+		if statement.Classification.IsExchange {
 			origins = plan.Change.PutTables
 		} else if plan.Work != nil && plan.Work.New != nil && plan.Work.New.ID == table.ID {
 			origins = append(origins, plan.Work.Old)

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -252,7 +253,7 @@ func (r *resolver) resolveTransaction(ctx context.Context, transaction *decodedT
 			continue
 		}
 		if cause.Error() == previousCause {
-			return fmt.Errorf("%w; %s", cause, restartHint) // The table is not a migrated one.
+			return fmt.Errorf("%w; %s", cause, statement.RestartHint) // The table is not a migrated one.
 		}
 		previousCause = cause.Error()
 		if err := r.handleInvalidation(ctx, transaction.GTID, cause); err != nil {
@@ -322,7 +323,7 @@ func (r *resolver) resolveIntoBatch(transaction *decodedTransaction, records []l
 // handleInvalidation returns cause unless it is an Invalidation or a partialCopyError, which it carries out.
 func (r *resolver) handleInvalidation(ctx context.Context, id gtid.GTID, cause error) error {
 	r.discardLargeTransaction()
-	if invalid, isInvalidation := errors.AsType[*Invalidation](cause); isInvalidation {
+	if invalid, isInvalidation := errors.AsType[*statement.Invalidation](cause); isInvalidation {
 		return r.commitInvalidation(ctx, id, *invalid)
 	}
 	partial, isPartial := errors.AsType[*partialCopyError](cause)

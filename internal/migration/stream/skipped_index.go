@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -171,7 +172,7 @@ func (r *resolver) invalidateUndroppedIndexes(ctx context.Context, isStart bool)
 			return fmt.Errorf("decode record %s: %w", name, err)
 		}
 		if table := skipped.findTable(r.rows.catalog); table != nil {
-			invalid := Invalidation{Tables: []ddl.Name{ddl.GetTableName(table)}, Cause: "an index was not built, and the source has lost the statement that dropped it"}
+			invalid := statement.Invalidation{Tables: []ddl.Name{ddl.GetTableName(table)}, Cause: "an index was not built, and the source has lost the statement that dropped it"}
 			if err := r.commitInvalidation(ctx, gtid.GTID{}, invalid); err != nil {
 				return err
 			}

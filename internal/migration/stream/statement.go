@@ -3,12 +3,13 @@ package stream
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -22,43 +23,6 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// inertStatements are the first words of the logged statements that change neither rows nor definitions.
-var inertStatements = [][]string{
-	{"FLUSH"}, {"ANALYZE"}, {"REPAIR"}, {"ALTER", "INSTANCE"},
-	{"CREATE", "TABLESPACE"}, {"ALTER", "TABLESPACE"}, {"DROP", "TABLESPACE"},
-	{"CREATE", "UNDO", "TABLESPACE"}, {"ALTER", "UNDO", "TABLESPACE"}, {"DROP", "UNDO", "TABLESPACE"},
-}
-
-// isInert reports whether statement is one of inertStatements, drops a temporary table,
-// or can only concern a loadable function. That has no parameter list and no database.
-func isInert(statement *binlog.Statement, mode lexer.Mode) bool {
-	cursor := lexer.NewCursor(statement.SQL, mode)
-	switch {
-	case statement.IsTemporaryTableDrop():
-		return true
-	case cursor.Accept("CREATE", "FUNCTION") || cursor.Accept("CREATE", "AGGREGATE", "FUNCTION"):
-		cursor.Accept("IF", "NOT", "EXISTS")
-		return cursor.Peek().Is("RETURNS")
-	case cursor.Accept("DROP", "FUNCTION"):
-		cursor.Accept("IF", "EXISTS")
-		return statement.Database == "" && !cursor.Peek().Is(".")
-	default:
-		return slices.ContainsFunc(inertStatements, func(words []string) bool { return cursor.Accept(words...) })
-	}
-}
-
-// classifiedStatement is the statement of a transaction after convertStatement.
-type classifiedStatement struct {
-	*binlog.Statement
-	// session has the statement's settings, except for its time zone.
-	session        ddl.Session
-	classification ddl.Classification
-	// parseError is set if the statement starts as DDL and is not valid.
-	parseError error
-	// commitTime is that of the statement's transaction.
-	commitTime time.Time
-}
-
 func (r *resolver) getNameCase() catalog.NameCase { return r.epoch.State().Catalog.NameCase }
 
 // convertStatement sets transaction.classified. It replaces the statement with a form that the cluster can parse, or removes it
@@ -68,45 +32,63 @@ func (r *resolver) convertStatement(ctx context.Context, transaction *decodedTra
 		return nil
 	}
 	r.programs = nil
-	statement, err := r.convertCharacterSets(ctx, transaction.Statement)
-	if statement == nil {
+	logged, err := r.convertCharacterSets(ctx, transaction.Statement)
+	if logged == nil {
 		return err
 	}
 	transaction.Transaction = new(*transaction.Transaction)
 	transaction.Statement = nil
-	classified := &classifiedStatement{Statement: statement, session: source.NewDDLSession(statement, r.serverVersion, r.getNameCase()), commitTime: transaction.CommitTime}
-	if classified.session.IsFromCluster = r.options.replay != nil; classified.session.IsFromCluster {
-		statement = new(*statement)
-		classified.Statement, statement.SQL = statement, classified.session.CutSettingsComment(statement.SQL)
+	classified := &statement.Classified{Statement: logged, Session: source.NewDDLSession(logged, r.serverVersion, r.getNameCase()), CommitTime: transaction.CommitTime}
+	if classified.Session.IsFromCluster = r.options.replay != nil; classified.Session.IsFromCluster {
+		logged = new(*logged)
+		classified.Statement, logged.SQL = logged, classified.Session.CutSettingsComment(logged.SQL)
 	}
-	classified.classification, classified.parseError = ddl.Classify(classified.session, statement.SQL)
-	if classification := classified.classification; classification.Object == ddl.ObjectTable && classification.Select != "" {
-		if classified.session.IsFromCluster {
+	classified.Mode = r.getLexerMode(logged)
+	classified.Classification, classified.ParseError = ddl.Classify(classified.Session, logged.SQL)
+	if classification := classified.Classification; classification.Object == ddl.ObjectTable && classification.Select != "" {
+		if classified.Session.IsFromCluster {
 			// A cluster has logged this form only for IF NOT EXISTS of an existing table.
 			return nil
 		}
-		transaction.StatementWrites, err = []*binlog.Statement{statement}, nil
+		transaction.StatementWrites, err = []*binlog.Statement{logged}, nil
 		if !classification.IsTemporary {
 			err = fmt.Errorf("%w: it was logged without its rows", binlog.ErrUnsupported)
 		}
 	} else if err == nil {
-		transaction.Statement, transaction.classified = statement, classified
+		transaction.Statement, transaction.classified = logged, classified
 	}
 	return r.skipRejectedDDL(ctx, transaction.GTID, classified, err)
 }
 
 // skipRejectedDDL returns nil if cause is nil, or once it has invalidated what statement changes.
-func (r *resolver) skipRejectedDDL(ctx context.Context, id gtid.GTID, statement *classifiedStatement, cause error) error {
+func (r *resolver) skipRejectedDDL(ctx context.Context, id gtid.GTID, classified *statement.Classified, cause error) error {
 	if cause == nil {
 		return nil
 	}
-	return r.handleInvalidation(ctx, id, r.convertRejection(statement, cause))
+	decision, isDecided := errors.AsType[statement.Decision](cause)
+	if !isDecided {
+		if _, isRejected := sqlerror.As(cause); IsTransient(cause) || (!isRejected && !errors.Is(cause, binlog.ErrUnsupported)) {
+			return r.handleInvalidation(ctx, id, classified.WrapError(cause))
+		}
+		latest := r.newPolicy()
+		latest.Schema = r.epoch.State().Catalog
+		decision = latest.DecideAfterRejection(classified, cause)
+	}
+	return r.handleInvalidation(ctx, id, decision.Cause)
+}
+
+func (r *resolver) newPolicy() statement.Policy {
+	return statement.Policy{Schema: r.rows.catalog, Selection: r.options.Selection, ServerVersion: r.serverVersion, ZoneChangeTime: r.server.zoneChangeTime, IsReplay: r.options.replay != nil}
 }
 
 // resolveStatement commits a statement atomically with its GTID.
-func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
-	if err := cmp.Or(r.blockMergedTables(statement), r.blockDetachedChildren(statement), r.invalidateRepairedTables(statement),
-		r.invalidateEncryptedTablespace(ctx, statement)); err != nil {
+func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Transaction, statement *statement.Classified) error {
+	for _, invalid := range r.newPolicy().ListSideEffects(statement) {
+		if err := r.requireInvalidation(invalid); err != nil {
+			return err
+		}
+	}
+	if err := r.invalidateEncryptedTablespace(ctx, statement); err != nil {
 		return err
 	}
 	cause := r.dispatchStatement(ctx, transaction, statement)
@@ -114,7 +96,7 @@ func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Tra
 		return nil
 	}
 	// A dump is loaded into the source's current databases, so earlier DDL may find one too many or too few. The load corrects them afterward.
-	if _, isRejected := sqlerror.As(cause); isRejected && !IsTransient(cause) && statement.classification.Object == ddl.ObjectDatabase &&
+	if _, isRejected := sqlerror.As(cause); isRejected && !IsTransient(cause) && statement.Classification.Object == ddl.ObjectDatabase &&
 		r.options.Filter != nil && r.options.Filter.IsFollowingDump() {
 		cause = nil
 	}
@@ -125,13 +107,13 @@ func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Tra
 	return nil
 }
 
-func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
-	mode := r.getLexerMode(statement.Statement)
-	if isInert(statement.Statement, mode) {
+func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Transaction, classified *statement.Classified) error {
+	mode := r.getLexerMode(classified.Statement)
+	if statement.IsInert(classified.Statement, mode) {
 		r.pending.open.addTransaction(transaction, nil)
 		return nil
 	}
-	text, err := r.decodeText(ctx, statement.Statement)
+	text, err := r.decodeText(ctx, classified.Statement)
 	if err != nil {
 		return err
 	}
@@ -139,8 +121,8 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 		return r.resolveOptimize(ctx, transaction, &cursor)
 	}
 	accountSession := accounts.Session{
-		Account: accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, Database: statement.Database, Mode: mode,
-		Time: statement.Time.UTC(), NameCase: r.getNameCase(), IsMySQL57: r.serverVersion < 80000,
+		Account: accounts.Name{User: classified.InvokerUser, Host: classified.InvokerHost}, Database: classified.Database, Mode: mode,
+		Time: classified.Time.UTC(), NameCase: r.getNameCase(), IsMySQL57: r.serverVersion < 80000,
 	}
 	if parsed, _, err := accounts.Parse(accountSession, text); parsed != nil || err != nil {
 		return r.resolveAccountStatement(ctx, transaction, accountSession, text)
@@ -148,12 +130,12 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 	if isSkipped, err := r.skipIndexDrop(ctx, transaction); isSkipped || err != nil {
 		return err
 	}
-	isMigrated, err := r.checkDDL(ctx, transaction.GTID, statement)
+	isMigrated, err := r.checkDDL(ctx, transaction.GTID, classified)
 	if err != nil {
 		return err
 	}
 	if !isMigrated {
-		r.trackUnmigratedProgram(statement, text)
+		r.trackUnmigratedProgram(classified, text)
 		// The next connection cannot read a program that the source has dropped, so its record precedes the GTID.
 		if err := r.recordKeyCheckPrograms(ctx, false); err != nil {
 			return err
@@ -161,7 +143,7 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 		r.pending.open.addTransaction(transaction, nil)
 		return nil
 	}
-	return r.executeDDL(ctx, transaction, statement)
+	return r.executeDDL(ctx, transaction, classified)
 }
 
 // resolveOptimize repeats the only lasting effect of OPTIMIZE TABLE, whose names follow the cursor.
@@ -225,35 +207,21 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 }
 
 // checkDDL refuses a statement that the cluster cannot plan, and reports whether it changes a migrated object.
-func (r *resolver) checkDDL(ctx context.Context, id gtid.GTID, statement *classifiedStatement) (isMigrated bool, err error) {
-	classification := statement.classification
-	switch {
-	case statement.parseError != nil:
-		return false, statement.parseError
-	case classification.Action == ddl.ActionNone:
-		return false, fmt.Errorf("%w: it is neither DDL nor an account statement", binlog.ErrUnsupported)
+func (r *resolver) checkDDL(ctx context.Context, id gtid.GTID, classified *statement.Classified) (isMigrated bool, err error) {
+	if classified.IsDDL() {
+		if err := r.requestComparisonAfterDDL(ctx, id, classified.Classification); err != nil {
+			return false, err
+		}
 	}
-	if err := r.requestComparisonAfterDDL(ctx, id, classification); err != nil {
-		return false, err
+	decision := r.newPolicy().Decide(classified)
+	if decision.Cause != nil {
+		return false, decision
 	}
-	if usesInvalidTable(statement, r.getLexerMode(statement.Statement), r.rows.catalog) {
-		return false, errUsesInvalidTable
-	}
-	if !r.options.IncludesStatement(classification) || dropsUnknownTrigger(classification, r.rows.catalog) {
-		return false, nil
-	}
-	err = r.rejectInexactText(statement)
-	return err == nil, err
-}
-
-// dropsUnknownTrigger is true for the trigger of an excluded table, whose DROP TRIGGER does not name the table.
-func dropsUnknownTrigger(classification ddl.Classification, schema *catalog.Catalog) bool {
-	return classification.Object == catalog.ObjectTrigger && classification.Action == ddl.ActionDrop &&
-		schema.Object(catalog.ObjectTrigger, classification.Targets[0].Database, classification.Targets[0].Name) == nil
+	return decision.Action == statement.Execute, nil
 }
 
 // planCreateTable returns the change of a CREATE TABLE ... SELECT, or nil if the stream skips the table.
-func (r *resolver) planCreateTable(ctx context.Context, id gtid.GTID, statement *classifiedStatement) (*catalog.Change, error) {
+func (r *resolver) planCreateTable(ctx context.Context, id gtid.GTID, statement *statement.Classified) (*catalog.Change, error) {
 	isMigrated, err := r.checkDDL(ctx, id, statement)
 	if isMigrated {
 		var result *ddl.Result
@@ -268,11 +236,11 @@ func (r *resolver) planCreateTable(ctx context.Context, id gtid.GTID, statement 
 
 // removeImplicitDefaults corrects change if it is the plan of CREATE TABLE ... SELECT. MySQL logs that as a definition,
 // in which a nullable column without DEFAULT has none.
-func (r *resolver) removeImplicitDefaults(statement *classifiedStatement, change *catalog.Change) {
+func (r *resolver) removeImplicitDefaults(statement *statement.Classified, change *catalog.Change) {
 	if !statement.IsGenerated || r.options.replay != nil || change == nil || len(change.PutTables) != 1 {
 		return
 	}
-	session := statement.session
+	session := statement.Session
 	session.Origin = ddl.OriginDefinition
 	defined, err := ddl.Plan(r.rows.catalog, session, statement.SQL)
 	if err != nil || len(defined.Change.PutTables) != 1 {
@@ -285,52 +253,52 @@ func (r *resolver) removeImplicitDefaults(statement *classifiedStatement, change
 	}
 }
 
-func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, statement *classifiedStatement) (session ddl.Session, result *ddl.Result, err error) {
-	session = statement.session
+func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, classified *statement.Classified) (session ddl.Session, result *ddl.Result, err error) {
+	session = classified.Session
 	// Only a statement on tables or views can name both migrated objects and others.
-	if statement.classification.NamesTables() {
+	if classified.Classification.NamesTables() {
 		session.Includes = r.options.IncludesTable
 	}
-	if session.TimeZoneName = statement.TimeZone; r.options.Evaluator != nil {
+	if session.TimeZoneName = classified.TimeZone; r.options.Evaluator != nil {
 		session.Evaluate = func(text string) (sqlvalue.Value, error) {
 			return r.options.Evaluator.EvaluateSchedule(ctx, session, text)
 		}
 	}
-	if session.TimeZone, err = r.getTimeZone(ctx, statement.TimeZone); err == nil {
-		result, err = ddl.Plan(r.epoch.State().Catalog, session, statement.SQL)
+	if session.TimeZone, err = r.getTimeZone(ctx, classified.TimeZone); err == nil {
+		result, err = ddl.Plan(r.epoch.State().Catalog, session, classified.SQL)
 	}
 	if err == nil && !session.LegacyTimestampDefaults {
 		if session.LegacyTimestampDefaults, err = r.hasSourcePromotedTimestamp(ctx, result); err == nil && session.LegacyTimestampDefaults {
-			result, err = ddl.Plan(r.epoch.State().Catalog, session, statement.SQL)
+			result, err = ddl.Plan(r.epoch.State().Catalog, session, classified.SQL)
 		}
 	}
 	if err == nil && result.UsesUnloggedSettings && session.DivisionScaleIncrement == nil {
 		if err = r.readExpressionSettings(ctx, &session); err == nil {
-			result, err = ddl.Plan(r.epoch.State().Catalog, session, statement.SQL)
+			result, err = ddl.Plan(r.epoch.State().Catalog, session, classified.SQL)
 		}
 	}
 	if err == nil {
-		err = cmp.Or(r.rejectInexactPlan(statement, result), r.rejectOmittedRows(statement, result))
+		err = cmp.Or(r.newPolicy().ValidatePlan(classified, result), r.rejectOmittedRows(classified, result))
 	}
 	if err == nil {
-		err = r.rejectUnloggedOptions(ctx, statement, result)
+		err = r.rejectUnloggedOptions(ctx, classified, result)
 	}
 	if err != nil || r.options.replay != nil || result.Change == nil {
 		return session, result, err
 	}
-	views := slices.DeleteFunc(findReboundViews(r.epoch.State().Catalog, result.Change), func(name ddl.Name) bool {
-		return !r.options.IncludesTable(name) || slices.Contains(statement.classification.Targets, name)
+	views := slices.DeleteFunc(statement.FindReboundViews(r.epoch.State().Catalog, result.Change), func(name ddl.Name) bool {
+		return !r.options.IncludesTable(name) || slices.Contains(classified.Classification.Targets, name)
 	})
 	if len(views) == 0 {
 		return session, result, nil
 	}
-	if err := r.commitInvalidation(ctx, id, Invalidation{Tables: views, Cause: "a new column may have a name that the view uses"}); err != nil {
+	if err := r.commitInvalidation(ctx, id, statement.Invalidation{Tables: views, Cause: "a new column may have a name that the view uses"}); err != nil {
 		return session, nil, err
 	}
-	return r.planDDL(ctx, id, statement)
+	return r.planDDL(ctx, id, classified)
 }
 
-func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transaction, statement *classifiedStatement) error {
+func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transaction, statement *statement.Classified) error {
 	if err := r.drain(ctx); err != nil {
 		return err
 	}
@@ -344,7 +312,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	if err := r.rows.spool.rejectChange(plan.Change); err != nil {
 		return err
 	}
-	encryptedNames, err := r.listEncryptedRenameTargets(ctx, statement.classification)
+	encryptedNames, err := r.listEncryptedRenameTargets(ctx, statement.Classification)
 	if err != nil {
 		return err
 	}
@@ -390,7 +358,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 		return r.runBuild(ctx, transaction, build)
 	}
 	filter := r.options.Filter
-	if statement.classification.IsExchange && plan.Work != nil && slices.ContainsFunc(plan.Work.ListOldTables(), func(table *catalog.Table) bool {
+	if statement.Classification.IsExchange && plan.Work != nil && slices.ContainsFunc(plan.Work.ListOldTables(), func(table *catalog.Table) bool {
 		return r.isLoading(table) && filter.Coverage(table) != CoverageComplete
 	}) {
 		return sqlerror.NewUnsupported("EXCHANGE PARTITION of a table whose copy is incomplete")

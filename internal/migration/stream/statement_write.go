@@ -9,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -30,8 +31,6 @@ const (
 	// excludedWriteRecordName exists after a write in statement format that named an excluded table or view. It has the
 	// same value. The comparison is then due only if DDL removes or replaces such an object, or its trigger.
 	excludedWriteRecordName = "migration/excluded_write"
-
-	maxStatementTextLength = 200
 )
 
 // NewComparisonRequests returns the records that have the rows of every database of selection compared, because of transactions.
@@ -65,63 +64,56 @@ func (r *resolver) skipStatementWrites(ctx context.Context, transaction *binlog.
 	return records, nil
 }
 
-func (r *resolver) skipStatementWrite(ctx context.Context, statement *binlog.Statement) (recordNames []string, err error) {
+func (r *resolver) skipStatementWrite(ctx context.Context, logged *binlog.Statement) (recordNames []string, err error) {
 	schema := r.rows.catalog
 	if r.programs == nil {
 		if r.programs, err = readPrograms(ctx, r.options.Source, schema); err != nil {
 			return nil, err
 		}
 	}
-	text, err := r.decodeText(ctx, statement)
+	text, err := r.decodeText(ctx, logged)
 	isDecoded := err == nil
 	if errors.Is(err, binlog.ErrUnsupported) {
-		text = statement.SQL // A binary literal is not valid in the character set.
+		text = logged.SQL // A binary literal is not valid in the character set.
 	} else if err != nil {
 		return nil, err
 	}
-	mode := r.getLexerMode(statement)
-	names, isComplete := r.programs.expandNames(parseStatementNames(text, statement.Database, mode, schema.NameCase), schema.NameCase)
-	invalid := &Invalidation{
-		Tables: r.selectExistingTables(names.targets), MayCascade: names.changesExistingRows,
-		Cause: fmt.Sprintf("statement %q was logged without its rows, by a session without binlog_format=ROW", lexer.Redact(text, mode, maxStatementTextLength)),
+	mode := r.getLexerMode(logged)
+	names, isComplete := r.programs.expandNames(statement.ParseNames(text, logged.Database, mode, schema.NameCase), schema.NameCase)
+	invalid := &statement.Invalidation{
+		Tables: r.newPolicy().SelectExistingTables(names.Targets), MayCascade: names.ChangesExistingRows,
+		Cause: fmt.Sprintf("statement %q was logged without its rows, by a session without binlog_format=ROW", lexer.Redact(text, mode, statement.MaxTextLength)),
 	}
-	hasKnownTarget := len(invalid.Tables) > 0 || slices.ContainsFunc(names.targets, r.options.ExcludedTables.Contains)
-	if !hasKnownTarget || !isDecoded || !isComplete || r.mayUseUnknownProgram(statement, names) {
+	hasKnownTarget := len(invalid.Tables) > 0 || slices.ContainsFunc(names.Targets, r.options.ExcludedTables.Contains)
+	if !hasKnownTarget || !isDecoded || !isComplete || r.mayUseUnknownProgram(logged, names) {
 		for _, database := range schema.Databases() {
-			if r.options.IncludesDatabase(database.Name) && source.IsSelected(statement.AccessedDatabases, database.Name) {
+			if r.options.IncludesDatabase(database.Name) && source.IsSelected(logged.AccessedDatabases, database.Name) {
 				recordNames = append(recordNames, SkippedStatementRecordPrefix+database.Name)
 			}
 		}
 	}
-	if slices.ContainsFunc(names.all, r.options.ExcludedTables.Contains) {
+	if slices.ContainsFunc(names.All, r.options.ExcludedTables.Contains) {
 		recordNames = append(recordNames, excludedWriteRecordName)
 	}
 	return recordNames, r.requireInvalidation(invalid)
 }
 
-// selectExistingTables returns the names of tables in the catalog, and of the parents of their foreign keys.
-func (r *resolver) selectExistingTables(names []ddl.Name) []ddl.Name {
-	return slices.DeleteFunc(slices.Clone(names), func(name ddl.Name) bool {
-		return r.rows.catalog.Table(name.Database, name.Name) == nil && len(listReferences(r.rows.catalog, name)) == 0
-	})
-}
-
 // mayUseUnknownProgram reports whether statement may have run a program of another database, or one that the catalog lacks for now.
-func (r *resolver) mayUseUnknownProgram(statement *binlog.Statement, names statementNames) bool {
+func (r *resolver) mayUseUnknownProgram(logged *binlog.Statement, names statement.Names) bool {
 	isUnknown := func(database string) bool { return database != "" && !r.options.IncludesDatabase(database) }
-	return r.rows.view.Record(MissingProgramsRecordName) != nil || slices.ContainsFunc(statement.AccessedDatabases, isUnknown) ||
-		slices.ContainsFunc(names.all, func(name ddl.Name) bool {
+	return r.rows.view.Record(statement.MissingProgramsRecordName) != nil || slices.ContainsFunc(logged.AccessedDatabases, isUnknown) ||
+		slices.ContainsFunc(names.All, func(name ddl.Name) bool {
 			if table := r.rows.catalog.Table(name.Database, name.Name); table != nil {
-				return isPlaceholder(table)
+				return statement.IsPlaceholder(table)
 			}
 			isTriggerRow := strings.EqualFold(name.Database, "NEW") || strings.EqualFold(name.Database, "OLD")
-			return statement.AccessedDatabases == nil && !isTriggerRow && isUnknown(name.Database)
+			return logged.AccessedDatabases == nil && !isTriggerRow && isUnknown(name.Database)
 		})
 }
 
 // requestComparisonAfterDDL commits the records that DDL needs if it may remove an excluded program that an earlier statement has used.
 func (r *resolver) requestComparisonAfterDDL(ctx context.Context, id gtid.GTID, classification ddl.Classification) error {
-	isExcluded := slices.ContainsFunc(classification.Targets, r.options.ExcludedTables.Contains) || dropsUnknownTrigger(classification, r.rows.catalog)
+	isExcluded := slices.ContainsFunc(classification.Targets, r.options.ExcludedTables.Contains) || statement.DropsUnknownTrigger(classification, r.rows.catalog)
 	keepsPrograms := classification.Action == ddl.ActionTruncate || (classification.Action == ddl.ActionCreate && !classification.OrReplace)
 	if keepsPrograms || !isExcluded {
 		return nil

@@ -55,7 +55,7 @@ func listTableLocks(schema *catalog.Catalog, tableIDs tableIDSet, change *catalo
 	return locks
 }
 
-// lockTables is txn.Manager.LockForStream for a commit whose oldest transaction the source committed at commitTime.
+// lockTables is txn.Manager.LockForStream for a commit whose oldest transaction the source committed at CommitTime.
 func (f *Follower) lockTables(ctx context.Context, commitTime time.Time, tableIDs tableIDSet, change *catalog.Change) (release func(), err error) {
 	if f.options.Locks == nil {
 		return func() {}, nil

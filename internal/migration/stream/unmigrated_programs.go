@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -69,14 +70,14 @@ func (p *UnmigratedPrograms) addObject(object *catalog.Object, options *Options,
 }
 
 // trackUnmigratedProgram applies a statement that changes nothing in the catalog to Options.UnmigratedPrograms.
-func (r *resolver) trackUnmigratedProgram(statement *classifiedStatement, text string) {
-	programs, classification := r.options.UnmigratedPrograms, statement.classification
+func (r *resolver) trackUnmigratedProgram(statement *statement.Classified, text string) {
+	programs, classification := r.options.UnmigratedPrograms, statement.Classification
 	if programs == nil || !slices.Contains([]catalog.ObjectKind{catalog.ObjectView, catalog.ObjectTrigger, catalog.ObjectFunction, catalog.ObjectProcedure}, classification.Object) {
 		return
 	}
 	r.rows.mixedKeyCheckTables = nil
 	for _, name := range classification.Targets {
-		object := &catalog.Object{Kind: classification.Object, Database: name.Database, Name: name.Name, SQL: text, SQLMode: statement.session.SQLMode}
+		object := &catalog.Object{Kind: classification.Object, Database: name.Database, Name: name.Name, SQL: text, SQLMode: statement.Session.SQLMode}
 		if object.Kind == catalog.ObjectView {
 			object.DefaultDatabase = statement.Database
 		} else if len(classification.References) > 0 {
@@ -102,7 +103,7 @@ func (r *resolver) recordKeyCheckPrograms(ctx context.Context, isStart bool) err
 	var hashes []string
 	for _, object := range objects {
 		if programUsesKeyChecks(object) {
-			hashes = append(hashes, fmt.Sprintf("%016x", xxhash.Sum64String(getProgramText(object).sql)))
+			hashes = append(hashes, fmt.Sprintf("%016x", xxhash.Sum64String(statement.GetProgramText(object).Sql)))
 		}
 	}
 	slices.Sort(hashes)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
@@ -47,7 +48,7 @@ func ListPreparedXIDs(state *statemachine.State) (xids []string) {
 func (r *resolver) selectMigratedEvents(events []binlog.RowsEvent) []binlog.RowsEvent {
 	return slices.DeleteFunc(slices.Clone(events), func(event binlog.RowsEvent) bool {
 		name := getEventTableName(&event)
-		return !r.options.IncludesTable(name) && len(listReferences(r.rows.catalog, name)) == 0
+		return !r.options.IncludesTable(name) && len(statement.ListReferences(r.rows.catalog, name)) == 0
 	})
 }
 
@@ -65,7 +66,7 @@ func (r *resolver) resolveXAPrepare(transaction *binlog.Transaction, events []bi
 // needsStatementTables reports whether checkKeyCheckFlag depends on event.StatementTables, which a record does not store.
 func (r *resolver) needsStatementTables(event binlog.RowsEvent) bool {
 	return event.Operation != binlog.OperationInsert && r.options.UnmigratedPrograms.findHiddenTriggerTable(&event) != nil &&
-		len(listReferences(r.rows.catalog, getEventTableName(&event))) > 0
+		len(statement.ListReferences(r.rows.catalog, getEventTableName(&event))) > 0
 }
 
 func (r *resolver) resolveXAEnd(ctx context.Context, transaction *binlog.Transaction) (err error) {
@@ -80,7 +81,7 @@ func (r *resolver) resolveXAEnd(ctx context.Context, transaction *binlog.Transac
 	if transaction.Kind == binlog.KindXACommit {
 		if !found {
 			return fmt.Errorf("XA transaction %s was prepared before the load began, so its rows are in neither the snapshot nor the stream; %s",
-				transaction.XID, restartHint)
+				transaction.XID, statement.RestartHint)
 		}
 		// The prepared transaction held its row and metadata locks, so its images and table maps are still current.
 		if reference, isReference := bytes.CutPrefix(encoded, []byte(referencePrefix)); isReference {

@@ -1,8 +1,6 @@
-package stream
+package statement
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -13,28 +11,6 @@ import (
 )
 
 var errUsesInvalidTable = sqlerror.NewUnsupported("DDL that depends on a table that must be copied again")
-
-// convertRejection returns the Invalidation that replaces statement if cause is the cluster's refusal of it, and otherwise cause with its context.
-func (r *resolver) convertRejection(statement *classifiedStatement, cause error) error {
-	mode := r.getLexerMode(statement.Statement)
-	described := fmt.Errorf("statement %q: %w", lexer.Redact(statement.SQL, mode, maxStatementTextLength), cause)
-	if _, isRejected := sqlerror.As(cause); IsTransient(cause) || (!isRejected && !errors.Is(cause, binlog.ErrUnsupported)) {
-		return described
-	}
-	schema := r.epoch.State().Catalog
-	var invalid *Invalidation
-	if statement.parseError == nil {
-		invalid = findAffectedObjects(statement.classification, schema)
-	} else {
-		invalid = findNamedObjects(statement.Statement, mode, schema)
-	}
-	if invalid == nil {
-		return fmt.Errorf("%w; %s", described, restartHint)
-	}
-	invalid.Cause = described.Error()
-	invalid.Programs = slices.DeleteFunc(invalid.Programs, func(key catalog.ObjectKey) bool { return !r.options.IncludesDatabase(key.Database) })
-	return invalid
-}
 
 // findAffectedObjects returns what a statement changes, or nil if no copy can replace it.
 func findAffectedObjects(classification ddl.Classification, schema *catalog.Catalog) *Invalidation {
@@ -52,7 +28,7 @@ func findAffectedObjects(classification ddl.Classification, schema *catalog.Cata
 		invalid.Tables = append(invalid.Tables, name)
 		// A new name also changes the foreign keys that reference the table.
 		if len(classification.Targets) > 1 || classification.RenamesColumns {
-			for _, reference := range listReferences(schema, name) {
+			for _, reference := range ListReferences(schema, name) {
 				invalid.Tables = append(invalid.Tables, ddl.GetTableName(reference.Child))
 			}
 		}
@@ -68,8 +44,8 @@ func findAffectedObjects(classification ddl.Classification, schema *catalog.Cata
 	return invalid
 }
 
-// findNamedObjects is findAffectedObjects for DDL that does not parse. It returns a superset.
-func findNamedObjects(statement *binlog.Statement, mode lexer.Mode, schema *catalog.Catalog) *Invalidation {
+// FindNamedObjects is findAffectedObjects for DDL that does not parse. It returns a superset.
+func FindNamedObjects(statement *binlog.Statement, mode lexer.Mode, schema *catalog.Catalog) *Invalidation {
 	classification := ddl.Classification{Action: ddl.ActionAlter}
 	for cursor := lexer.NewCursor(statement.SQL, mode); !cursor.IsAtEnd(); {
 		if classification.Object == "" {
@@ -99,13 +75,13 @@ func findNamedObjects(statement *binlog.Statement, mode lexer.Mode, schema *cata
 }
 
 // usesInvalidTable reports whether the result of a statement depends on a definition that may not be the source's.
-func usesInvalidTable(statement *classifiedStatement, mode lexer.Mode, schema *catalog.Catalog) bool {
+func usesInvalidTable(statement *Classified, mode lexer.Mode, schema *catalog.Catalog) bool {
 	var names []ddl.Name
-	switch classification := statement.classification; {
+	switch classification := statement.Classification; {
 	case classification.IsLike:
 		names = classification.References
 	case classification.Object == catalog.ObjectView:
-		names = parseStatementNames(classification.Select, statement.Database, mode, schema.NameCase).all
+		names = ParseNames(classification.Select, statement.Database, mode, schema.NameCase).All
 	case classification.Object == ddl.ObjectIndex || (classification.Object == ddl.ObjectTable && classification.Action == ddl.ActionAlter):
 		names = classification.Targets
 	}

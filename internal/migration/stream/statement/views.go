@@ -1,4 +1,4 @@
-package stream
+package statement
 
 import (
 	"slices"
@@ -12,8 +12,8 @@ import (
 // MySQL resolves the names of a view once, and the cluster at each use. The two agree as long as no table of the view gains a column
 // that the view's text could mean. Before DDL adds one, the view is invalidated, so that its copy has the source's resolved text.
 
-// listUnqualifiedNames returns the identifiers and keywords of sql that are neither part of a qualified name nor follow AS, in lower case.
-func listUnqualifiedNames(sql string, mode lexer.Mode) (names []string) {
+// ListUnqualifiedNames returns the identifiers and keywords of sql that are neither part of a qualified name nor follow AS, in lower case.
+func ListUnqualifiedNames(sql string, mode lexer.Mode) (names []string) {
 	for cursor := lexer.NewCursor(sql, mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
 		if isIdentifier(cursor.Token) && !cursor.Previous.Is(".") && !cursor.Previous.Is("AS") && !cursor.Peek().Is(".") {
 			names = append(names, strings.ToLower(cursor.Token.Unquote(mode)))
@@ -22,7 +22,7 @@ func listUnqualifiedNames(sql string, mode lexer.Mode) (names []string) {
 	return names
 }
 
-func containsAny(names, searched []string) bool {
+func ContainsAny(names, searched []string) bool {
 	return slices.ContainsFunc(searched, func(name string) bool { return slices.Contains(names, name) })
 }
 
@@ -43,8 +43,8 @@ func listColumnNames(table *catalog.Table, view *catalog.Object) (names []string
 	return names
 }
 
-// findReboundViews returns the views of schema in which change may give a name another meaning.
-func findReboundViews(schema *catalog.Catalog, change *catalog.Change) (views []ddl.Name) {
+// FindReboundViews returns the views of schema in which change may give a name another meaning.
+func FindReboundViews(schema *catalog.Catalog, change *catalog.Change) (views []ddl.Name) {
 	addedColumns := map[ddl.Name][]string{}
 	addColumns := func(name ddl.Name, columns []string) {
 		previous := listColumnNames(schema.Table(name.Database, name.Name), schema.Object(catalog.ObjectView, name.Database, name.Name))
@@ -64,7 +64,7 @@ func findReboundViews(schema *catalog.Catalog, change *catalog.Change) (views []
 		return nil
 	}
 	return selectViews(schema, func(view *catalog.Object, used ddl.Name) bool {
-		return addedColumns[used] != nil && containsAny(listUnqualifiedNames(view.Body, lexer.ParseMode(view.SQLMode)), addedColumns[used])
+		return addedColumns[used] != nil && ContainsAny(ListUnqualifiedNames(view.Body, lexer.ParseMode(view.SQLMode)), addedColumns[used])
 	})
 }
 

@@ -1,28 +1,30 @@
-package stream
+package statement
 
 import (
+	"strings"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-// statementNames are supersets of the objects that SQL text names: keywords, columns and aliases are included.
-type statementNames struct {
+// Names are supersets of the objects that SQL text names: keywords, columns and aliases are included.
+type Names struct {
 	// targets may be written, and routines precede a parenthesis or follow CALL.
-	all, targets, routines []ddl.Name
-	// changesExistingRows is false if the text can only insert rows.
-	changesExistingRows bool
-	// usesKeyChecks is false if the text cannot set foreign_key_checks.
-	usesKeyChecks bool
+	All, Targets, Routines []ddl.Name
+	// ChangesExistingRows is false if the text can only insert rows.
+	ChangesExistingRows bool
+	// UsesKeyChecks is false if the text cannot set foreign_key_checks.
+	UsesKeyChecks bool
 }
 
-// parseStatementNames scans a statement, the body of a stored program, or the query of a view.
-func parseStatementNames(sql, defaultDatabase string, mode lexer.Mode, nameCase catalog.NameCase) (names statementNames) {
-	names.usesKeyChecks = usesKeyChecks(sql)
+// ParseNames scans a statement, the body of a stored program, or the query of a view.
+func ParseNames(sql, defaultDatabase string, mode lexer.Mode, nameCase catalog.NameCase) (names Names) {
+	names.UsesKeyChecks = UsesKeyChecks(sql)
 	// verb is that of the write whose targets follow, or empty.
 	verb, depth := "", 0
 	for cursor := lexer.NewCursor(sql, mode); cursor.Token.Kind != lexer.End; {
-		names.changesExistingRows = names.changesExistingRows || cursor.IsAt("UPDATE", "DELETE", "REPLACE")
+		names.ChangesExistingRows = names.ChangesExistingRows || cursor.IsAt("UPDATE", "DELETE", "REPLACE")
 		hasOneTarget := verb == "INSERT" || verb == "REPLACE"
 		switch isCalled := cursor.Previous.Is("CALL"); {
 		case cursor.Accept("("):
@@ -40,11 +42,11 @@ func parseStatementNames(sql, defaultDatabase string, mode lexer.Mode, nameCase 
 				continue
 			}
 			name = name.FoldCase(nameCase)
-			if names.all = append(names.all, name); verb != "" {
-				names.targets = append(names.targets, name)
+			if names.All = append(names.All, name); verb != "" {
+				names.Targets = append(names.Targets, name)
 			}
 			if isCalled || cursor.IsAt("(") {
-				names.routines = append(names.routines, name)
+				names.Routines = append(names.Routines, name)
 			}
 			if hasOneTarget {
 				verb = ""
@@ -75,4 +77,8 @@ func advanceName(cursor *lexer.Cursor, defaultDatabase string, mode lexer.Mode) 
 
 func isIdentifier(token lexer.Token) bool {
 	return token.Kind == lexer.Word || token.Kind == lexer.QuotedIdentifier
+}
+
+func UsesKeyChecks(sql string) bool {
+	return strings.Contains(strings.ToLower(sql), "foreign_key_checks")
 }
