@@ -15,6 +15,7 @@ import (
 type changeStore interface {
 	changeReader
 	setChange(key, value []byte)
+	// swapChange sets a row. The caller then appends its record.
 	swapChange(key, value []byte) (previous []byte, wasChanged bool)
 	removeChange(key []byte)
 	// freeze returns a copy of the map that later changes do not affect.

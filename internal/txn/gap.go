@@ -197,6 +197,11 @@ func (s *lockScope) addIntents(state *tableState, keys []string, primaryKey []by
 
 // removeIntents removes the scope's intents from memory. The caller holds the mutex.
 func (s *lockScope) removeIntents() {
+	if len(s.intents) > releaseBatchSize && s.intents[0].table.intents.Len() == len(s.intents) &&
+		!slices.ContainsFunc(s.intents, func(reference intentReference) bool { return reference.table != s.intents[0].table }) {
+		s.intents[0].table.intents.Clear()
+		s.intents = nil
+	}
 	for i, reference := range s.intents {
 		reference.table.intents.Delete(reference.key)
 		s.table.yieldPeriodically(i)

@@ -149,7 +149,10 @@ func (s *lockScope) storeLocks(held []*lock, modes []modeSet) error {
 			allGaps.addRange(start, end)
 		}
 	}
-	return s.spilled.addLocks(entries, &allGaps)
+	if err := s.spilled.addEntries(entries); err != nil {
+		return err
+	}
+	return s.spilled.addGaps(&allGaps)
 }
 
 // addSpilledHolder restores a spilled lock in memory, so that a request can wait for it. The caller holds the mutex.

@@ -2,28 +2,23 @@ package txn
 
 import (
 	"bytes"
-	"encoding/binary"
+	"cmp"
+	"maps"
+	"path/filepath"
 
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-const (
-	// rowChunkSize is the size at which the rows read from the log are passed on.
-	rowChunkSize = 256 << 10
-	// recordPrefix starts the keys of the log, which sort before every row. A record is its size u64, wasChanged u8,
-	// and its row as the body of a transaction.
-	recordPrefix     = 0x01
-	recordHeaderSize = 9
-)
-
-// spilledChanges is the changeStore of a large transaction: a temporary database. An empty value is a deleted row,
-// because no row or index entry has one.
+// spilledChanges is the changeStore of a large transaction. Its map is a temporary database, in which an empty value is a deleted
+// row, because no row or index entry has one. The map gets its rows from the log, and only when a read needs them, so a statement
+// that changes rows in the order of their keys never writes it.
 type spilledChanges struct {
-	scratch     *storage.Scratch
-	recordCount uint64
-	buffer      []byte
+	scratch *storage.Scratch
+	log     spilledLog
+	// appliedOffset is the end of the records of log whose rows are in scratch.
+	appliedOffset int64
 	// lastKeys has the largest key ever set in each index. It spares ascending changes their lookups.
 	lastKeys map[uint32][]byte
 	// referenceCount includes the frozen copies, whose cursors may outlive the transaction.
@@ -38,13 +33,17 @@ func spillChanges(source *memoryChanges, directory string, memoryBudget int64) (
 	if s.recordError(err) {
 		return nil, s.err
 	}
-	source.tree.Scan(func(item change) bool {
-		s.setChange(item.key, item.value)
-		return s.err == nil
-	})
+	s.log.path = filepath.Join(directory, "changes")
 	for i := range source.log {
 		s.appendRecord(changeRecord{source.log[i], source.undo[i]})
 	}
+	lastRowKeys := maps.Clone(s.lastKeys)
+	source.tree.Scan(func(item change) bool {
+		if indexID, _ := rowcodec.DecodeIndexID(item.key); lastRowKeys[indexID] == nil {
+			s.setChange(item.key, item.value)
+		}
+		return s.err == nil
+	})
 	if s.err != nil {
 		s.close()
 		return nil, s.err
@@ -81,22 +80,40 @@ func (s *spilledChanges) findChange(key []byte) ([]byte, bool) {
 	if indexID, _ := rowcodec.DecodeIndexID(key); bytes.Compare(key, s.lastKeys[indexID]) > 0 {
 		return nil, false
 	}
+	s.applyLog()
 	return s.readChange(s.scratch, key)
 }
 
-func (s *spilledChanges) setChange(key, value []byte) {
+// applyLog brings the rows of the map up to date.
+func (s *spilledChanges) applyLog() {
+	if s.err != nil {
+		return
+	}
+	s.recordError(s.log.visitRows(s.appliedOffset, func(rows []logentry.RowChange) (err error) {
+		for i := 0; i < len(rows) && err == nil; i++ {
+			err = s.scratch.Set(rows[i].Key, rows[i].After)
+		}
+		return err
+	}))
+	s.appliedOffset = s.log.getSize()
+}
+
+func (s *spilledChanges) raiseLastKey(key []byte) {
 	if indexID, _ := rowcodec.DecodeIndexID(key); bytes.Compare(key, s.lastKeys[indexID]) > 0 {
 		s.lastKeys[indexID] = key
 	}
+}
+
+func (s *spilledChanges) setChange(key, value []byte) {
+	s.raiseLastKey(key)
 	if s.err == nil {
 		s.recordError(s.scratch.Set(key, value))
 	}
 }
 
-func (s *spilledChanges) swapChange(key, value []byte) (previous []byte, wasChanged bool) {
-	previous, wasChanged = s.findChange(key)
-	s.setChange(key, value)
-	return previous, wasChanged
+// swapChange leaves the new value to the record that follows.
+func (s *spilledChanges) swapChange(key, _ []byte) (previous []byte, wasChanged bool) {
+	return s.findChange(key)
 }
 
 func (s *spilledChanges) removeChange(key []byte) {
@@ -105,66 +122,33 @@ func (s *spilledChanges) removeChange(key []byte) {
 	}
 }
 
-func getRecordKey(index uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{recordPrefix}, index)
-}
-
 func (s *spilledChanges) appendRecord(record changeRecord) {
-	if s.err != nil {
-		return
+	if s.raiseLastKey(record.Key); s.err == nil {
+		s.recordError(s.log.appendRecord(record))
 	}
-	if s.buffer = append(binary.BigEndian.AppendUint64(s.buffer[:0], uint64(record.size)), 0); record.wasChanged {
-		s.buffer[recordHeaderSize-1] = 1
-	}
-	s.buffer = logentry.AppendBody(s.buffer, []logentry.RowChange{record.RowChange}, nil)
-	s.recordError(s.scratch.Set(getRecordKey(s.recordCount), s.buffer))
-	s.recordCount++
 }
 
-// decodeRecord returns a record that aliases encoded.
-func (s *spilledChanges) decodeRecord(encoded []byte) changeRecord {
-	rows, err := logentry.DecodeRows(encoded[min(recordHeaderSize, len(encoded)):])
-	if s.recordError(err) {
-		return changeRecord{}
-	}
-	return changeRecord{rows[0], undoRecord{wasChanged: encoded[recordHeaderSize-1] != 0, size: int(binary.BigEndian.Uint64(encoded))}}
-}
-
-// removeLastRecord leaves the stored record for the next one to overwrite.
 func (s *spilledChanges) removeLastRecord() changeRecord {
-	s.recordCount--
-	encoded, _ := s.readChange(s.scratch, getRecordKey(s.recordCount))
-	return s.decodeRecord(encoded)
+	record, err := s.log.removeLastRecord()
+	s.recordError(err)
+	s.appliedOffset = min(s.appliedOffset, s.log.getSize())
+	return record
 }
 
 // visitRows is the logentry.RowSource of the log. The keys and images of its rows stay valid.
-func (s *spilledChanges) visitRows(visit func([]logentry.RowChange) error) error {
-	iterator, err := s.scratch.NewIterator(getRecordKey(0), getRecordKey(s.recordCount))
-	if s.recordError(err) {
+func (s *spilledChanges) visitRows(visit func([]logentry.RowChange) error) (visitErr error) {
+	if s.err != nil {
 		return s.err
 	}
-	defer iterator.Close()
-	var rows []logentry.RowChange
-	for size := 0; iterator.Next(); {
-		record := s.decodeRecord(bytes.Clone(iterator.Value()))
-		if s.err != nil {
-			return s.err
-		}
-		rows = append(rows, record.RowChange)
-		if size += record.size; size >= rowChunkSize && !record.KeyChanged {
-			if err := visit(rows); err != nil {
-				return err
-			}
-			rows, size = rows[:0], 0
-		}
-	}
-	if s.recordError(iterator.Err()) || len(rows) == 0 {
-		return s.err
-	}
-	return visit(rows)
+	err := s.log.visitRows(0, func(rows []logentry.RowChange) error {
+		visitErr = visit(rows)
+		return visitErr
+	})
+	return cmp.Or(visitErr, wrapSpillError(err))
 }
 
 func (s *spilledChanges) freeze() frozenChanges {
+	s.applyLog()
 	s.referenceCount++
 	return &spilledSnapshot{store: s, snapshot: s.scratch.NewSnapshot()}
 }

@@ -1,8 +1,10 @@
 package txn
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -64,8 +66,40 @@ func (s *spilledLocks) extendBounds(first, last string) {
 	s.bounds[prefix] = keyBounds{first, last}
 }
 
-// addLocks stores entries and gaps atomically. It modifies gaps.
-func (s *spilledLocks) addLocks(entries []spilledEntry, gaps *gapSet) error {
+// addEntries stores row locks and intents, whose keys are distinct. It sorts entries.
+func (s *spilledLocks) addEntries(entries []spilledEntry) (err error) {
+	// A file for each kind and index overlaps no earlier one if the keys ascend, and then needs no compaction.
+	const minFileEntryCount = 1000
+	slices.SortFunc(entries, func(a, b spilledEntry) int { return strings.Compare(a.key, b.key) })
+	for len(entries) > 0 && err == nil {
+		count, size, prefix := 0, 0, getBoundsPrefix(entries[0].key)
+		for ; count < len(entries) && getBoundsPrefix(entries[count].key) == prefix; count++ {
+			size += len(entries[count].key) + len(entries[count].value) + changeOverhead
+		}
+		s.mutex.Lock()
+		s.extendBounds(entries[0].key, entries[count-1].key)
+		s.mutex.Unlock()
+		if count >= minFileEntryCount {
+			err = s.scratch.WriteAscending(func(output storage.Writer) error { return writeEntries(output, entries[:count]) })
+		} else {
+			err = s.scratch.WriteBatch(size, func(batch storage.Batch) error { return writeEntries(batch, entries[:count]) })
+		}
+		entries = entries[count:]
+	}
+	return err
+}
+
+func writeEntries(output storage.Writer, entries []spilledEntry) (err error) {
+	var buffer []byte
+	for _, entry := range entries {
+		buffer = append(append(buffer[:0], entry.key...), entry.value...)
+		err = cmp.Or(err, output.Set(buffer[:len(entry.key)], buffer[len(entry.key):]))
+	}
+	return err
+}
+
+// addGaps stores gaps atomically, and modifies them.
+func (s *spilledLocks) addGaps(gaps *gapSet) error {
 	replaced, err := s.listAdjacentGaps(gaps)
 	if err != nil {
 		return err
@@ -73,10 +107,8 @@ func (s *spilledLocks) addLocks(entries []spilledEntry, gaps *gapSet) error {
 	for _, gap := range replaced {
 		gaps.addRange(gap.value, gap.key[len(gapKind):])
 	}
+	var entries []spilledEntry
 	s.mutex.Lock()
-	for _, entry := range entries {
-		s.extendBounds(entry.key, entry.key)
-	}
 	for start, end := range gaps.ends.Scan {
 		s.extendBounds(gapKind+start, gapKind+end)
 		entries = append(entries, spilledEntry{gapKind + end, start})
@@ -90,10 +122,7 @@ func (s *spilledLocks) addLocks(entries []spilledEntry, gaps *gapSet) error {
 		for _, gap := range replaced {
 			err = errors.Join(err, batch.Delete([]byte(gap.key)))
 		}
-		for _, entry := range entries {
-			err = errors.Join(err, batch.Set([]byte(entry.key), []byte(entry.value)))
-		}
-		return err
+		return errors.Join(err, writeEntries(batch, entries))
 	})
 }
 

@@ -52,6 +52,14 @@ func (t *Transaction) InsertAndCheck(ctx context.Context, table *catalog.Table, 
 	return write.newKey, t.handleError(write.advanceAutoIncrement())
 }
 
+// RestoreLastRead spares the next Update or Delete of primaryKey its lock request and read. encoded is what a read of the running
+// statement with LockExclusive has returned for that key. The transaction retains it.
+func (t *Transaction) RestoreLastRead(table *catalog.Table, primaryKey, encoded []byte) {
+	if t.dryRun == nil && !table.IsTemporary() && !bytes.Equal(primaryKey, t.lastRead.key) {
+		t.lastRead.key, t.lastRead.row = bytes.Clone(primaryKey), encoded
+	}
+}
+
 // Update replaces the row at primaryKey with after, whose key may differ, or returns a
 // *DuplicateKeyError. The caller has read the row with LockExclusive. If no byte differs, it
 // changes nothing.

@@ -129,6 +129,9 @@ func (r *changeRun) changeRow(ctx *expression.Context, index int, earlier target
 		r.vanishedCount++
 		return false, err
 	}
+	if row.Encoded != nil && r.rowKey == nil {
+		w.Transaction.RestoreLastRead(row.Table, row.PrimaryKey, row.Encoded)
+	}
 	if current.assignments == nil {
 		return true, w.deleteRowWithTriggers(ctx, row.Table, row.PrimaryKey, before)
 	}

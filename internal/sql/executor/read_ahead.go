@@ -205,7 +205,7 @@ func (s *scanRun) emitBatches(ctx *expression.Context, r *readAhead) (isExhauste
 		if _, isMatch, err := s.readEntry(ctx, rows, key, value); !isMatch || err != nil {
 			return err
 		}
-		return s.emitRow(ctx, nil)
+		return s.emitRow(ctx, nil, nil)
 	}
 	var withheld []*batch
 	for {
@@ -239,7 +239,7 @@ func (s *scanRun) emitMatches(ctx *expression.Context, b *batch) (err error) {
 			err, start = s.decodeCells(b.encodedRows[start:b.rowEnds[i]]), b.rowEnds[i]
 		}
 		if err == nil {
-			err = s.emitRow(ctx, nil)
+			err = s.emitRow(ctx, nil, nil)
 		}
 	}
 	return err

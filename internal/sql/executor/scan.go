@@ -304,14 +304,17 @@ func (s *scanRun) visitRow(ctx *expression.Context, primaryKey, encoded []byte) 
 		err = s.decodeRemainingColumns(ctx)
 	}
 	if err == nil {
-		err = s.emitRow(ctx, primaryKey)
+		err = s.emitRow(ctx, primaryKey, encoded)
 	}
 	return true, err
 }
 
-func (s *scanRun) emitRow(ctx *expression.Context, primaryKey []byte) error {
+func (s *scanRun) emitRow(ctx *expression.Context, primaryKey, encoded []byte) error {
 	if column := s.Source.StoredRow; column != nil {
-		ctx.Registers[column.ID] = &StoredRow{Table: s.Source.Table, PrimaryKey: primaryKey, Cells: slices.Clone(s.getVisibleCells())}
+		if s.Computed != nil || s.options.Lock != txn.LockExclusive {
+			encoded = nil
+		}
+		ctx.Registers[column.ID] = &StoredRow{Table: s.Source.Table, PrimaryKey: primaryKey, Cells: slices.Clone(s.getVisibleCells()), Encoded: encoded}
 	} else if s.IsDirect {
 		s.state.DirectRow = s.cells
 	}
