@@ -50,6 +50,7 @@ type Cursor struct {
 	primaryKey, row      []byte
 	keyBuffer, rowBuffer []byte
 	stepCount            int
+	lookupCount          int
 	isDone               bool
 	err                  error
 }
@@ -204,6 +205,7 @@ func (c *Cursor) readRow() (row []byte, err error) {
 	if row, isChanged := findChange(c.changes, c.primaryKey); isChanged || c.transaction.changes.getError() != nil {
 		return row, c.transaction.changes.getError()
 	}
+	c.prefetchRows()
 	var found bool
 	if c.rowBuffer, found, err = c.reader.Get(c.rowBuffer[:0], c.primaryKey); err != nil {
 		return nil, err

@@ -159,11 +159,14 @@ func (s *scanRun) readFirstRow(ctx *expression.Context, lower []byte) (_ rowcode
 // readSpans requires spans in the order of the scan, and may modify them.
 func (s *scanRun) readSpans(ctx *expression.Context, spans []keyrange.Span) (err error) {
 	table := s.Source.Table
-	for len(spans) > 0 && err == nil {
+	for prefetchedCount := 0; len(spans) > 0 && err == nil; prefetchedCount-- {
+		if prefetchedCount <= 0 {
+			prefetchedCount = s.prefetchSpans(spans[1:])
+		}
 		hasSampled := false
 		switch err = cmp.Or(ctx.CheckProgress(), s.state.charge(LookupCost)); {
 		case err != nil:
-		case s.pass.Index == table.Primary && len(spans[0].Values) == len(table.Primary.Parts) && !table.HasRowID():
+		case s.isPrimaryKey(&spans[0]):
 			err = s.readByPrimaryKey(ctx, spans[0].Lower)
 		case s.Source.StoredRow != nil && !s.Source.Options.IsUpdated && isNulledByOwnTable(table, s.pass.Index):
 			err = s.readChangingSpan(ctx, spans[0])

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/storage"
@@ -72,6 +73,7 @@ type Machine struct {
 	current       atomic.Pointer[version]
 	rejectedCount atomic.Uint64
 	hashes        hashResults
+	prefetches    *semaphore.Weighted
 
 	// writeMutex serializes Apply, Install and Close, and protects the fields below.
 	writeMutex sync.Mutex
@@ -100,7 +102,7 @@ func Open(directory string, options Options) (*Machine, error) {
 			os.Exit(1)
 		}
 	}
-	m := &Machine{directory: directory, options: options}
+	m := &Machine{directory: directory, options: options, prefetches: semaphore.NewWeighted(maxPrefetchCount)}
 	m.lifetime, m.stop = context.WithCancelCause(context.Background())
 	m.applier = applier{machine: m, metadata: metadataChanges{}}
 	if err := m.recoverDirectory(); err != nil {
@@ -125,6 +127,7 @@ func (m *Machine) Close() error {
 	}
 	m.stop(ErrClosed)
 	m.hashes.workers.Wait()
+	err = errors.Join(err, m.prefetches.Acquire(context.Background(), maxPrefetchCount))
 	m.current.Load().release()
 	m.generation.release()
 	m.generation = nil

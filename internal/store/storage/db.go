@@ -235,5 +235,8 @@ func (s Snapshot) Get(dst, key []byte) ([]byte, bool, error) {
 	return s.rows.Load().readKey(s.pebbleReader, s.pebbleReader.Get, dst, key)
 }
 
+// IsCached reports whether the row cache has a version of key. It may be called after Close.
+func (s Snapshot) IsCached(key []byte) bool { return s.rows.Load().containsKey(key) }
+
 // Close releases the snapshot.
 func (s Snapshot) Close() error { return s.reader.Close() }

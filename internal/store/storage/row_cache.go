@@ -95,6 +95,11 @@ func (c *rowCache) readKey(snapshot pebbleReader, search searchFunction, dst, ke
 	return value, found, err
 }
 
+// containsKey also accepts a nil c.
+func (c *rowCache) containsKey(key []byte) bool {
+	return c != nil && c.rows.PeekFn(key, func([]byte) error { return nil }) == nil
+}
+
 // storeRow requires the lock of stripe.
 func (c *rowCache) storeRow(stripe *rowCacheStripe, key, value []byte, version uint64) {
 	stripe.buffer = append(binary.LittleEndian.AppendUint64(stripe.buffer[:0], version), value...)
@@ -125,7 +130,7 @@ func (c *rowCache) recordBatch(batch *pebble.Batch, version uint64) error {
 		stripe.Lock()
 		if kind != pebble.InternalKeyKindSet || len(value) > maxCachedValueSize {
 			c.rows.Del(key)
-		} else if c.rows.PeekFn(key, func([]byte) error { return nil }) == nil {
+		} else if c.containsKey(key) {
 			c.storeRow(stripe, key, value, version)
 		}
 		stripe.Unlock()

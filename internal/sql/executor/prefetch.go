@@ -1,0 +1,28 @@
+package executor
+
+import (
+	"github.com/transload/transload/internal/sql/executor/keyrange"
+	"github.com/transload/transload/internal/store/storage"
+	"github.com/transload/transload/internal/txn"
+)
+
+// prefetchSpans starts to read the first of spans while reads miss the page cache, and returns their number.
+func (s *scanRun) prefetchSpans(spans []keyrange.Span) int {
+	if len(spans) == 0 || !storage.IsDiskActive() {
+		return 0
+	}
+	spans = spans[:min(len(spans), txn.PrefetchWindow)]
+	for _, span := range spans {
+		if s.isPrimaryKey(&span) {
+			span.Upper = nil
+		}
+		s.state.Transaction.Prefetch(s.Source.Table, span.Lower, span.Upper)
+	}
+	return len(spans)
+}
+
+// isPrimaryKey reports whether span.Lower is the key of its only row.
+func (s *scanRun) isPrimaryKey(span *keyrange.Span) bool {
+	table := s.Source.Table
+	return s.pass.Index == table.Primary && len(span.Values) == len(table.Primary.Parts) && !table.HasRowID()
+}
