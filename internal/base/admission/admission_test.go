@@ -75,3 +75,23 @@ func TestBlockedAndCancelledStatementsHoldNoSlot(t *testing.T) {
 		require.Zero(t, scheduler.GetWaiterCount())
 	})
 }
+
+func TestStatementsWaitForTheDiskConcurrently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const statementCount, readCount, readWait, readWork = 20, 200, time.Millisecond, 20 * time.Microsecond
+		scheduler, start := NewScheduler(2), time.Now()
+		var group sync.WaitGroup
+		for range statementCount {
+			group.Go(func() {
+				ctx := scheduler.WithTask(t.Context())
+				defer EndStatement(ctx)
+				for i := 0; i < readCount && Yield(ctx) == nil; i++ {
+					time.Sleep(readWait + readWork)
+					ExcludeWait(ctx, readWait)
+				}
+			})
+		}
+		group.Wait()
+		require.Less(t, time.Since(start), 2*readCount*readWait)
+	})
+}

@@ -63,12 +63,15 @@ func TestCachedLookupsEqualUncachedOnesInEverySnapshot(t *testing.T) {
 		snapshot := db.NewSnapshot()
 		slots <- struct{}{}
 		readers.Go(func() {
+			pool := NewIteratorPool(&snapshot)
+			reader := []Reader{snapshot, pool}[step%2]
 			for i := 0; i < 60 && !t.Failed(); i++ {
 				key := encodeNumberedKey(step/4 + 4 - i%20)
 				expected, isExpected, expectedError := snapshot.pebbleReader.Get([]byte("prefix"), key)
-				actual, found, err := snapshot.Get([]byte("prefix"), key)
+				actual, found, err := reader.Get([]byte("prefix"), key)
 				assert.Equal(t, []any{expected, isExpected, expectedError}, []any{actual, found, err}, "step %d, key %x", step, key)
 			}
+			assert.NoError(t, pool.Close())
 			assert.NoError(t, snapshot.Close())
 			<-slots
 		})
