@@ -69,8 +69,8 @@ func getMemtableSize(memoryBudget int64) uint64 {
 	return uint64(min(max(memoryBudget/(2*memtableCount), 256<<10), scale.Divide[int64](256<<20)))
 }
 
-// GetFileCacheSize returns the number of files that a database keeps open at most.
-func GetFileCacheSize() int { return min(16384, diskfile.GetOpenFileLimit()/4) }
+// GetFileCacheSize returns the number of files that a database keeps open at most. It covers 4 TB in files of 32 MiB.
+func GetFileCacheSize() int { return min(1<<17, diskfile.GetOpenFileLimit()/4) }
 
 func newPebbleOptions(o Options) *pebble.Options {
 	options := newFormatOptions()
