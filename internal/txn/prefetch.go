@@ -21,7 +21,7 @@ func (t *Transaction) Prefetch(table *catalog.Table, lower, upper []byte) {
 // prefetchRows precedes the lookup of the row of a secondary entry. Once the cursor has looked up PrefetchWindow rows, it prefetches
 // as many, so a statement that stops early wastes at most half of its reads.
 func (c *Cursor) prefetchRows() {
-	if c.lookupCount++; c.lookupCount%PrefetchWindow != 0 || c.locking != nil || !storage.IsDiskActive() {
+	if c.lookupCount++; c.lookupCount%PrefetchWindow != 0 || c.locking != nil || !storage.IsPrefetchUseful() {
 		return
 	}
 	lower, upper := getSuccessorKey(c.iterator.Key()), c.options.Upper

@@ -21,6 +21,8 @@ const (
 	maxRunnableCount               = 1
 	// minProcessorShare of the processors always serves long statements, so that they finish under any load.
 	minProcessorShare = 0.125
+
+	runnableMetric = "/sched/goroutines/runnable:goroutines"
 )
 
 // Scheduler holds the slots of one process. It is safe for concurrent use.
@@ -42,7 +44,7 @@ type waiter struct {
 
 // NewScheduler returns a scheduler for processorCount processors.
 func NewScheduler(processorCount int) *Scheduler {
-	return &Scheduler{processorCount: processorCount, slotLimit: 1, runnableSample: [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}}
+	return &Scheduler{processorCount: processorCount, slotLimit: 1, runnableSample: [1]metrics.Sample{{Name: runnableMetric}}}
 }
 
 // GetWaiterCount returns the number of statements that wait for a slot.
@@ -50,6 +52,13 @@ func (s *Scheduler) GetWaiterCount() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return len(s.waiters)
+}
+
+// HasIdleProcessor reports whether optional work would delay no other goroutine.
+func HasIdleProcessor() bool {
+	samples := []metrics.Sample{{Name: runnableMetric}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() <= maxRunnableCount
 }
 
 // computeSlotLimit leaves one processor without a slot, because only an idle processor polls the network promptly.

@@ -6,10 +6,11 @@ import (
 	"github.com/transload/transload/internal/txn"
 )
 
-// prefetchSpans starts to read the first of spans while reads miss the page cache, and returns their number.
+// prefetchSpans starts to read the first of spans if that is useful, and returns the number of spans until the next call.
 func (s *scanRun) prefetchSpans(spans []keyrange.Span) int {
-	if len(spans) == 0 || !storage.IsDiskActive() {
-		return 0
+	const retryInterval = 2
+	if len(spans) == 0 || !storage.IsPrefetchUseful() {
+		return retryInterval
 	}
 	spans = spans[:min(len(spans), txn.PrefetchWindow)]
 	for _, span := range spans {

@@ -51,8 +51,8 @@ type pendingRead struct {
 	err       error
 }
 
-// IsDiskActive reports whether a lookup or scan has just missed the page cache.
-func IsDiskActive() bool {
+// isDiskActive reports whether a lookup or scan has just missed the page cache.
+func isDiskActive() bool {
 	activityEnd := diskReads.activityEnd.Load()
 	if activityEnd != 0 && time.Since(diskReads.creationTime) > time.Duration(activityEnd) {
 		diskReads.activityEnd.CompareAndSwap(activityEnd, 0) // Later calls need not read the clock.
@@ -61,9 +61,12 @@ func IsDiskActive() bool {
 	return activityEnd != 0
 }
 
+// IsPrefetchUseful reports whether statements wait for the disk rather than for a processor.
+func IsPrefetchUseful() bool { return isDiskActive() && admission.HasIdleProcessor() }
+
 // excludeDiskWait follows a read that took duration. statement may be nil.
 func excludeDiskWait(statement context.Context, duration time.Duration) {
-	if statement != nil && duration > 2*diskReadCost && IsDiskActive() {
+	if statement != nil && duration > 2*diskReadCost && isDiskActive() {
 		admission.ExcludeWait(statement, duration-diskReadCost)
 	}
 }

@@ -89,7 +89,7 @@ func (p *IteratorPool) searchKey(dst, key []byte) ([]byte, bool, error) {
 	if p.searchedPrefixHash = xxhash.Sum64(key[:max(len(key)-1, 0)]); p.searchedPrefixHash == previousHash {
 		return p.seekKey(dst, key)
 	}
-	if IsDiskActive() {
+	if isDiskActive() {
 		defer func(startTime time.Time) { excludeDiskWait(p.Statement, time.Since(startTime)) }(time.Now())
 	}
 	return p.snapshot.pebbleReader.Get(dst, key)
@@ -104,7 +104,7 @@ func (p *IteratorPool) seekKey(dst, key []byte) (_ []byte, found bool, err error
 	if found = i.checkMove(i.iterator.SeekPrefixGE(key)); found {
 		dst = append(dst, i.Value()...)
 	}
-	if IsDiskActive() {
+	if isDiskActive() {
 		i.updateStatistics()
 	}
 	err = i.Close()

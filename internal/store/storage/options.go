@@ -76,6 +76,8 @@ func newPebbleOptions(o Options) *pebble.Options {
 	options := newFormatOptions()
 	options.FS = &orderingFS{FS: o.FS, beforeFlush: o.BeforeFlush, hasCompactionSpace: o.HasCompactionSpace, onFailure: o.OnFailure}
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
+	// A lookup reads, allocates and decompresses a whole block. Ingested files keep larger ones, which compress better.
+	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 4<<10, 32<<10
 	options.Logger = pebbleLogger{logger: o.Logger, onFailure: o.OnFailure}
 	options.ErrorIfNotExists, options.ReadOnly = o.MustExist, o.readOnly
 	options.DisableAutomaticCompactions, options.DisableTableStats = o.disableBackgroundWork, o.disableBackgroundWork
