@@ -11,7 +11,7 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 )
 
-// addEventHint adds to cause the statements of finishRollback that make the source's events run again. It only reads from the source.
+// addEventHint adds to cause the statements of a rollback that make the source's events run again. It only reads from the source.
 func (c *leaderController) addEventHint(ctx context.Context, current state.Record, cause error) error {
 	var restorations [][]string
 	conn, err := source.Connect(ctx, current.Source)

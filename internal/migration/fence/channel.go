@@ -19,6 +19,7 @@ type Channel struct {
 	Name string
 }
 
+// Execute runs statement, which is in the syntax of MySQL 8, for this channel.
 func (c Channel) Execute(ctx context.Context, statement string) error {
 	return c.Conn.Execute(ctx, c.Conn.Dialect().Translate(statement)+" FOR CHANNEL "+catalog.QuoteString(c.Name))
 }
@@ -31,6 +32,7 @@ func (c Channel) Remove(ctx context.Context) error {
 	return IgnoreMissingChannel(c.Execute(ctx, "RESET REPLICA ALL"))
 }
 
+// IgnoreMissingChannel returns nil if err says that a channel does not exist.
 func IgnoreMissingChannel(err error) error {
 	if source.GetErrorNumber(err) == sqlerror.ReplicaChannelDoesNotExist {
 		return nil
@@ -97,6 +99,7 @@ type ChannelState struct {
 // applierErrorExpression allows for a server without its message files, which reports only the number.
 const applierErrorExpression = "MAX(IF(LAST_ERROR_MESSAGE = '' AND LAST_ERROR_NUMBER <> 0, CONCAT('error ', LAST_ERROR_NUMBER), LAST_ERROR_MESSAGE))"
 
+// ReadState succeeds for a channel that does not exist.
 func (c Channel) ReadState(ctx context.Context) (ChannelState, error) {
 	rows, err := c.Conn.Query(ctx, "SELECT r.SERVICE_STATE, r.LAST_ERROR_NUMBER, r.LAST_ERROR_MESSAGE, a.SERVICE_STATE, "+
 		"(SELECT "+applierErrorExpression+" FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+
@@ -187,6 +190,7 @@ func (s Session) stopForeignChannels(ctx context.Context) error {
 	return err
 }
 
+// ReadChannelState reads the state of ReverseChannel on a new connection.
 func ReadChannelState(ctx context.Context, config source.Config) (ChannelState, error) {
 	conn, err := source.Connect(ctx, config)
 	if err != nil {

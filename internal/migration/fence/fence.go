@@ -16,6 +16,7 @@ import (
 // TransactionCacheIdleTime separates reads of INNODB_TRX, a cache that is refreshed only after 100 ms without a reader.
 const TransactionCacheIdleTime = 120 * time.Millisecond
 
+// Read returns the source's present read_only and super_read_only.
 func Read(ctx context.Context, conn *source.Conn) (state.Fence, error) {
 	row, err := conn.QueryRow(ctx, "SELECT @@global.read_only, @@global.super_read_only", 2)
 	if err != nil {
@@ -179,6 +180,7 @@ func (s Session) Restore(ctx context.Context, current state.Record) error {
 	return nil
 }
 
+// IsSourceFenced reports whether the source responds and has super_read_only.
 func IsSourceFenced(ctx context.Context, config source.Config) bool {
 	conn, err := source.Connect(ctx, config)
 	if err != nil {

@@ -24,7 +24,7 @@ import (
 // it, the last such time therefore becomes a one-time event with the same body, which drops itself. Each step can be repeated:
 //
 //  1. The leader creates those events disabled, under names that depend only on the attempt, the event and the time.
-//  2. It commits record.LastLateRunTime, after which none of them is created again.
+//  2. It commits state.LateRunsCreated, after which none of them is created again.
 //  3. It enables those that have not run.
 
 const lateRunPrefix = "transload_late_"

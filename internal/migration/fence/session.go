@@ -88,6 +88,7 @@ func rejectOwnCluster(ctx context.Context, store *recordstore.Store, conn *sourc
 	return err
 }
 
+// KillSession succeeds if session id has already ended.
 func KillSession(ctx context.Context, conn *source.Conn, id uint64) error {
 	if err := conn.Execute(ctx, fmt.Sprintf("KILL %d", id)); source.GetErrorNumber(err) != sqlerror.NoSuchThread {
 		return err

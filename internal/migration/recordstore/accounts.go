@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
+// FormatDropUser returns a statement that also succeeds if user does not exist.
 func FormatDropUser(user string) string { return "DROP USER IF EXISTS " + catalog.QuoteString(user) }
 
 // ChangeAccounts adds the effect of statements to transaction. They do not reach the binlog.
@@ -28,6 +29,7 @@ func ChangeAccounts(transaction *logentry.Transaction, applied *statemachine.Sta
 	return set.AddToTransaction(transaction, previous)
 }
 
+// CommitAccountChange commits ChangeAccounts by itself, and retries after transient errors.
 func (s *Store) CommitAccountChange(statements ...string) error {
 	return poll.Retry(s.ctx, stream.IsTransient, func(ctx context.Context) error {
 		var transaction logentry.Transaction

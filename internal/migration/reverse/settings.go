@@ -18,6 +18,7 @@ import (
 
 // The binlog carries no SET GLOBAL. A cutover copies the source's settings, and a rollback copies back those that have changed since.
 
+// EventSchedulerVariable is the one setting that CopyChangedSettings omits.
 const EventSchedulerVariable = "event_scheduler"
 
 // ListChangedSettings returns, by name, the cluster's global values that differ from those at the cutover.

@@ -59,6 +59,7 @@ type commitThrottle struct {
 	Stop func()
 }
 
+// StartCommitThrottle limits the clients' commits whenever the source could not otherwise catch up within timeout.
 func (s *Stream) StartCommitThrottle(ctx context.Context, config source.Config, timeout time.Duration) *commitThrottle {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup

@@ -110,6 +110,7 @@ func ComputeAccountsDigest(applied *statemachine.State, writes ...logentry.Recor
 	return digest.Sum64()
 }
 
+// FormatSetGlobal returns one statement that assigns all values.
 func FormatSetGlobal(values map[string]string) string {
 	var assignments []string
 	for _, name := range slices.Sorted(maps.Keys(values)) {

@@ -23,6 +23,7 @@ import (
 // untilCondition is the keyword of START REPLICA, and the value of Until_Condition in SHOW REPLICA STATUS.
 const untilCondition = "SQL_BEFORE_GTIDS"
 
+// ErrApplierFailed means that the old source's applier has stopped with an error.
 var ErrApplierFailed = errors.New("the reverse stream is not running")
 
 // OpenViewAt is verify.Options.ViewAt while the source follows the cluster.
@@ -67,7 +68,7 @@ func (s *Stream) waitForReverseBacklog(ctx context.Context) {
 	}
 }
 
-// runOnReverseSession lends the session of runCompletedPhase to run, whose error ends that session. It fails only if run did not start.
+// runOnReverseSession lends the session of ServeRequest to run, whose error ends that session. It fails only if run did not start.
 func (s *Stream) runOnReverseSession(ctx context.Context, run func(context.Context, fence.Session) error) error {
 	done := make(chan struct{})
 	request := func(sessionContext context.Context, session fence.Session) error {

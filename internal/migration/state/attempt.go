@@ -44,6 +44,7 @@ func (r *Record) hasAbortedAttempt(number uint64) bool {
 // hasLaterAttempt reports whether an attempt has begun after the one with number. Number 0 names none.
 func (r *Record) hasLaterAttempt(number uint64) bool { return number != 0 && number < r.AttemptNumber }
 
+// GetStartTime is by the clock of the leader that began the attempt.
 func (a *Attempt) GetStartTime() time.Time { return a.Deadline.Add(-a.Timeout) }
 
 func (t *transition) beginAttempt(phase Phase, startTime time.Time, timeout time.Duration) {

@@ -25,6 +25,7 @@ func (r *Record) NeedsCutoverAttempt(attemptNumber uint64) (bool, error) {
 	return err == nil, err
 }
 
+// CheckStreamIsRunning returns an error for operation unless current follows the source, and is neither paused nor stopped.
 func CheckStreamIsRunning(operation string, current *Record) error {
 	switch {
 	case current.Failure != "":

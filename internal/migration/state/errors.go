@@ -24,6 +24,7 @@ func NewPhaseError(operation string, phase Phase) error {
 	return fmt.Errorf("cannot %s: the migration is in phase %s", operation, phase)
 }
 
+// DescribeLostSourceHint names the commands that end an attempt in phase without the source.
 func DescribeLostSourceHint(phase Phase) string {
 	const hint = "if the source is lost, `transload migrate promote` enables writes on the cluster"
 	if phase == PhaseRestoringSource {

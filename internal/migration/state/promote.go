@@ -32,6 +32,7 @@ const (
 	FencedContinuously
 )
 
+// GetFenceGuarantee returns what r proves without a connection to the source.
 func (r *Record) GetFenceGuarantee() FenceGuarantee {
 	switch {
 	case r.Phase == PhaseRollingBack:

@@ -56,7 +56,7 @@ type Record struct {
 	ReverseAuthorityPath string `json:"reverse_authority_path,omitempty"`
 	// SourceIsMySQL57 describes the source at the last cutover.
 	SourceIsMySQL57 bool `json:"source_is_mysql57,omitempty"`
-	// SourceOnlyGTIDSet is Status.SourceOnlyGTIDSet.
+	// SourceOnlyGTIDSet has the transactions that the old source committed after the cutover. The cluster lacks them.
 	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
 	// ImplicitTruncations are the old source's own transactions that a refill has undone; see memoryResync.
 	ImplicitTruncations gtid.Set `json:"implicit_truncations,omitzero"`
@@ -128,7 +128,7 @@ type CutoverResult struct {
 type SourceCleanup struct {
 	// OriginalValues are those of ReverseTuning.
 	OriginalValues map[string]string `json:"original_values,omitempty"`
-	// IsDue is set by Finish. The record keeps the source's password until runCleanup has ended.
+	// IsDue is set by Finish. The record keeps the source's password until CleanupEnded.
 	IsDue bool `json:"is_due,omitempty"`
 	// SetsOfflineMode asks for takeSourceOffline. HasNoChannel means that this is the only work.
 	SetsOfflineMode bool `json:"sets_offline_mode,omitempty"`
@@ -140,10 +140,12 @@ func (r *Record) HasSecondCopy() bool {
 	return r.IsFollowing() || r.IsCuttingOver() || (r.Reverse != nil && (r.Phase == PhaseCompleted || r.Phase == PhaseRollingBack))
 }
 
+// HasRollbackFence reports whether a rollback keeps the cluster read-only.
 func (r *Record) HasRollbackFence() bool {
 	return r.Phase == PhaseRollingBack || r.Phase == PhaseRestoringSource || r.Phase == PhaseRolledBack
 }
 
+// IsCleanupDue is true from Finished until CleanupEnded.
 func (r *Record) IsCleanupDue() bool { return r.Cleanup != nil && r.Cleanup.IsDue }
 
 // IsMigrating reports whether the source still has the authoritative data and the migration is not aborted.
@@ -156,6 +158,7 @@ func (r *Record) IsFollowing() bool {
 	return r.Phase == PhaseFollowing || (r.Phase == PhaseRolledBack && r.FollowsAfterRollback)
 }
 
+// IsCuttingOver reports whether a cutover has begun, and has neither completed nor been reverted.
 func (r *Record) IsCuttingOver() bool {
 	return r.Phase == PhaseCuttingOver || r.Phase == PhaseUnfencing
 }
@@ -165,6 +168,7 @@ func (r *Record) IsUnfencingSource() bool {
 	return r.Attempt != nil && (r.Phase == PhaseUnfencing || r.Phase == PhaseRestoringSource || r.Phase == PhaseRolledBack)
 }
 
+// CanResume reports whether the phase permits `transload migrate resume`.
 func (r *Record) CanResume() bool {
 	return r.Phase == PhaseLoading || r.Phase == PhaseFollowing || (r.Phase == PhaseRolledBack && r.Attempt == nil)
 }

@@ -10,6 +10,7 @@ func (r *Record) IsFromBackup(serverUUID [16]byte) bool {
 	return r.Phase != PhaseNone && r.ServerUUID != gtid.FormatUUID(serverUUID)
 }
 
+// SuspendProxy disables the proxy of a restored cluster, and sets IsProxySuspended if clients may expect it.
 func (r *Record) SuspendProxy() {
 	r.IsProxySuspended, r.Proxy = r.IsProxySuspended || r.Proxy != nil && r.Phase != PhaseCompleted, nil
 }

@@ -71,10 +71,12 @@ const (
 // WorkerCountVariable is the number of applier workers of MySQL 5.7.
 const WorkerCountVariable = "slave_parallel_workers"
 
+// CanRelaxSource reports whether the leader may change the old source's settings to reduce its lag.
 func (r *Record) CanRelaxSource() bool {
 	return r.Reverse != nil && r.Reverse.Tuning != nil && !r.Fence.IsExternal
 }
 
+// GetOriginalValues returns ReverseTuning.OriginalValues, or nil.
 func (r *Record) GetOriginalValues() map[string]string {
 	if r.Reverse == nil || r.Reverse.Tuning == nil {
 		return nil
@@ -82,11 +84,13 @@ func (r *Record) GetOriginalValues() map[string]string {
 	return r.Reverse.Tuning.OriginalValues
 }
 
+// IsSourceRelaxed reports whether the old source may have the leader's settings instead of its own.
 func (r *Record) IsSourceRelaxed() bool { return r.GetOriginalValues() != nil }
 
 // HasAddedWorkers reports whether the leader has made the source apply in parallel.
 func (r *Record) HasAddedWorkers() bool { return r.GetOriginalValues()[WorkerCountVariable] == "0" }
 
+// NeedsResync is ReverseStream.NeedsResync, or false without a reverse stream.
 func (r *Record) NeedsResync() bool { return r.Reverse != nil && r.Reverse.NeedsResync }
 
 func (r *ReverseStream) addCrashedTables(ids []uint32) {

@@ -14,6 +14,7 @@ import (
 var errUnfinishedRollback = errors.New("this cluster was restored or recovered during a rollback, so the source may be fenced and lack its writes; " +
 	"keep the cluster with `transload migrate promote`, or run `transload migrate resume`, which requires that the source has every transaction")
 
+// ErrLeftoverFence means that UnfencingAbandoned or a restore has ended a rollback.
 var ErrLeftoverFence = errors.New("the source has every write, but the rollback ended before it had removed the fence; " +
 	"run RESET PERSIST IF EXISTS super_read_only and SET GLOBAL read_only = OFF there")
 

@@ -115,6 +115,7 @@ func planPlaceholder(change *catalog.Change, schema *catalog.Catalog, name ddl.N
 	return result.Change.PutTables[0], nil
 }
 
+// IsPlaceholder reports whether table only holds the mark of an Invalidation.
 func IsPlaceholder(table *catalog.Table) bool {
 	return table.IsInvalid() && table.Columns[0].Name == placeholderColumnName
 }

@@ -79,6 +79,7 @@ func isIdentifier(token lexer.Token) bool {
 	return token.Kind == lexer.Word || token.Kind == lexer.QuotedIdentifier
 }
 
+// UsesKeyChecks is false if sql cannot set foreign_key_checks.
 func UsesKeyChecks(sql string) bool {
 	return strings.Contains(strings.ToLower(sql), "foreign_key_checks")
 }

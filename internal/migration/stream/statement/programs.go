@@ -12,6 +12,7 @@ import (
 // ProgramText is the text of a view, trigger or routine. sql is empty if the source hides it.
 type ProgramText struct{ Sql, DefaultDatabase, sqlMode string }
 
+// GetProgramText returns the text of a view or stored program.
 func GetProgramText(object *catalog.Object) ProgramText {
 	return ProgramText{cmp.Or(object.Body, object.SQL), cmp.Or(object.DefaultDatabase, object.Database), object.SQLMode}
 }
@@ -47,6 +48,7 @@ func listRespelledPrograms(classification ddl.Classification, schema *catalog.Ca
 	return keys
 }
 
+// ParseNames is the function ParseNames for t.
 func (t ProgramText) ParseNames(nameCase catalog.NameCase) Names {
 	return ParseNames(t.Sql, t.DefaultDatabase, lexer.ParseMode(t.sqlMode), nameCase)
 }

@@ -22,6 +22,7 @@ func ListUnqualifiedNames(sql string, mode lexer.Mode) (names []string) {
 	return names
 }
 
+// ContainsAny reports whether names and searched share an element.
 func ContainsAny(names, searched []string) bool {
 	return slices.ContainsFunc(searched, func(name string) bool { return slices.Contains(names, name) })
 }
