@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
@@ -149,27 +150,26 @@ func readLatestCheck(applied *statemachine.State, check tableCheck, current *sta
 // compareDefinitions returns differences by table ID. It needs no snapshot: the source has all DDL of the checked
 // revisions before it is read, and any later DDL that it had then has outdated those revisions when the call returns.
 func (c *Comparer) compareDefinitions(ctx context.Context, current state.Record, checks []tableCheck) (map[uint32]verify.DefinitionComparison, error) {
-	conn, err := source.Connect(ctx, current.Source)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
 	if err := reverse.WaitUntilSourceHasState(ctx, current, c.store.Machine.State()); err != nil {
 		return nil, err
 	}
 	failpoint.Trigger("check-before-definitions")
 	differences := map[uint32]verify.DefinitionComparison{}
-	for _, check := range checks {
+	var mutex sync.Mutex
+	err := verify.VisitTables(ctx, current.Source, checks, func(ctx context.Context, conn *source.Conn, check *tableCheck) error {
 		found, err := verify.CompareDefinition(ctx, conn, check.table)
-		if err != nil {
-			return nil, err
-		}
 		if current.Reverse == nil {
 			found.AddUnreadableIndex(conn, check.table)
 		}
+		mutex.Lock()
+		defer mutex.Unlock()
 		if len(found.Differences) > 0 {
 			differences[check.table.ID] = found
 		}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	failpoint.Trigger("check-after-definitions")
 	if len(differences) == 0 {

@@ -86,34 +86,41 @@ func compareTableDefinitions(ctx context.Context, config source.Config, definiti
 			results = append(results, Mismatch{Definition: definition})
 		}
 	}
+	err := VisitTables(ctx, config, results, func(ctx context.Context, conn *source.Conn, result *Mismatch) error {
+		comparison, err := CompareDefinition(ctx, conn, cluster.Table(result.Database, result.Name))
+		result.Descriptions = comparison.Differences
+		for _, name := range comparison.unmarkedColumns {
+			result.Descriptions = append(result.Descriptions,
+				result.Describe()+" was copied by an earlier release, and its column "+catalog.QuoteIdentifier(name)+" lacks the collation of MySQL 5.7")
+		}
+		// Concurrent DDL can cause such an error.
+		if source.GetErrorNumber(err) != 0 && !source.IsTransient(err) {
+			result.Descriptions = []string{result.Describe() + " cannot be read: " + err.Error()}
+		} else if err != nil {
+			return err
+		}
+		return nil
+	})
+	return slices.DeleteFunc(results, func(result Mismatch) bool { return len(result.Descriptions) == 0 }), err
+}
+
+// VisitTables calls visit for each element of tables, concurrently on several connections if there are many.
+func VisitTables[T any](ctx context.Context, config source.Config, tables []T, visit func(context.Context, *source.Conn, *T) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for batch := range slices.Chunk(results, max(minimumTablesPerConnection, len(results)/maximumSchemaConnectionCount+1)) {
+	for batch := range slices.Chunk(tables, max(minimumTablesPerConnection, len(tables)/maximumSchemaConnectionCount+1)) {
 		group.Go(func() error {
 			conn, err := source.Connect(ctx, config)
 			if err != nil {
 				return err
 			}
 			defer conn.Close()
-			for index := range batch {
-				result := &batch[index]
-				comparison, err := CompareDefinition(ctx, conn, cluster.Table(result.Database, result.Name))
-				result.Descriptions = comparison.Differences
-				for _, name := range comparison.unmarkedColumns {
-					result.Descriptions = append(result.Descriptions,
-						result.Describe()+" was copied by an earlier release, and its column "+catalog.QuoteIdentifier(name)+" lacks the collation of MySQL 5.7")
-				}
-				// Concurrent DDL can cause such an error.
-				if source.GetErrorNumber(err) != 0 && !source.IsTransient(err) {
-					result.Descriptions = []string{result.Describe() + " cannot be read: " + err.Error()}
-				} else if err != nil {
-					return err
-				}
+			for index := 0; index < len(batch) && err == nil; index++ {
+				err = visit(ctx, conn, &batch[index])
 			}
-			return nil
+			return err
 		})
 	}
-	err := group.Wait()
-	return slices.DeleteFunc(results, func(result Mismatch) bool { return len(result.Descriptions) == 0 }), err
+	return group.Wait()
 }
 
 // DescribeMismatches joins the descriptions of mismatches.
