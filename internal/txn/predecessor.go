@@ -48,6 +48,15 @@ func (t *Transaction) waitForPredecessor(ctx context.Context) error {
 	if t.scope == nil {
 		return nil
 	}
-	t.dependency = commit.SelectLater(t.dependency, t.scope.predecessor)
+	t.dependOnPredecessor()
 	return t.waitForDependency(ctx)
+}
+
+// dependOnPredecessor makes t.dependency cover the predecessor, and reports whether it is still pending. t.scope may be nil.
+func (t *Transaction) dependOnPredecessor() (isPending bool) {
+	if t.scope == nil {
+		return false
+	}
+	t.dependency = commit.SelectLater(t.dependency, t.scope.predecessor)
+	return !t.dependency.IsCommitted()
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"reflect"
 	"slices"
 
@@ -23,11 +24,11 @@ func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, er
 	if t.err != nil {
 		return nil, t.err
 	}
-	// Waiting first also ensures that a new snapshot has the transactions that the changes derive from.
-	if err := commit.ConvertDependencyError(ctx, t.waitForFuture(ctx, t.deferredDependency)); err != nil {
-		return nil, t.handleError(err)
-	}
-	if t.deferredDependency = nil; t.snapshot != nil {
+	if t.snapshot != nil {
+		if err := commit.ConvertDependencyError(ctx, t.waitForFuture(ctx, t.deferredDependency)); err != nil {
+			return nil, t.handleError(err)
+		}
+		t.deferredDependency = nil
 		return t.snapshot, nil
 	}
 	t.holdsSnapshot.Store(true)
@@ -35,13 +36,10 @@ func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, er
 		t.hasSharedSnapshot = true
 		return t.snapshot, nil
 	}
-	if err := t.waitForPredecessor(ctx); err != nil {
+	if t.snapshot, err = t.openView(ctx); errors.Is(err, commit.ErrNotLeader) {
 		return nil, t.handleError(err)
-	}
-	if t.options.LocalReads {
-		t.snapshot, err = t.manager.pipeline.LocalView(ctx)
-	} else {
-		t.snapshot, err = t.manager.pipeline.ReadView(ctx)
+	} else if err == nil {
+		t.deferredDependency = nil
 	}
 	if t.statement.hasFreshSnapshot = err == nil; t.options.Session.hasLostLocksToMigration() {
 		return nil, t.handleError(ErrSessionLocksLost)

@@ -67,6 +67,7 @@ func (t *Transaction) openScope() (err error) {
 	}
 	if !t.statement.hasCurrentRead {
 		t.statement.hasCurrentRead, t.statement.lastCommitted = true, t.scope.table.epoch.LastCommitted()
+		t.statement.proposalMark = t.scope.table.epoch.GetProposalMark()
 	}
 	return nil
 }

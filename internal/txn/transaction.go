@@ -131,6 +131,8 @@ type statementState struct {
 	hasPassedGlobalLock         bool
 	// lastCommitted covers the commits that were acknowledged before the statement began. They may not be applied yet.
 	lastCommitted *commit.Future
+	// proposalMark was taken after the statement began and before its first current read.
+	proposalMark commit.ProposalMark
 	// lastGrant is the lock of the last Get.
 	lastGrant grant
 	// firstReadKey is the key of the first current read, and hasOtherRead is true after any other.
@@ -227,7 +229,7 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 func (t *Transaction) discardEmptyScope() {
 	if t.options.ReadOnly && t.err == nil && t.scope != nil && len(t.tables) == 0 && !t.HasChanges() && !t.hasUnconfirmedResponse {
 		t.scope.release()
-		t.scope = nil
+		t.scope, t.dependency = nil, nil // The next scope may be of another epoch.
 		t.publishedScope.Store(nil)
 	}
 }
@@ -244,21 +246,6 @@ func (t *Transaction) waitForDependency(ctx context.Context) error {
 	err := commit.ConvertDependencyError(ctx, t.waitForFuture(ctx, t.dependency))
 	if err == nil {
 		t.dependency = nil
-	}
-	return err
-}
-
-// confirmReads returns once the current reads of the statement may reach the client.
-func (t *Transaction) confirmReads(ctx context.Context) error {
-	if !t.statement.hasCurrentRead {
-		return t.waitForDependency(ctx)
-	}
-	if err := t.waitForPredecessor(ctx); err != nil || t.statement.isConfirmed {
-		return err
-	}
-	err := t.scope.table.epoch.ConfirmLeadership(ctx)
-	if err == nil {
-		t.statement.isConfirmed, t.hasUnconfirmedResponse = true, false
 	}
 	return err
 }

@@ -1,0 +1,63 @@
+package txn
+
+import (
+	"context"
+
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+// confirmReads returns once the current reads of the statement may reach the client: their rows and the predecessor are
+// committed, and no other leader had committed anything when the statement began. See journal/hot-rows.md.
+func (t *Transaction) confirmReads(ctx context.Context) error {
+	if !t.statement.hasCurrentRead {
+		return t.waitForDependency(ctx)
+	}
+	if !t.statement.isConfirmed {
+		if err := t.confirmLeadership(ctx, t.statement.proposalMark); err != nil {
+			return err
+		}
+		t.statement.isConfirmed, t.hasUnconfirmedResponse = true, false
+	}
+	return t.waitForPredecessor(ctx)
+}
+
+// confirmLeadership returns nil if no other leader had committed anything at mark. If the transaction must wait for a commit
+// under its locks anyway, then either that commit is the confirmation, or the confirmation overlaps it.
+func (t *Transaction) confirmLeadership(ctx context.Context, mark commit.ProposalMark) error {
+	epoch := t.scope.table.epoch
+	// A commit that is no longer pending may precede a long lock wait, during which the leader was deposed.
+	if !t.dependOnPredecessor() || !t.dependency.IsProposedAfter(mark) {
+		return epoch.ConfirmLeadership(ctx)
+	}
+	if err := t.dependency.WaitForCommit(ctx); err != nil {
+		return commit.ConvertDependencyError(ctx, err)
+	}
+	if epoch.Context().Err() != nil {
+		return commit.ErrNotLeader
+	}
+	return nil
+}
+
+// openView returns a new snapshot, which has the predecessor and the transactions that the changes derive from.
+func (t *Transaction) openView(ctx context.Context) (*statemachine.View, error) {
+	pipeline := t.manager.pipeline
+	t.dependency = commit.SelectLater(t.dependency, t.deferredDependency)
+	if t.dependOnPredecessor() && !t.options.LocalReads {
+		err := t.confirmLeadership(ctx, t.scope.table.epoch.GetProposalMark())
+		if err == nil {
+			err = t.dependency.WaitAsDependency(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return pipeline.Machine().View(), nil
+	}
+	if err := t.waitForPredecessor(ctx); err != nil {
+		return nil, err
+	}
+	if t.options.LocalReads {
+		return pipeline.LocalView(ctx)
+	}
+	return pipeline.ReadView(ctx)
+}
