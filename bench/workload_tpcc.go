@@ -26,6 +26,7 @@ func newTPCCWorkload(b *benchmark, _ target) trafficWorkload {
 var tpccFailurePattern = regexp.MustCompile(`.*(failed, err|panic).*`)
 
 func (w tpccWorkload) executeDriver(ctx context.Context, endpoint sqlclient.Endpoint, threadCount int, arguments ...string) (string, error) {
+	const errorOutputSize = 2000
 	host, port, _ := strings.Cut(endpoint.Address, ":")
 	output, err := exec.CommandContext(ctx, "go-tpc", append([]string{
 		"tpcc", "--host", host, "--port", port, "--user", endpoint.User, "--password", endpoint.Password, "--db", tpccDatabase,
@@ -35,7 +36,7 @@ func (w tpccWorkload) executeDriver(ctx context.Context, endpoint sqlclient.Endp
 		return "", fmt.Errorf("go-tpc %s: %s", arguments[0], failure)
 	}
 	if err != nil {
-		return "", fmt.Errorf("go-tpc %s: %w: %s", arguments[0], err, output)
+		return "", fmt.Errorf("go-tpc %s: %w: %s", arguments[0], err, output[max(0, len(output)-errorOutputSize):])
 	}
 	return string(output), nil
 }
