@@ -1,7 +1,7 @@
 """The stream repeats the ON UPDATE and the hidden default that ALTER TABLE gives a first TIMESTAMP NOT NULL, although the binlog omits their cause.
 
 Trigger: the ALTER TABLE runs with explicit_defaults_for_timestamp=OFF. Control: with ON.
-The script also shows that MySQL's own SHOW CREATE TABLE loses a hidden default, as the load does.
+The load keeps a hidden default too, although SHOW CREATE TABLE omits it.
 """
 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario
@@ -23,12 +23,11 @@ def check_scenario() -> None:
     cluster.follow(source)
     create_and_alter(source, "promoted", IS_CONTROL)
     create_and_alter(source, "unchanged", True)
-    source.query(source.query("SHOW CREATE TABLE d.loaded")[0][1].replace("loaded", "dumped"), database="d")
-    expected = [has_hidden_default(source, table) for table in ("promoted", "unchanged", "dumped")]
+    expected = [has_hidden_default(source, table) for table in ("promoted", "unchanged", "loaded")]
     cutover = cluster.run("migrate", "cutover", check=False)
     expect(cutover.returncode == 0, cutover.stderr)
     actual = [has_hidden_default(cluster.nodes[0], table) for table in ("promoted", "unchanged", "loaded")]
-    expect(actual == expected == [not IS_CONTROL, False, False], f"hidden defaults: expected {expected}, actual {actual}")
+    expect(actual == expected == [not IS_CONTROL, False, True], f"hidden defaults: expected {expected}, actual {actual}")
 
 
 run_scenario(check_scenario)
