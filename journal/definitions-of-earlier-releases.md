@@ -54,3 +54,7 @@ Test: `TestStreamedViewsWithNestedCommaJoinsVerifyAsEqual`.
 **A further sibling.** A view that selects a derived table's expression with a name of over 64 characters was stored without qualifiers, because they change
 that name. It returned other rows after `ADD COLUMN`. Commit e9753373 let the name change. That left 4 of 22 views wrong, which spell the name out or join on it.
 Such an expression and its references now get the name `Name_exp_N` first. `view_names.txt` has the cases.
+
+**Comparisons without a column's collation.** In a generated column of MySQL 5.7, `CONCAT(id, ' ') = '1'` was 1 on the source and 0 on the cluster.
+Marking every plain literal would make common columns such as `status = 'open'` differ in unfinished migrations, and 5.7's own collation there depends on the
+session that opened the table. So the preflight and the cutover bind each expression, and refuse only a comparison whose first operands have the default collation.

@@ -45,6 +45,21 @@ func (c *checker) checkMySQL57(ctx context.Context) error {
 	return c.checkOldTemporalColumns(ctx)
 }
 
+// checkSessionCollations reports values that the cluster cannot repeat. In an index, the reverse stream would corrupt the source with them.
+func (c *checker) checkSessionCollations(ctx context.Context, schema *catalog.Catalog) {
+	if c.conn.Dialect() != source.MySQL57 {
+		return
+	}
+	tables := slices.DeleteFunc(slices.Clone(schema.AllTables()), func(table *catalog.Table) bool {
+		return !slices.Contains(c.report.Databases, table.Database) || !c.options.IncludesTable(ddl.GetTableName(table))
+	})
+	for _, name := range c.options.Definitions.ListColumnsComparingByDefaultCollation(ctx, schema, tables) {
+		c.addError("generated column "+name,
+			"it compares strings in the collation of the session that opened the table, so the cluster can compute other values",
+			"add COLLATE to an operand of that comparison on the source")
+	}
+}
+
 // checkLostCascades refuses a defect that the binlog does not show, so that the stream would execute a cascade that the source has skipped.
 func (c *checker) checkLostCascades(schema *catalog.Catalog) {
 	// The oldest version whose source code is known to execute a cascade within the change of the parent row.

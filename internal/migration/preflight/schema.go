@@ -71,6 +71,7 @@ func (c *checker) checkDefinitions(ctx context.Context, schema *catalog.Catalog)
 	if c.options.Definitions != nil {
 		c.options.Definitions.FindUnsupportedDefinitions(ctx, schema, c.reportUnsupportedDefinition)
 		c.checkProgramsOfExcludedTables(schema)
+		c.checkSessionCollations(ctx, schema)
 	}
 }
 
