@@ -127,6 +127,9 @@ func (n *Node) WaitForLeadership(ctx context.Context) (term uint64, leadership c
 // Leader returns the current leader, if one is known.
 func (n *Node) Leader() (Member, bool) { return n.views.load().findLeader() }
 
+// Term returns the newest Raft term that this node knows.
+func (n *Node) Term() uint64 { return n.views.load().term }
+
 // WaitForLeader returns the current leader, and a context that is cancelled
 // when this node no longer regards it as the leader.
 func (n *Node) WaitForLeader(ctx context.Context) (leader Member, leadership context.Context, err error) {

@@ -123,7 +123,9 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	}
 	c.session.engine.SetReadConfirmed(c.pendingRead.TakeConfirmation() && isRead)
 	c.session.hasCommitted, c.session.trackedGTIDs = false, ""
+	wasInTransaction := c.inTransaction()
 	result, forwarded, err := c.route(ctx, parsed)
+	c.releaseReservedID(parsed, wasInTransaction)
 	c.session.engine.SetReadConfirmed(false)
 	if c.proxied != nil && !isFatal(err) && !engine.IsInterruption(err) && !sqlerror.HasNumber(err, sqlerror.OptionPrevents) {
 		err = cmp.Or(c.checkProxiedRead(ctx, parsed, forwarded), err)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/mysql/wire"
 )
 
@@ -116,6 +117,9 @@ func (f *forwardedSession) serveRequest() error {
 	readOnlyTransaction := engine.GetReadOnlyTransaction()
 	f.session.hasCommitted, f.session.trackedGTIDs = false, ""
 	reply, err := f.execute(&received)
+	if failpoint.Enabled && f.session.hasCommitted {
+		failpoint.Trigger("after-forwarded-commit")
+	}
 	reply.hasNoCommit, reply.trackedGTIDs = !f.session.hasCommitted, f.session.trackedGTIDs
 	if err != nil {
 		if f.link.ctx.Err() != nil || f.session.server.ctx.Err() != nil {
@@ -162,7 +166,7 @@ func (f *forwardedSession) execute(received *request) (reply response, err error
 		fields, err := f.session.engine.Describe(ctx, parsed.engine)
 		return response{description: &description{fields: fields, binding: parsed.engine.GetBinding(), parameterTypes: parsed.engine.ParameterTypes}}, err
 	}
-	if parsed.isPrepared {
+	if parsed.commitID = received.commitID; parsed.isPrepared {
 		parsed.parameters = received.parameters
 	}
 	session, owner, mode := f.session.engine, f.session.process, f.session.engine.GetLexerMode()

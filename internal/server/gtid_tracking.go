@@ -26,12 +26,16 @@ func (s *session) beginGTIDTracking(ctx context.Context) (context.Context, *comm
 	return commit.WithGTIDRecorder(ctx)
 }
 
-// endGTIDTracking sets trackedGTIDs after parsed. As in MySQL, ALL_GTIDS reports after every statement outside a transaction except ROLLBACK.
 func (s *session) endGTIDTracking(recorder *commit.GTIDRecorder, parsed *statement) {
 	var own, executed gtid.Set
 	if recorder != nil {
 		own, executed = recorder.ListCommitted()
 	}
+	s.trackGTIDs(own, executed, parsed)
+}
+
+// trackGTIDs sets trackedGTIDs after parsed. As in MySQL, ALL_GTIDS reports after every statement outside a transaction except ROLLBACK.
+func (s *session) trackGTIDs(own, executed gtid.Set, parsed *statement) {
 	switch tracking := s.getGTIDTracking(); {
 	case tracking == engine.TrackOwnGTIDs && !own.IsEmpty():
 		s.trackedGTIDs = own.String()

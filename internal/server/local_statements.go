@@ -24,6 +24,10 @@ func (s *session) parseLocalStatement(cursor lexer.Cursor) (parsed localStatemen
 		parsed = s.showProxiedSessions
 	case cursor.Accept(adminKeyword, "NAMED", "LOCKS"):
 		parsed = s.showNamedLocks
+	case cursor.Accept(adminKeyword, "COMMIT", "ID"):
+		parsed = s.showCommitID
+	case cursor.Accept(adminKeyword, "COMMIT", "STATUS"):
+		parsed, err = s.parseCommitStatus(&cursor)
 	case cursor.Accept(adminKeyword):
 		parsed, err = s.parseAdmin(&cursor)
 	case cursor.Accept("KILL"):

@@ -70,7 +70,7 @@ func (c *connection) executeInReadOnlyTransaction(ctx context.Context, parsed *s
 	if c.remote != nil && c.remote.isPinned && c.isRemoteSessionLost() {
 		session.Rollback()
 		c.session.process.leaderActivity.end()
-		result, err = c.recoverFromClosedLink(parsed, c.remote.remoteState, false)
+		result, err = c.recoverFromClosedLink(ctx, parsed, c.remote.remoteState, false)
 		return result, false, err
 	}
 	needsForwarding := c.session.needsLeader(parsed) && !isLeader
@@ -87,7 +87,7 @@ func (c *connection) executeInReadOnlyTransaction(ctx context.Context, parsed *s
 	transaction := session.GetReadOnlyTransaction()
 	if !needsForwarding || transaction.IsBoundToNode() && !commits {
 		hadLocks := transaction.HasLocks()
-		result, err = c.session.execute(ctx, parsed, &c.encoder)
+		result, err = c.executeLocally(ctx, parsed)
 		if needsForwarding && !hadLocks && errors.Is(err, txn.ErrLeaderChanged) { // A procedure has started a transaction here, and then needed the leader.
 			err = engine.ErrProcedureNeedsLeader
 		}

@@ -17,7 +17,7 @@ import (
 //     plain reads that follower_read.go describes, and the locks of read_only_transaction.go.
 //   - Otherwise a statement that needs the leader runs on the leader, and any other runs here.
 //   - A statement is repeated on another leader only if it certainly had no effect and the client has seen nothing of it.
-//   - If the link closes during a statement that can commit, the outcome is unknown (1180). Any other work on a closed
+//   - If the link closes during a statement that can commit, commit_outcome.go determines the outcome. Any other work on a closed
 //     link is rolled back (1213), because the leader commits only when a statement tells it to.
 //   - DDL with a checkpoint is the exception: it continues on the next leader, as schema_change.go describes.
 
@@ -37,6 +37,9 @@ func (s *Server) waitForLeader(ctx context.Context, deadline time.Time) (consens
 
 // route executes a statement on the right node and writes its result set, if any, to the client.
 func (c *connection) route(ctx context.Context, parsed *statement) (result engine.Result, forwarded bool, err error) {
+	if c.session.hasLostRemoteLocks {
+		return result, false, newLocksLostError()
+	}
 	if parsed.engine != nil {
 		if isDone, forwarded, err := c.routeChain(ctx, parsed); isDone {
 			return result, forwarded, err
@@ -68,7 +71,7 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result engin
 	}
 	if c.session.engine.IsPinned() || !c.session.needsLeader(parsed) {
 		// A query can turn out to need the leader while it runs, through a stored function that writes.
-		if result, err = c.session.execute(ctx, parsed, &c.encoder); parsed.local != nil || !c.canRepeat(err) {
+		if result, err = c.executeLocally(ctx, parsed); parsed.local != nil || !c.canRepeat(err) {
 			return result, false, err
 		}
 	}
@@ -108,7 +111,7 @@ func (s *Server) isLeader() bool {
 // executeOnLeader makes one attempt. consensus.ErrNotLeader means that it had no effect.
 func (c *connection) executeOnLeader(ctx context.Context, parsed *statement, deadline time.Time) (result engine.Result, forwarded bool, err error) {
 	if c.server.isLeader() {
-		result, err = c.session.execute(ctx, parsed, &c.encoder)
+		result, err = c.executeLocally(ctx, parsed)
 		return result, false, err
 	}
 	if err := c.connectToLeader(ctx, deadline); err != nil {
@@ -116,6 +119,16 @@ func (c *connection) executeOnLeader(ctx context.Context, parsed *statement, dea
 	}
 	result, err = c.forward(ctx, parsed)
 	return result, true, err
+}
+
+// executeLocally runs a statement in this node's session.
+func (c *connection) executeLocally(ctx context.Context, parsed *statement) (engine.Result, error) {
+	c.assignCommitID(parsed)
+	result, err := c.session.execute(ctx, parsed, &c.encoder)
+	if err != nil {
+		return c.resolveReportedError(ctx, parsed, err)
+	}
+	return result, nil
 }
 
 func (c *connection) isLinkedTo(member consensus.Member) bool {
@@ -143,31 +156,32 @@ func (c *connection) connectToLeader(ctx context.Context, deadline time.Time) er
 // forward runs a statement in the remote session.
 func (c *connection) forward(ctx context.Context, parsed *statement) (engine.Result, error) {
 	before := c.remote.remoteState
+	c.assignCommitID(parsed)
 	reply, err := c.exchangeRequest(ctx, parsed)
 	switch {
 	case errors.Is(err, errNotSent), errors.Is(err, errLinkClosed):
-		return c.recoverFromClosedLink(parsed, before, errors.Is(err, errLinkClosed))
+		return c.recoverFromClosedLink(ctx, parsed, before, errors.Is(err, errLinkClosed))
 	case err != nil:
 		return reply.result, err
 	case reply.isNotLeader && !before.isPinned && !reply.isPinned:
 		return reply.result, errNoLeader
 	case reply.isFatal:
-		return reply.result, fatalError{new(reply.failure)}
+		return c.resolveReportedError(ctx, parsed, fatalError{new(reply.failure)})
 	case reply.failure.Number != 0:
-		return reply.result, new(reply.failure)
+		return c.resolveReportedError(ctx, parsed, new(reply.failure))
 	}
 	return reply.result, nil
 }
 
 // recoverFromClosedLink returns the outcome of a statement that got no response.
-func (c *connection) recoverFromClosedLink(parsed *statement, lost remoteState, wasSent bool) (result engine.Result, err error) {
+func (c *connection) recoverFromClosedLink(ctx context.Context, parsed *statement, lost remoteState, wasSent bool) (result engine.Result, err error) {
 	c.closeRemoteSession()
 	switch {
 	case wasSent && c.mayCommit(parsed, lost.inTransaction || c.isBeginDeferred):
 		if err = newOutcomeUnknownError(); lost.holdsLocks {
 			err = fatalError{err}
 		}
-		return result, err
+		return c.resolveOutcome(ctx, parsed, err)
 	case lost.holdsLocks:
 		return result, newLocksLostError()
 	case isPlainRollback(parsed):

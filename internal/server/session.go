@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/sql/plancache"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 // statement is one parsed statement with its parameter values. Exactly one of engine, account and local is set.
@@ -30,6 +31,8 @@ type statement struct {
 	digestText string
 	// describedFields, unless nil, receives the result columns from the leader, which then does not execute the statement.
 	describedFields *[]*wire.Field
+	// commitID is zero unless the current attempt to execute the statement may commit.
+	commitID logentry.CommitID
 
 	engine  *engine.Statement
 	account *accounts.Statement
@@ -61,6 +64,9 @@ type session struct {
 	hasCommitted bool
 	// trackedGTIDs is the GTID set for the response to that statement, or empty.
 	trackedGTIDs string
+	// hasLostRemoteLocks is true once a statement has succeeded although the session on the leader ended with locks.
+	hasLostRemoteLocks bool
+	commitIDs
 }
 
 func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.ReadCloser, error)) *session {
@@ -71,6 +77,7 @@ func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.
 		Client:       engine.Client{User: owner.User, Address: owner.Host, Capabilities: owner.Capabilities},
 		TLSVersion:   owner.TLSVersion, TLSCipher: owner.TLSCipher,
 		ListProcesses: created.listVisibleProcesses, Monitor: created, AdmitLeaderWork: created.admitLeaderWork,
+		RecordCompletion: created.recordCompletion,
 	}
 	if wire.Capabilities(owner.Capabilities).Has(mysql.CLIENT_LOCAL_FILES) {
 		options.OpenLocalFile = openLocalFile
@@ -159,6 +166,11 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 	if err != nil {
 		return result, err
 	}
+	if !parsed.commitID.IsZero() {
+		identified := s.beginReceipts(ctx, parsed)
+		defer s.endReceipts(identified)
+		ctx = identified
+	}
 	ctx, recorder := s.beginGTIDTracking(ctx)
 	defer s.endGTIDTracking(recorder, parsed)
 	switch {
@@ -211,7 +223,7 @@ func (s *session) endStatement(ctx context.Context) {
 	}
 }
 
-func (s *session) hasLostLocks() bool { return s.engine.HasLostLocks() }
+func (s *session) hasLostLocks() bool { return s.hasLostRemoteLocks || s.engine.HasLostLocks() }
 
 // recoverPanic turns a panic outside the engine's own recovery into the statement's error.
 func (s *session) recoverPanic(err *error) {

@@ -40,9 +40,9 @@ func TestFollowerReportsTrueOutcomesWhenTheLeaderFails(t *testing.T) {
 
 			require.NoError(t, leader.Signal(signal))
 			requireErrorNumber(t, 1213, <-inTransaction, "statement in a transaction")
-			requireErrorNumber(t, 1180, <-autocommit, "autocommit statement")
+			requireErrorNumber(t, 1213, <-autocommit, "autocommit statement")
 			holder.requireError(1213, "UPDATE t SET v = 4 WHERE id = 1")
-			require.Contains(t, []uint16{1180, 1213}, sqlclient.GetErrorNumber(committer.try("COMMIT")))
+			committer.requireError(1213, "COMMIT")
 			reader.requireError(1213, "SELECT * FROM t WHERE id = 4 FOR SHARE")
 			rollbacker.execute("ROLLBACK")
 			require.Error(t, lockHolder.try("SELECT 1"))
@@ -113,7 +113,7 @@ func TestPausedFollowerDoesNotKeepLocksOnTheLeader(t *testing.T) {
 	require.NoError(t, follower.Signal(syscall.SIGSTOP))
 	connect(t, leader.Endpoint, database).execute("UPDATE t SET v = v + 10")
 	require.NoError(t, follower.Signal(syscall.SIGCONT))
-	require.Contains(t, []uint16{1180, 1213}, sqlclient.GetErrorNumber(holder.try("COMMIT")))
+	holder.requireError(1213, "COMMIT")
 	holder.requireRows("10", "SELECT v FROM t")
 }
 

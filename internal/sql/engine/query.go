@@ -154,9 +154,12 @@ func checkNestedTables(planned *queryPlan, outerTables []*catalog.Table) error {
 func (s *Session) executeQuery(ctx *expression.Context, f *frame, query *ast.Query) (result Result, err error) {
 	switch {
 	case query.Writes:
+		startVersion := s.stateVersion
 		err = s.runPlan(ctx, f, query, func(planned *queryPlan) (err error) {
-			result, err = s.runWrite(ctx, planned)
-			return err
+			if result, err = s.runWrite(ctx, planned); err != nil {
+				return err
+			}
+			return s.reportCompletion(query, result, startVersion)
 		})
 	case query.Into != nil:
 		result, err = s.selectInto(ctx, f, query)

@@ -36,6 +36,8 @@ type SessionOptions struct {
 	ListProcesses func(context.Context) []systemtable.Process
 	// AdmitLeaderWork precedes a query whose stored functions may write or lock, and may delay it. May be nil.
 	AdmitLeaderWork func(context.Context) error
+	// RecordCompletion precedes the commit of an autocommit write outside stored programs. May be nil.
+	RecordCompletion func(Completion)
 	// Monitor may be nil.
 	Monitor systemtable.Monitor
 	// OpenLocalFile requests the client's file for LOAD DATA LOCAL. May be nil.

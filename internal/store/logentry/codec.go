@@ -44,6 +44,7 @@ const (
 	hasHashRequest
 	hasRowFiles
 	hasBinlogDetails
+	hasReceipt
 )
 
 func selectFlag(condition bool, flag uint64) uint64 {
@@ -66,6 +67,7 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		selectFlag(t.Identity != nil, hasIdentity) |
 		selectFlag(t.RequestHash, hasHashRequest) |
 		selectFlag(t.RowFiles != nil, hasRowFiles) |
+		selectFlag(t.Receipt.Sequence != 0, hasReceipt) |
 		selectFlag(t.Binlog != nil, hasBinlogDetails)
 	dst = binary.AppendUvarint(dst, uint64(t.Origin))
 	dst = binary.AppendUvarint(dst, flags)
@@ -113,6 +115,9 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 	}
 	if t.Binlog != nil {
 		dst = appendBinlogDetails(dst, t.Binlog)
+	}
+	if flags&hasReceipt != 0 {
+		dst = appendReceipt(dst, &t.Receipt)
 	}
 	dst = appendList(dst, t.Conditions.Records, appendRecord)
 	dst = appendList(dst, t.Records, appendRecord)

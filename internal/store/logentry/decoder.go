@@ -119,6 +119,9 @@ func (d *Decoder) readHeader(t *Transaction) {
 	if flags&hasBinlogDetails != 0 {
 		t.Binlog = d.readBinlogDetails()
 	}
+	if flags&hasReceipt != 0 {
+		t.Receipt = d.readReceipt()
+	}
 	t.Conditions.Records = d.readRecords()
 	t.Records = d.readRecords()
 	for range d.readCount() {

@@ -41,6 +41,8 @@ type Transaction struct {
 	Statement *Statement
 	// Binlog may be nil. The leader sets its GTIDCount, or removes it while a member cannot read it.
 	Binlog *BinlogDetails
+	// Receipt is set by the leader.
+	Receipt Receipt
 
 	// Rows are in execution order; a key may repeat. The leader derives the changes of index
 	// entries and of AUTO_INCREMENT counters from them. Only OriginClient keeps Before in the log.

@@ -51,6 +51,7 @@ type applier struct {
 	batch         storage.Batch
 	ingestedSpans []logentry.Span
 	compressor    storage.RowCompressor
+	receiptBuffer []byte
 }
 
 // applyPrefix applies the first entries as one batch, or the first entry as one ingestion, and
@@ -178,6 +179,9 @@ func (a *applier) addTransaction(t *logentry.Transaction, after *State, entryFor
 		}
 	}
 	if err := a.metadata.addTransaction(t, after, retiredIDs); err != nil {
+		return err
+	}
+	if err := a.addReceipt(t, after); err != nil {
 		return err
 	}
 	spans := ListDeletedSpans(t, retiredIDs)

@@ -30,8 +30,10 @@ const (
 	accessPolicyKey  = "\x01gate"
 	identityKey      = "\x01identity"
 	sourceKey        = "\x01upstream"
+	receiptPeriodKey = "\x01receipt_period"
 	recordPrefix     = "\x02"
 	counterPrefix    = "\x03"
+	receiptPrefix    = "\x04"
 )
 
 // position is the value of positionKey, which every batch and ingestion writes.
@@ -155,6 +157,8 @@ func (s *State) loadKey(key string, value []byte) (err error) {
 		var stored storedIdentity
 		err = json.Unmarshal(value, &stored)
 		s.Identity, s.formerGTIDs = stored.Identity, stored.FormerGTIDs
+	case receiptPeriodKey:
+		_, err = binary.Decode(value, binary.BigEndian, &s.receiptPeriod)
 	case sourceKey:
 		s.sourceGTIDSet, err = gtid.DecodeBinary(value)
 	default:

@@ -54,6 +54,8 @@ type State struct {
 
 	// catalogChangeCount is the number of stored changes after the stored catalog. Only apply maintains it.
 	catalogChangeCount int
+	// receiptPeriod is maintained only by apply.
+	receiptPeriod receiptPeriod
 
 	sourceGTIDSet gtid.Set
 	// formerGTIDs are the own GTIDs of earlier identities.

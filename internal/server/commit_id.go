@@ -1,0 +1,144 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+// The first byte of logentry.Receipt.Response. The values are stored.
+const (
+	// responseRepetition completes the statement by executing it again; see engine.Statement.IsIdempotentCommit.
+	responseRepetition byte = iota + 1
+	// responseCompletion precedes an engine.Completion.
+	responseCompletion
+)
+
+// maxCompletionStateSize bounds the warnings and session variables in a receipt.
+const maxCompletionStateSize = 256 << 10
+
+var repetitionResponse = []byte{responseRepetition}
+
+// commitIDs is the part of a session that identifies its commits.
+type commitIDs struct {
+	// lastID is the last ID of the session's own series.
+	lastID logentry.CommitID
+	// reservedID is what TRANSLOAD COMMIT ID has returned for the open or next transaction, or zero. It is alone in its series,
+	// so that no later commit replaces its receipt.
+	reservedID logentry.CommitID
+	// runningWrite is the context of the running statement if that is a write with an ID.
+	runningWrite *commit.IdentifiedContext
+	// responseBuffer is reused, because the log entry has a copy.
+	responseBuffer []byte
+}
+
+// newCommitID returns the ID after previous in its series, or the first of a new series if previous is zero.
+func (s *Server) newCommitID(previous logentry.CommitID) logentry.CommitID {
+	if previous.IsZero() {
+		previous.Series = rand.Uint64()
+	}
+	return logentry.CommitID{
+		Term: s.config.Cluster.Term(), StartIndex: s.config.Pipeline.Machine().State().AppliedIndex, Series: previous.Series, Sequence: previous.Sequence + 1,
+	}
+}
+
+// assignCommitID sets parsed.commitID for one attempt to execute it.
+func (c *connection) assignCommitID(parsed *statement) {
+	session, inTransaction := c.session, c.inTransaction()
+	switch {
+	case parsed.local != nil, !c.mayCommit(parsed, inTransaction):
+		parsed.commitID = logentry.CommitID{}
+	case !session.reservedID.IsZero():
+		parsed.commitID = session.reservedID
+	case parsed.engine != nil && session.engine.IsAutocommitRead(parsed.engine), !c.server.config.Pipeline.SupportsFeature(logentry.FeatureCommitIDs):
+		parsed.commitID = logentry.CommitID{}
+	default:
+		session.lastID = c.server.newCommitID(session.lastID)
+		parsed.commitID = session.lastID
+	}
+}
+
+// releaseReservedID follows each client statement. The reserved ID ends with its transaction.
+func (c *connection) releaseReservedID(parsed *statement, wasInTransaction bool) {
+	session := c.session
+	if session.reservedID.IsZero() {
+		return
+	}
+	isWrite, isEnd := parsed.engine != nil && session.engine.IsWrite(parsed.engine), parsed.engine != nil && parsed.engine.IsTransactionEnd()
+	if session.hasCommitted || isEnd || !c.inTransaction() && (wasInTransaction || isWrite) {
+		session.reservedID = logentry.CommitID{}
+	}
+}
+
+// showCommitID is TRANSLOAD COMMIT ID.
+func (s *session) showCommitID(ctx context.Context, writer engine.ResultWriter) error {
+	if client := s.process.client; client == nil || client.proxied != nil {
+		return sqlerror.NewUnsupported("TRANSLOAD COMMIT ID in a proxied session")
+	}
+	if s.reservedID.IsZero() {
+		// The term and the applied index of the ID must be current.
+		if err := s.server.config.Cluster.ReadIndex(ctx); err != nil {
+			return err
+		}
+		if !s.server.config.Pipeline.SupportsFeature(logentry.FeatureCommitIDs) {
+			return sqlerror.NewUnsupported("TRANSLOAD COMMIT ID while a member runs an earlier release")
+		}
+		s.reservedID = s.server.newCommitID(logentry.CommitID{})
+	}
+	return writeTable(writer, []column{newTextColumn("commit_id")}, []string{s.reservedID.String()})
+}
+
+// beginReceipts returns the context under which the commits of parsed get receipts.
+func (s *session) beginReceipts(ctx context.Context, parsed *statement) *commit.IdentifiedContext {
+	identified := &commit.IdentifiedContext{Context: ctx, ID: parsed.commitID}
+	switch {
+	case parsed.engine == nil:
+	case s.engine.IsWrite(parsed.engine):
+		s.runningWrite = identified
+	case parsed.engine.IsIdempotentCommit():
+		identified.Response = repetitionResponse
+	}
+	return identified
+}
+
+func (s *session) endReceipts(identified *commit.IdentifiedContext) {
+	identified.EndStatement()
+	s.runningWrite = nil
+}
+
+// recordCompletion is engine.SessionOptions.RecordCompletion.
+func (s *session) recordCompletion(completion engine.Completion) {
+	if s.runningWrite == nil {
+		return
+	}
+	switch stateSize := len(completion.Diagnostics) + len(completion.State); {
+	case stateSize == 0:
+		s.responseBuffer = appendCompletion(s.responseBuffer[:0], &completion)
+		s.runningWrite.Response = s.responseBuffer
+	case stateSize <= maxCompletionStateSize:
+		s.runningWrite.Response = appendCompletion(nil, &completion)
+	default:
+		s.runningWrite.Response = nil
+	}
+}
+
+func appendCompletion(buffer []byte, completion *engine.Completion) []byte {
+	result := &completion.Result
+	buffer = wire.AppendLength(wire.AppendLength(append(buffer, responseCompletion), result.AffectedRows), result.LastInsertID)
+	buffer = appendCounters(wire.AppendString(buffer, result.Info), completion.Counters)
+	return wire.AppendString(wire.AppendString(buffer, completion.Diagnostics), completion.State)
+}
+
+func decodeCompletion(response []byte) (engine.Completion, error) {
+	decoder := wire.NewDecoder(response[1:])
+	completion := engine.Completion{
+		Result:   engine.Result{AffectedRows: decoder.ReadLength(), LastInsertID: decoder.ReadLength(), Info: string(decoder.ReadString())},
+		Counters: readCounters(&decoder), Diagnostics: decoder.ReadString(), State: decoder.ReadString(),
+	}
+	return completion, decoder.Err()
+}
