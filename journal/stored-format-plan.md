@@ -47,7 +47,6 @@ These are designs, and none is built. Each takes the next version that is unrele
 
 | Need | Format | Until every member supports it |
 |---|---|---|
-| Commit IDs | The next free flag of the transaction header, then the ID. Apply stores the outcome in the same batch as the rows, under a new first key byte, so snapshots and backups carry it. Records are unsuitable, because they are all in memory. The keys sort by time, and an entry of the leader prunes a range, so all members forget the same IDs. A request for an unknown ID needs a barrier entry in the new term before "not committed" is true. | No ID is written, and the error stays 1180 |
 | Zones | `zone` in `membership.Member`, and the preferred zones in the configuration. Each node repeats its zone in the handshake, so a dropped field returns. | Setting preferred zones is rejected |
 | Non-voters | `never_votes` in `membership.Member`, beside `learner` | Rejected: an earlier leader would drop the field and promote the member |
 | Equal binlog coordinates | The file name and offset after the applied index go into the replicated metadata, or the leader logs each rotation as an entry. The second keeps event sizes out of the state, and is preferred. A rebuilt node then fetches the start of its current file. | Files rotate by today's rule |

@@ -86,6 +86,17 @@ func TestPlantedGTIDSetStoredApartFromRows(t *testing.T) {
 		mutation{"internal/store/statemachine/metadata.go", "after.upstream.AppendBinary(nil)", "after.upstream.Subtract(t.GTIDs).AppendBinary(nil)"})
 }
 
+func TestPlantedReceiptLookupBeforeTheNextTerm(t *testing.T) {
+	useMutatedBinary(t, mutation{"internal/server/commit_outcome.go", "var lookupErr error", `
+		stale := s.config.Pipeline.Machine().View()
+		defer stale.Close()
+		receipt, lookupErr := stale.FindReceipt(id)
+		if receipt == nil {
+			return nil, lookupErr
+		}`})
+	requireTestFails(t, "test/outcomes", "TestOutcomesOfLeaderKillsUnderLoad")
+}
+
 func TestPlantedGTIDSetPublishedApartFromRows(t *testing.T) {
 	useMutatedBinary(t, mutation{"internal/store/statemachine/apply.go", "m.publish(a.state)", `
 		lagging := *a.state
