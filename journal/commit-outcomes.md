@@ -29,5 +29,5 @@ Zabbix retries connection errors, 1053, 1045, 1205, 1213 and a few others (`is_r
 but the project's own fault clients did not accept it. The node now closes the connection, which every client treats like a server that is down.
 A login that names no database still succeeds, so that `status` and `KILL` work.
 
-## Results
-
+This does not save Zabbix 6.0.14. In a 25 s loss of the quorum, its open connections got 1290 for `BEGIN`, and its HA manager stopped the server before any new login.
+It would need another error for statements, or a closed connection. Both contradict the documented contract, and neither was tried.
