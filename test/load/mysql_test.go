@@ -26,6 +26,7 @@ func TestInProcess(t *testing.T) {
 		{"TableWithoutKeyRestartsAfterAnAmbiguousDelete", testTableWithoutKeyRestartsAfterAnAmbiguousDelete},
 		{"TableWithoutKeyRestartsAfterAnAmbiguousUpdate", testTableWithoutKeyRestartsAfterAnAmbiguousUpdate},
 		{"SparseKeysUseAllConnections", testSparseKeysUseAllConnections},
+		{"SkewedKeysAreSplitWithoutScans", testSkewedKeysAreSplitWithoutScans},
 		{"CascadesReachCopiedRows", testCascadesReachCopiedRows},
 		{"RandomSchemaChanges", testRandomSchemaChanges},
 		{"TableSwapIsNotCopiedUnderTheOldName", testTableSwapIsNotCopiedUnderTheOldName},

@@ -22,6 +22,8 @@ type Target struct {
 	requestedRowCount int64
 	// paths is nil until a range query has sampled the table's documents.
 	paths pathsByColumn
+	// underestimateShift doubles the source's row estimates each time that one was too low, as with stale statistics.
+	underestimateShift int
 	// hasDeferredRows is that of the last range query.
 	hasDeferredRows bool
 }

@@ -43,6 +43,13 @@ func (r Range) EncodeKeys(table *catalog.Table) (lower, upper []byte) {
 	return lower, upper
 }
 
+// hasInnerBound reports whether bound divides r into two ranges with different bounds.
+func (r Range) hasInnerBound(table *catalog.Table, bound Bound) bool {
+	lower, upper := r.EncodeKeys(table)
+	key := rowcodec.AppendIndexPrefix(nil, table, table.Primary, bound...)
+	return bytes.Compare(lower, key) < 0 && bytes.Compare(key, upper) < 0
+}
+
 // IsOrdered reports whether the source can return a Range of table in key order with an index range
 // scan. Any other table is read whole, in no particular order.
 func IsOrdered(table *catalog.Table) bool {

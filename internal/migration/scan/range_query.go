@@ -47,6 +47,10 @@ type RangeQuery struct {
 	// hasDigest is set by NewDigest.
 	hasDigest bool
 
+	// underestimateShift is that of the Target. isEstimatedShort means that the source's estimate promised no remainder.
+	underestimateShift int
+	isEstimatedShort   bool
+
 	// remainder is the part of the original Range that was not read.
 	remainder           *Range
 	rowCount, byteCount int64

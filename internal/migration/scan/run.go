@@ -204,6 +204,7 @@ func (s *scheduler) takeRangeQuery() (*Job, *Target, *RangeQuery, int) {
 			rangeQuery := &RangeQuery{Table: selected.Table, Range: selected.Ranges[0], limiter: s.options.Limiter, rowLimit: s.selectRowLimit(selected)}
 			rangeQuery.estimatedRowBytes, rangeQuery.estimatedTableBytes = selected.estimateRowBytes(), max(selected.EstimatedBytes, selected.readBytes)
 			rangeQuery.paths, rangeQuery.estimatedValueBytes = selected.paths, selected.estimateValueBytes()
+			rangeQuery.underestimateShift = selected.underestimateShift
 			if selected.needsSample() {
 				// Each part would start with a sample, whose rows cost the source six times as much.
 				idleCount = 0
@@ -320,6 +321,9 @@ func (s *scheduler) finishRangeQuery(job *Job, target *Target, rangeQuery *Range
 	defer s.mutex.Unlock()
 	if rangeQuery.remainder != nil {
 		target.Ranges = append(target.Ranges, *rangeQuery.remainder)
+		if rangeQuery.isEstimatedShort {
+			target.underestimateShift = max(target.underestimateShift, rangeQuery.underestimateShift+1)
+		}
 	}
 	if rangeQuery.remainder != nil || rangeQuery.rowCount == int64(rangeQuery.rowLimit) {
 		s.rangeQueryShift = max(0, s.rangeQueryShift-1)

@@ -1,131 +1,129 @@
 package scan
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"slices"
-	"unicode"
+	"strconv"
 
-	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
-	"github.com/transload/transload/internal/types/rowcodec"
+)
+
+const (
+	// A division is accepted if neither part has more than maximumSplitRatio times the estimated rows of the other.
+	maximumSplitRatio = 4
+	// maximumBisectionCount bounds the search for such a division.
+	maximumBisectionCount = 12
+	// explainRowsColumn is the index of the estimate in a row of EXPLAIN.
+	explainRowsColumn = 9
 )
 
 // findSplitBounds returns at most count ascending bounds strictly inside p.Range, so that more connections
-// can read it. It returns none if that has no more than p.rowLimit rows.
+// can read it. It returns none if that seems to have no more than p.rowLimit rows. Bounds affect only the speed.
 //
 // An integer key is interpolated between the keys that exist, which costs two index lookups. Skew
-// corrects itself, because a range that is still long when others end is split again. For any other key
-// the source skips rowLimit rows, at half the cost of sending them, and the rest is halved so that this is rare.
+// corrects itself, because a range that is still long when others end is split again. Any other key is bisected.
+// See journal/range-splitting.md.
 func (p *RangeQuery) findSplitBounds(ctx context.Context, conn *source.Conn, count int) ([]Bound, error) {
-	table, rowLimit := p.Table, p.rowLimit
+	table := p.Table
+	first, err := p.readBound(ctx, conn, p.Range, false, 0)
+	if err != nil || first == nil {
+		return nil, err
+	}
+	last, err := p.readBound(ctx, conn, p.Range, true, 0)
+	if err != nil || last == nil {
+		return nil, err
+	}
 	if leading := table.Primary.Parts[0]; table.Columns[leading.Column].Type.Kind.IsInteger() {
-		first, err := p.readBound(ctx, conn, p.Range, false, 0)
-		if err != nil || first == nil {
-			return nil, err
-		}
-		last, err := p.readBound(ctx, conn, p.Range, true, 0)
-		if err != nil || last == nil {
-			return nil, err
-		}
-		bounds := interpolate(&table.Columns[leading.Column].Type, first[0], last[0], leading.Descending, count, rowLimit)
+		bounds := interpolate(&table.Columns[leading.Column].Type, first[0], last[0], leading.Descending, count, p.rowLimit)
 		if len(bounds) > 0 || len(table.Primary.Parts) == 1 {
 			return bounds, nil
 		}
 	}
-	bound, err := p.readBound(ctx, conn, p.Range, false, rowLimit)
-	if err != nil || bound == nil {
+	findMiddleKey := p.bisectByEstimates
+	if !conn.Capabilities().HasRangeEstimates || !table.HasTransactionalEngine() {
+		findMiddleKey = p.bisectAfterSkipping
+	}
+	middle, err := findMiddleKey(ctx, conn, first, last)
+	if err != nil || middle == nil || !p.Range.hasInnerBound(table, middle) {
 		return nil, err
 	}
-	bound, err = p.findMiddleKey(ctx, conn, bound)
-	return []Bound{bound}, err
+	return []Bound{middle}, nil
 }
 
-// findMiddleKey returns an existing key about halfway from first to the end of p.Range, or first if it cannot estimate one.
-func (p *RangeQuery) findMiddleKey(ctx context.Context, conn *source.Conn, first Bound) (Bound, error) {
-	last, err := p.readBound(ctx, conn, p.Range, true, 0)
-	estimate := estimateMiddle(p.Table, first, last)
-	if err != nil || estimate == nil {
-		return first, err
+// bisectByEstimates returns the key between the keys first and last at which the source's index estimates balance, or nil.
+// It reads only the index pages on the paths to a few keys.
+func (p *RangeQuery) bisectByEstimates(ctx context.Context, conn *source.Conn, first, last Bound) (middle Bound, _ error) {
+	for range maximumBisectionCount {
+		next, err := p.readMiddleKey(ctx, conn, first, last)
+		if err != nil || next == nil {
+			return middle, err
+		}
+		middle = next
+		lowerPart := Range{Lower: p.Range.Lower, Upper: middle}
+		lowerCount, err := p.estimateRowCount(ctx, conn, lowerPart)
+		if err != nil {
+			return nil, err
+		}
+		upperCount, err := p.estimateRowCount(ctx, conn, Range{Lower: middle, Upper: p.Range.Upper})
+		switch {
+		case err != nil:
+		case (lowerCount+upperCount)<<p.underestimateShift <= int64(p.rowLimit):
+			p.isEstimatedShort = true
+			return nil, nil
+		case upperCount > maximumSplitRatio*lowerCount:
+			first = middle
+		case lowerCount > maximumSplitRatio*upperCount:
+			last, err = p.readBound(ctx, conn, lowerPart, true, 0)
+		default:
+			return middle, nil
+		}
+		if err == nil {
+			err = conn.ReleaseMetadataLocks(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
-	middle, err := p.readBound(ctx, conn, Range{Lower: estimate, Upper: p.Range.Upper}, false, 0)
-	// A collation need not order the estimate between the two keys.
-	if lower, upper := (Range{first, middle}).EncodeKeys(p.Table); middle == nil || bytes.Compare(lower, upper) > 0 {
+	return middle, nil
+}
+
+// bisectAfterSkipping returns a key that at least p.rowLimit rows precede, or nil.
+func (p *RangeQuery) bisectAfterSkipping(ctx context.Context, conn *source.Conn, _, last Bound) (Bound, error) {
+	first, err := p.readBound(ctx, conn, p.Range, false, p.rowLimit)
+	if err != nil || first == nil {
+		return nil, err
+	}
+	middle, err := p.readMiddleKey(ctx, conn, first, last)
+	if middle == nil {
 		return first, err
 	}
 	return middle, err
 }
 
-// estimateMiddle interpolates the first part in which two keys differ. It returns nil for a type that it cannot interpolate.
-func estimateMiddle(table *catalog.Table, first, last Bound) Bound {
-	for i := range last {
-		if bytes.Equal(first[i], last[i]) {
-			continue
-		}
-		part := table.Primary.Parts[i]
-		switch t := &table.Columns[part.Column].Type; {
-		case t.Kind.IsInteger():
-			if bounds := interpolate(t, first[i], last[i], part.Descending, 1, 1); len(bounds) > 0 {
-				return slices.Concat(first[:i], bounds[0])
-			}
-		case t.Kind.IsBinary():
-			return append(first[:i:i], rowcodec.AppendString(nil, t, interpolateBytes(first[i], last[i])))
-		case t.Kind.IsText() && slices.Contains([]string{"utf8mb4", "utf8mb3", "latin1", "ascii"}, t.Collation.CharsetName()):
-			if text := interpolateText(first[i], last[i]); text != nil {
-				return append(first[:i:i], text)
-			}
-		}
-		break
+// readMiddleKey returns a key after first and not after last, or nil if they are equal.
+func (p *RangeQuery) readMiddleKey(ctx context.Context, conn *source.Conn, first, last Bound) (Bound, error) {
+	estimate := estimateMiddle(p.Table, first, last)
+	if estimate == nil {
+		return nil, nil
 	}
-	return nil
+	return p.readBound(ctx, conn, Range{Lower: estimate, Upper: p.Range.Upper}, false, 0)
 }
 
-// interpolateBytes returns the common prefix of a and b, and then the mean of their next bytes.
-func interpolateBytes(a, b []byte) []byte {
-	var middle []byte
-	for i := range min(len(a), len(b)) {
-		if middle = append(middle, byte((int(a[i])+int(b[i])+1)/2)); a[i] != b[i] {
-			break
-		}
+// estimateRowCount returns at least 1.
+func (p *RangeQuery) estimateRowCount(ctx context.Context, conn *source.Conn, r Range) (rowCount int64, _ error) {
+	clauses, err := formatRange(p.Table, r)
+	if err != nil {
+		return 0, err
 	}
-	return middle
-}
-
-// interpolateText is interpolateBytes for ASCII, and otherwise returns nil. The result does not end with punctuation, which many collations sort first.
-func interpolateText(a, b []byte) []byte {
-	text := interpolateBytes(a, b)
-	if len(text) == 0 || slices.Max(text) > unicode.MaxASCII {
+	query := p.newQuery("1" + clauses)
+	query.IsThrottled, query.IsExplained = false, true
+	err = p.visitRows(ctx, conn, query, func(cells [][]byte) error {
+		if len(cells) > explainRowsColumn {
+			rowCount, _ = strconv.ParseInt(string(cells[explainRowsColumn]), 10, 64) // An impossible condition has NULL.
+		}
 		return nil
-	}
-	end := len(text) - 1
-	lower, upper := rune(min(a[end], b[end])), rune(max(a[end], b[end]))
-	if unicode.IsDigit(lower) != unicode.IsDigit(upper) || unicode.IsLower(lower) != unicode.IsLower(upper) {
-		if text[end] = 'A'; unicode.IsLower(upper) {
-			text[end] = 'a'
-		}
-	}
-	return text
-}
-
-// interpolate returns at most count evenly spaced values after first and up to last, at least
-// minimumStep apart. The arithmetic wraps, so it serves signed and unsigned types alike.
-func interpolate(t *catalog.Type, first, last rowcodec.Value, isDescending bool, count, minimumStep int) []Bound {
-	start := uint64(rowcodec.DecodeInt(t, first))
-	width := uint64(rowcodec.DecodeInt(t, last)) - start
-	if isDescending {
-		width = -width
-	}
-	partCount := min(uint64(count+1), width/uint64(minimumStep))
-	var bounds []Bound
-	for i := uint64(1); i < partCount; i++ {
-		offset := width / partCount * i
-		if isDescending {
-			offset = -offset
-		}
-		bounds = append(bounds, Bound{rowcodec.AppendUint(nil, t, start+offset)})
-	}
-	return bounds
+	})
+	return max(1, rowCount), err
 }
 
 // readBound returns the key of the row at offset from the start or the end of r, or nil.

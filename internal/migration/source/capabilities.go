@@ -7,6 +7,8 @@ type Capabilities struct {
 	HasMetadataLocks bool
 	// HasStorageEngines means that a table's engine decides whether it has snapshots, and that reported sizes are cached estimates.
 	HasStorageEngines bool
+	// HasRangeEstimates means that EXPLAIN estimates the rows of a key range from the index pages at its ends.
+	HasRangeEstimates bool
 	// HasReplication means that the server can be a replica, and can filter its binlog.
 	HasReplication bool
 	// HasServerOptions means that variables, account limits and plugins can have effects that the cluster lacks.
@@ -34,6 +36,6 @@ func (c *Conn) Capabilities() Capabilities {
 	return Capabilities{
 		HasMetadataLocks: true, HasStorageEngines: true, HasReplication: true, HasServerOptions: true, HasOwnTimeZones: true, HasInexactText: true,
 		HasXA: true, HasProtocolCompression: true, HasActivityStatistics: true, ShowsExactFloatDefaults: true, ShowsLatestGTIDSet: true,
-		ComputesIndexedColumns: true, MayEndScansEarly: c.VersionNumber() < 80030,
+		HasRangeEstimates: true, ComputesIndexedColumns: true, MayEndScansEarly: c.VersionNumber() < 80030,
 	}
 }

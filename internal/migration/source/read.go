@@ -37,6 +37,8 @@ type ReadQuery struct {
 	HasTimeLimit bool
 	// IsThrottled subjects the query to the limit that MonitorHealth sets.
 	IsThrottled bool
+	// IsExplained returns the query's plan, in the traditional format, in place of its rows.
+	IsExplained bool
 	// DocumentValueCount is the mean number of values in the JSON documents of a row.
 	DocumentValueCount int
 	// BeforeLargeRow, if set, is called before a row of more than 256 KiB is received. A size of mysql.MaxPayloadLen is a lower bound.
@@ -107,7 +109,11 @@ func (c *Conn) receiveRows(query ReadQuery, rows *readAhead, granted *permit) er
 	startTime := time.Now()
 	var unreportedCost time.Duration
 	isFirstRow := true
-	return c.VisitRows(ctx, "SELECT "+query.Text, func(cells [][]byte) error {
+	text := "SELECT " + query.Text
+	if query.IsExplained {
+		text = "EXPLAIN FORMAT=TRADITIONAL " + text
+	}
+	return c.VisitRows(ctx, text, func(cells [][]byte) error {
 		// The source computes a digest or skips rows before it sends any.
 		if isFirstRow {
 			unreportedCost, isFirstRow = time.Since(startTime), false
