@@ -37,6 +37,8 @@ type indexRange struct {
 	IndexID uint32 `json:"index_id"`
 	Lower   []byte `json:"lower"`
 	Upper   []byte `json:"upper"`
+	// OmitsFilter is set for a secondary index.
+	OmitsFilter bool `json:"omits_filter,omitempty"`
 }
 
 // indexDerivation has the parameters of DeriveIndexFiles.
@@ -85,13 +87,15 @@ func runInParallel(count int, run func(index int) error) error {
 
 func planMerges(chunks []*chunk) (runs runsByIndex, ranges []indexRange) {
 	runs = runsByIndex{}
+	isPrimary := map[uint32]bool{}
 	for _, c := range chunks {
+		isPrimary[c.table.Primary.ID] = true
 		runs.addRuns(c.runs)
 	}
 	for _, indexID := range slices.Sorted(maps.Keys(runs)) {
 		bounds := storage.SplitRuns(runs[indexID], scale.Divide(mergeRangeBytes))
 		for i := range len(bounds) - 1 {
-			ranges = append(ranges, indexRange{indexID, bounds[i], bounds[i+1]})
+			ranges = append(ranges, indexRange{indexID, bounds[i], bounds[i+1], !isPrimary[indexID]})
 		}
 	}
 	return runs, ranges
@@ -128,6 +132,7 @@ func mergeRanges(ctx context.Context, runs runsByIndex, ranges []indexRange, new
 	outputs := make([]*storage.SplitWriter, len(ranges))
 	err := runInParallel(len(ranges), func(i int) error {
 		outputs[i] = storage.NewSplitWriter(func() (string, error) { return newPath(), nil })
+		outputs[i].OmitsFilters = ranges[i].OmitsFilter
 		err := storage.MergeRuns(ctx, outputs[i], ranges[i].Lower, ranges[i].Upper, runs[ranges[i].IndexID])
 		if err == nil {
 			_, err = outputs[i].Finish()

@@ -23,9 +23,7 @@ func (s *Sorter) sortItems(items []sorterItem) {
 		}
 	}
 	for i, item := range items {
-		var abbreviation [8]byte
-		copy(abbreviation[:], s.getKey(item)[len(prefix):])
-		items[i].abbreviation = binary.BigEndian.Uint64(abbreviation[:])
+		items[i].abbreviation = abbreviateKey(s.getKey(item)[len(prefix):])
 	}
 	if findDifferingBits(items) == 0 {
 		// The keys are equal, or some end where others continue with zero bytes.
@@ -33,6 +31,16 @@ func (s *Sorter) sortItems(items []sorterItem) {
 	} else {
 		s.sortAbbreviatedItems(items)
 	}
+}
+
+// abbreviateKey returns the first 8 bytes of key, padded with zeros.
+func abbreviateKey(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	var padded [8]byte
+	copy(padded[:], key)
+	return binary.BigEndian.Uint64(padded[:])
 }
 
 func findDifferingBits(items []sorterItem) (mask uint64) {
@@ -49,9 +57,22 @@ func (s *Sorter) compareItems(a, b sorterItem) int {
 	return cmp.Or(bytes.Compare(s.getKey(a), s.getKey(b)), a.offset-b.offset)
 }
 
+// sortByInsertion compares abbreviations without the indirect call of slices.SortFunc.
+func (s *Sorter) sortByInsertion(items []sorterItem) {
+	for i, item := range items {
+		for ; i > 0 && item.abbreviation <= items[i-1].abbreviation; i-- {
+			if item.abbreviation == items[i-1].abbreviation && s.compareItems(item, items[i-1]) > 0 {
+				break
+			}
+			items[i] = items[i-1]
+		}
+		items[i] = item
+	}
+}
+
 func (s *Sorter) sortAbbreviatedItems(items []sorterItem) {
 	if len(items) < minimumRadixItemCount {
-		slices.SortFunc(items, s.compareItems)
+		s.sortByInsertion(items)
 		return
 	}
 	mask := findDifferingBits(items)

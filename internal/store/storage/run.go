@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sort"
 )
@@ -18,6 +19,7 @@ type Run struct {
 	content []byte
 	// restarts are the offsets of the changes that share no prefix.
 	restarts []int
+	lastKey  []byte
 }
 
 // Size returns the bytes that r occupies.
@@ -39,12 +41,17 @@ func (s *Sorter) TakeRun() *Run {
 		content, previous = append(append(content, key[sharedLength:]...), value...), key
 		return nil
 	})
-	run.content, s.runBuffer = bytes.Clone(content), content
+	run.content, run.lastKey, s.runBuffer = bytes.Clone(content), bytes.Clone(previous), content
 	s.buffer, s.items = s.buffer[:0], s.items[:0]
 	return run
 }
 
 func countSharedBytes(a, b []byte) (count int) {
+	for ; count+8 <= len(a) && count+8 <= len(b); count += 8 {
+		if difference := binary.LittleEndian.Uint64(a[count:]) ^ binary.LittleEndian.Uint64(b[count:]); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
+	}
 	for count < len(a) && count < len(b) && a[count] == b[count] {
 		count++
 	}
@@ -64,7 +71,10 @@ func (c *runCursor) advance() {
 	var lengths [3]uint64
 	remaining := c.remaining
 	for i := range lengths {
-		length, size := binary.Uvarint(remaining)
+		length, size := uint64(remaining[0]), 1
+		if length >= 0x80 {
+			length, size = binary.Uvarint(remaining)
+		}
 		lengths[i], remaining = length, remaining[size:]
 	}
 	c.key = append(c.key[:lengths[0]], remaining[:lengths[1]]...)
@@ -90,6 +100,7 @@ func (r *Run) seekKey(lower []byte) (cursor runCursor) {
 }
 
 // SplitRuns returns ascending bounds, of which the first and the last are nil, with about size bytes of runs between neighbors.
+// Runs with similar keys get mostly equal bounds, so a compaction can merge a narrow range of the resulting files.
 func SplitRuns(runs []*Run, size int) [][]byte {
 	var samples [][]byte
 	totalSize := 0
@@ -100,28 +111,37 @@ func SplitRuns(runs []*Run, size int) [][]byte {
 		}
 	}
 	slices.SortFunc(samples, bytes.Compare)
-	bounds := make([][]byte, max(1, min(len(samples), (totalSize+size-1)/size))+1)
-	for i := 1; i < len(bounds)-1; i++ {
-		bounds[i] = samples[i*len(samples)/(len(bounds)-1)]
+	rangeCount := max(1, min(len(samples), (totalSize+size-1)/size))
+	bounds := make([][]byte, rangeCount+1)
+	getMiddleKey := func(rangeIndex int) []byte { return samples[(2*rangeIndex+1)*len(samples)/(2*rangeCount)] }
+	for i := 1; i < rangeCount; i++ {
+		bounds[i] = findShortestSeparator(getMiddleKey(i-1), getMiddleKey(i))
 	}
 	return bounds
+}
+
+// findShortestSeparator returns the key with the fewest significant bits that is above lower, if upper is, and not above upper.
+func findShortestSeparator(lower, upper []byte) []byte {
+	length := countSharedBytes(lower, upper)
+	if length == len(lower) {
+		return upper
+	}
+	omittedBitCount := bits.Len8(lower[length]^upper[length]) - 1
+	return append(upper[:length:length], upper[length]>>omittedBitCount<<omittedBitCount)
 }
 
 // MergeRuns passes the changes of [lower, upper) to output in ascending key order. A nil bound is unlimited. If several
 // runs have a key, the last of them wins. Calls may run concurrently.
 func MergeRuns(ctx context.Context, output Writer, lower, upper []byte, runs []*Run) error {
-	if len(runs) == 0 {
+	tree := newLoserTree(lower, upper, runs)
+	if len(tree.cursors) == 0 {
 		return nil
-	}
-	tree := loserTree{cursors: make([]runCursor, len(runs)), losers: make([]int, len(runs))}
-	for i, run := range runs {
-		tree.cursors[i] = run.seekKey(lower)
 	}
 	visit := newMergeVisitor(ctx, output)
 	var previous []byte
-	for winner := tree.buildSubtree(1); ; winner = tree.advanceWinner(winner) {
-		cursor := &tree.cursors[winner]
-		if cursor.value == nil || (upper != nil && bytes.Compare(cursor.key, upper) >= 0) {
+	for winner := tree.buildSubtree(1); ; winner = tree.advanceWinner(winner.index) {
+		cursor := &tree.cursors[winner.index]
+		if cursor.value == nil {
 			return nil
 		}
 		if previous != nil && bytes.Equal(cursor.key, previous) {
@@ -132,43 +152,4 @@ func MergeRuns(ctx context.Context, output Writer, lower, upper []byte, runs []*
 		}
 		previous = append(previous[:0], cursor.key...)
 	}
-}
-
-// loserTree finds the cursor with the smallest key with one comparison for each level. Node n has the children 2n and
-// 2n+1, and cursor i is the leaf len(cursors)+i.
-type loserTree struct {
-	cursors []runCursor
-	losers  []int
-}
-
-func (t *loserTree) isBefore(first, second int) bool {
-	a, b := &t.cursors[first], &t.cursors[second]
-	if a.value == nil || b.value == nil {
-		return b.value == nil
-	}
-	order := bytes.Compare(a.key, b.key)
-	return order < 0 || (order == 0 && first > second)
-}
-
-func (t *loserTree) buildSubtree(node int) (winner int) {
-	if node >= len(t.cursors) {
-		return node - len(t.cursors)
-	}
-	winner, loser := t.buildSubtree(2*node), t.buildSubtree(2*node+1)
-	if t.isBefore(loser, winner) {
-		winner, loser = loser, winner
-	}
-	t.losers[node] = loser
-	return winner
-}
-
-// advanceWinner moves the cursor of winner, and returns the next winner.
-func (t *loserTree) advanceWinner(winner int) int {
-	t.cursors[winner].advance()
-	for node := (len(t.cursors) + winner) / 2; node > 0; node /= 2 {
-		if t.isBefore(t.losers[node], winner) {
-			winner, t.losers[node] = t.losers[node], winner
-		}
-	}
-	return winner
 }

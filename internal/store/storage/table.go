@@ -41,12 +41,20 @@ type TableWriter struct {
 // NewTableWriter creates a scratch sstable at path, which Close does not sync. Replicating a file syncs
 // it while the other members receive it.
 func NewTableWriter(path string) (*TableWriter, error) {
+	return newScratchTableWriter(path, newWriterOptions())
+}
+
+func newWriterOptions() sstable.WriterOptions {
+	return getFormatOptions().MakeWriterOptions(0, formatVersion.MaxTableFormat())
+}
+
+func newScratchTableWriter(path string, options sstable.WriterOptions) (*TableWriter, error) {
 	file, err := diskfile.CreateLarge(vfs.Default, path)
 	if err != nil {
 		return nil, fmt.Errorf("create sstable: %w", err)
 	}
 	scratch := newScratchWritable(file)
-	writer := newTableWriter(vfs.Default, path, scratch)
+	writer := newTableWriter(vfs.Default, path, scratch, options)
 	writer.scratch = scratch
 	return writer, nil
 }
@@ -62,11 +70,10 @@ func NewTableWriterOn(fs vfs.FS, path string) (*TableWriter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create sstable: %w", err)
 	}
-	return newTableWriter(fs, path, objstorageprovider.NewFileWritable(file)), nil
+	return newTableWriter(fs, path, objstorageprovider.NewFileWritable(file), newWriterOptions()), nil
 }
 
-func newTableWriter(fs vfs.FS, path string, output objstorage.Writable) *TableWriter {
-	options := getFormatOptions().MakeWriterOptions(0, formatVersion.MaxTableFormat())
+func newTableWriter(fs vfs.FS, path string, output objstorage.Writable, options sstable.WriterOptions) *TableWriter {
 	return &TableWriter{fs: fs, path: path, writer: sstable.NewWriter(output, options)}
 }
 
@@ -165,6 +172,9 @@ const (
 // SplitWriter is a Writer of strictly ascending keys into sstables of about 64 MiB. It starts a new
 // file for each index.
 type SplitWriter struct {
+	// OmitsFilters saves the Bloom filters of keys that are found by prefix, as the entries of secondary indexes are.
+	OmitsFilters bool
+
 	newPath func() (string, error)
 	current *TableWriter
 	prefix  []byte
@@ -206,7 +216,11 @@ func (w *SplitWriter) selectFile(key []byte) error {
 		return err
 	}
 	w.prefix = append(w.prefix[:0], prefix...)
-	w.current, err = NewTableWriter(path)
+	options := newWriterOptions()
+	if w.OmitsFilters {
+		options.FilterPolicy = pebble.NoFilterPolicy
+	}
+	w.current, err = newScratchTableWriter(path, options)
 	return err
 }
 
