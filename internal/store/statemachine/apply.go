@@ -69,6 +69,9 @@ func (a *applier) applyPrefix(entries []logentry.Entry) (entryCount int, err err
 		return 0, err
 	}
 	m.publish(a.state)
+	if a.state.AccessPolicy.Mode != before.AccessPolicy.Mode {
+		m.generation.db.ResumeCompactions()
+	}
 	if a.state.HashRequestCount != before.HashRequestCount {
 		m.startHash(before.HashRequestCount + 1)
 	}
@@ -276,6 +279,9 @@ func (a *applier) ingestEntry(entry logentry.Entry) error {
 		if err := m.options.Observer.Sync(); err != nil {
 			return err
 		}
+	}
+	if a.state.AccessPolicy.Mode == logentry.AccessLoading {
+		m.generation.db.DeferCompactions()
 	}
 	return m.generation.db.Ingest(paths)
 }

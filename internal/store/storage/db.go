@@ -20,6 +20,7 @@ type DB struct {
 	directory   string
 	emptyRanges *emptyRangeCache
 	blockCache  *pebble.Cache
+	compactions *compactionScheduler
 	// rows is nil without Options.CachesRows, and after ReleaseRowCache.
 	rows atomic.Pointer[rowCache]
 	// failure ends with the first background error. Pebble retries a failed flush forever.
@@ -41,7 +42,8 @@ func Open(directory string, options Options) (*DB, error) {
 	if err == nil && options.MustExist {
 		err = validateFormatMarker(options.FS, directory)
 	}
-	pebbleOptions := newPebbleOptions(options)
+	pebbleOptions, compactions := newPebbleOptions(options), newCompactionScheduler()
+	pebbleOptions.Experimental.CompactionScheduler = compactions
 	if options.Predecessor != nil {
 		pebbleOptions.Cache = options.Predecessor.blockCache
 	} else {
@@ -58,6 +60,7 @@ func Open(directory string, options Options) (*DB, error) {
 		return nil, fmt.Errorf("open storage in %s: %w", directory, classifyError(directory, err))
 	}
 	opened := &DB{pebbleReader: pebbleReader{reader: db}, db: db, emptyRanges: newEmptyRangeCache(db), filesystem: options.FS, directory: directory, failure: failure, blockCache: pebbleOptions.Cache}
+	opened.compactions = compactions
 	if options.CachesRows {
 		opened.rows.Store(newRowCache(options.MemoryBudget / rowCacheDivisor))
 	}

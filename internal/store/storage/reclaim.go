@@ -44,6 +44,8 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 // ReclaimSpace compacts the key ranges that have deletions, which Pebble otherwise does only as further writes arrive. It skips
 // the compactions that lack disk space. Rows that an open Snapshot can read stay.
 func (d *DB) ReclaimSpace(ctx context.Context) error {
+	d.compactions.manualCount.Add(1)
+	defer d.compactions.manualCount.Add(-1)
 	if err := d.FlushConcurrently(); err != nil {
 		return err
 	}

@@ -1,0 +1,113 @@
+package storage
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// maximumDeferredRunCount is the number of sorted runs from which compactions run during a bulk load too.
+	maximumDeferredRunCount = 48
+	// maximumIngestionGap ends the deferral when a bulk load pauses.
+	maximumIngestionGap = time.Minute
+	grantInterval       = 100 * time.Millisecond
+)
+
+// compactionScheduler runs as many compactions as Pebble asks for, except that it defers them during a bulk load. Each commit
+// of a load adds a sorted run to every index, and one merge of many runs costs little more than one of a few.
+// See journal/load-compaction.md.
+type compactionScheduler struct {
+	db      pebble.DBForCompaction
+	changed chan struct{}
+	stopped chan struct{}
+	granter sync.WaitGroup
+
+	runningCount atomic.Int64
+	// deferralEnd is in Unix nanoseconds.
+	deferralEnd atomic.Int64
+	// manualCount is the number of callers that wait for compactions.
+	manualCount atomic.Int64
+}
+
+func newCompactionScheduler() *compactionScheduler {
+	return &compactionScheduler{changed: make(chan struct{}, 1), stopped: make(chan struct{})}
+}
+
+// DeferCompactions precedes each ingestion of a bulk load.
+func (d *DB) DeferCompactions() {
+	if d.GetStatistics().ReadAmplification >= maximumDeferredRunCount {
+		d.ResumeCompactions()
+	} else {
+		d.compactions.deferralEnd.Store(time.Now().Add(maximumIngestionGap).UnixNano())
+	}
+}
+
+// ResumeCompactions ends the effect of DeferCompactions.
+func (d *DB) ResumeCompactions() { d.compactions.deferralEnd.Store(0) }
+
+// Register implements pebble.CompactionScheduler.
+func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
+	s.db = db
+	s.granter.Go(func() {
+		for ticks := time.Tick(grantInterval); ; {
+			select {
+			case <-s.stopped:
+				return
+			case <-ticks:
+			case <-s.changed:
+			}
+			s.startWaitingCompactions()
+		}
+	})
+}
+
+// Unregister implements pebble.CompactionScheduler.
+func (s *compactionScheduler) Unregister() {
+	close(s.stopped)
+	s.granter.Wait()
+}
+
+func (s *compactionScheduler) startWaitingCompactions() {
+	for s.tryAcquire() {
+		if isWaiting, _ := s.db.GetWaitingCompaction(); !isWaiting || !s.db.Schedule(compactionGrant{s}) {
+			s.runningCount.Add(-1)
+			return
+		}
+	}
+}
+
+func (s *compactionScheduler) tryAcquire() bool {
+	if s.manualCount.Load() == 0 && time.Now().UnixNano() < s.deferralEnd.Load() {
+		return false
+	}
+	count := s.runningCount.Load()
+	return count < int64(s.db.GetAllowedWithoutPermission()) && s.runningCount.CompareAndSwap(count, count+1)
+}
+
+// TrySchedule implements pebble.CompactionScheduler.
+func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	return s.tryAcquire(), compactionGrant{s}
+}
+
+// UpdateGetAllowedWithoutPermission implements pebble.CompactionScheduler.
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+// compactionGrant implements pebble.CompactionGrantHandle.
+type compactionGrant struct{ scheduler *compactionScheduler }
+
+func (compactionGrant) Started()                                          {}
+func (compactionGrant) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (compactionGrant) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+
+func (g compactionGrant) Done() {
+	g.scheduler.runningCount.Add(-1)
+	g.scheduler.UpdateGetAllowedWithoutPermission()
+}
