@@ -27,6 +27,7 @@ func TestInProcess(t *testing.T) {
 		{"TableWithoutKeyRestartsAfterAnAmbiguousUpdate", testTableWithoutKeyRestartsAfterAnAmbiguousUpdate},
 		{"SparseKeysUseAllConnections", testSparseKeysUseAllConnections},
 		{"SkewedKeysAreSplitWithoutScans", testSkewedKeysAreSplitWithoutScans},
+		{"UnorderedTablesAreReadInSlices", testUnorderedTablesAreReadInSlices},
 		{"CascadesReachCopiedRows", testCascadesReachCopiedRows},
 		{"RandomSchemaChanges", testRandomSchemaChanges},
 		{"TableSwapIsNotCopiedUnderTheOldName", testTableSwapIsNotCopiedUnderTheOldName},

@@ -10,14 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// countScannedRows returns the rows that the source has examined for the connections of snapshot.
-func (f *fixture) countScannedRows(snapshot *source.Snapshot) (rowCount int) {
-	for _, conn := range snapshot.Connections {
+// countScannedRows returns the rows that the source has examined for conns.
+func (f *fixture) countScannedRows(conns ...*source.Conn) (rowCount int) {
+	for _, conn := range conns {
 		rows, err := conn.Query(f.ctx, "SHOW SESSION STATUS WHERE Variable_name IN ('Handler_read_next', 'Handler_read_rnd_next')")
 		require.NoError(f.t, err)
 		for _, row := range rows {
@@ -45,7 +47,7 @@ func testSkewedKeysAreSplitWithoutScans(f *fixture) {
 		f.insertSeries(name, key.expression+", n", rowCount)
 		snapshot := f.openSnapshot(4)
 		jobs := []*scan.Job{{Targets: []*scan.Target{{Table: f.planTable(snapshot, name), Ranges: []scan.Range{{}}}}}}
-		initialCount := f.countScannedRows(snapshot)
+		initialCount := f.countScannedRows(snapshot.Connections...)
 		var visitedCount, boundedCount atomic.Int64
 		require.NoError(f.t, scan.Run(f.ctx, snapshot, jobs, scan.Options{RangeQueryBytes: 16 << 10}, func(ctx context.Context, rangeQuery *scan.RangeQuery) error {
 			if rangeQuery.Range.Upper != nil {
@@ -58,7 +60,52 @@ func testSkewedKeysAreSplitWithoutScans(f *fixture) {
 		}))
 		require.EqualValues(f.t, rowCount, visitedCount.Load(), key)
 		require.Greater(f.t, boundedCount.Load(), int64(2), key)
-		require.Less(f.t, f.countScannedRows(snapshot)-initialCount, rowCount*115/100, key)
+		require.Less(f.t, f.countScannedRows(snapshot.Connections...)-initialCount, rowCount*115/100, key)
 		snapshot.Close()
 	}
+}
+
+func testUnorderedTablesAreReadInSlices(f *fixture) {
+	// A few documents have paths that a sample lacks, and need a second scan.
+	const rowCount, document = 4000, "IF(n % 997, JSON_OBJECT('n', n), JSON_OBJECT(n, 1.5))"
+	for index, test := range []struct {
+		definition, expression string
+		isSliced               bool
+	}{
+		{"INT) PARTITION BY HASH (a) PARTITIONS 5", "IF(n % 9, n, NULL)", true},
+		{"INT) PARTITION BY RANGE (a) SUBPARTITION BY KEY (n) SUBPARTITIONS 3 (PARTITION `a``b` VALUES LESS THAN (9), PARTITION p VALUES LESS THAN MAXVALUE)", "n", true},
+		{"ENUM('3', '', '1', 'x', 'y', 'z'), PRIMARY KEY (a DESC, n))", "1 + n % 5", true},
+		{"YEAR, PRIMARY KEY (a, n))", "1998 + n % 5", true},
+		{"YEAR, PRIMARY KEY (a, n))", "IF(n % 5, 1998 + n % 5, 0)", false},
+		{"BIGINT, PRIMARY KEY (a, filler(9)))", "n * n - 5000", true},
+		{"VARCHAR(40), PRIMARY KEY (a DESC, filler(9)))", "IF(n % 2, MD5(n), UPPER(MD5(n)))", true},
+	} {
+		name := fmt.Sprint("t", index)
+		f.execute("CREATE TABLE " + name + " (n INT, body JSON, filler TEXT, a " + test.definition)
+		f.insertSeries(name, "n, "+document+", REPEAT('x', 300), "+test.expression, rowCount)
+		f.execute("ANALYZE TABLE " + name)
+		snapshot := f.openSnapshot(4)
+		target := &scan.Target{Table: f.planTable(snapshot, name), Ranges: []scan.Range{{}}, EstimatedRows: rowCount, EstimatedBytes: 2 << 20}
+		visitedCount, busyCount := 0, 0
+		require.NoError(f.t, scan.Run(f.ctx, snapshot, []*scan.Job{{Targets: []*scan.Target{target}}}, scan.Options{RangeQueryBytes: 64 << 10},
+			func(ctx context.Context, rangeQuery *scan.RangeQuery) error {
+				return rangeQuery.Read(ctx, func([]byte, rowcodec.Row) error {
+					visitedCount++
+					return nil
+				})
+			}))
+		for _, conn := range snapshot.Connections {
+			if f.countScannedRows(conn) > rowCount/10 {
+				busyCount++
+			}
+		}
+		require.Equal(f.t, rowCount, visitedCount, test)
+		require.Equal(f.t, test.isSliced, busyCount > 1, test)
+		snapshot.Close()
+	}
+	f.load(load.Options{ConnectionCount: 4, RangeQueryBytes: 64 << 10})
+	// One connection reads no slices.
+	report, err := f.tryVerify(verify.Options{ConnectionCount: 1}, func() {})
+	require.NoError(f.t, err)
+	require.Empty(f.t, report.ListDifferences())
 }

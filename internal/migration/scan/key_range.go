@@ -43,6 +43,14 @@ func (r Range) EncodeKeys(table *catalog.Table) (lower, upper []byte) {
 	return lower, upper
 }
 
+// splitAt returns the parts of r between ascending inner bounds.
+func (r Range) splitAt(bounds []Bound) (parts []Range) {
+	for _, bound := range bounds {
+		parts, r.Lower = append(parts, Range{Lower: r.Lower, Upper: bound}), bound
+	}
+	return append(parts, r)
+}
+
 // hasInnerBound reports whether bound divides r into two ranges with different bounds.
 func (r Range) hasInnerBound(table *catalog.Table, bound Bound) bool {
 	lower, upper := r.EncodeKeys(table)

@@ -37,6 +37,9 @@ type RangeQuery struct {
 	estimatedValueBytes float64
 	// estimatedTableBytes is Target.EstimatedBytes, or what has been read of the table if that is more.
 	estimatedTableBytes int64
+	// isLargeTable means that the table would need several range queries.
+	isLargeTable bool
+	slice        tableSlice
 	// paths are those that earlier range queries have found, and samplers have seen the rows of this one.
 	paths           pathsByColumn
 	samplers        samplersByColumn
@@ -66,6 +69,17 @@ type rowVisitor func(key []byte, row rowcodec.Row) error
 //
 // The rows are those of the snapshot only if Read returns nil.
 func (p *RangeQuery) Read(ctx context.Context, visit rowVisitor) error {
+	planned, err := p.planSlices(ctx)
+	if err != nil {
+		return err
+	}
+	if len(planned) > 1 {
+		return p.readSlices(ctx, planned, visit)
+	}
+	return p.readOnOneConnection(ctx, visit)
+}
+
+func (p *RangeQuery) readOnOneConnection(ctx context.Context, visit rowVisitor) error {
 	readRows := p.readRange
 	if !IsOrdered(p.Table) {
 		readRows = p.readWholeTable

@@ -204,7 +204,7 @@ func (s *scheduler) takeRangeQuery() (*Job, *Target, *RangeQuery, int) {
 			rangeQuery := &RangeQuery{Table: selected.Table, Range: selected.Ranges[0], limiter: s.options.Limiter, rowLimit: s.selectRowLimit(selected)}
 			rangeQuery.estimatedRowBytes, rangeQuery.estimatedTableBytes = selected.estimateRowBytes(), max(selected.EstimatedBytes, selected.readBytes)
 			rangeQuery.paths, rangeQuery.estimatedValueBytes = selected.paths, selected.estimateValueBytes()
-			rangeQuery.underestimateShift = selected.underestimateShift
+			rangeQuery.underestimateShift, rangeQuery.isLargeTable = selected.underestimateShift, selected.EstimatedBytes > 2*s.options.RangeQueryBytes
 			if selected.needsSample() {
 				// Each part would start with a sample, whose rows cost the source six times as much.
 				idleCount = 0
@@ -291,11 +291,8 @@ func (s *scheduler) splitRangeQuery(ctx context.Context, target *Target, rangeQu
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	bounds = append(bounds, rangeQuery.Range.Upper)
-	rangeQuery.Range.Upper = bounds[0]
-	for i := range len(bounds) - 1 {
-		target.Ranges = append(target.Ranges, Range{Lower: bounds[i], Upper: bounds[i+1]})
-	}
+	parts := rangeQuery.Range.splitAt(bounds)
+	rangeQuery.Range, target.Ranges = parts[0], append(target.Ranges, parts[1:]...)
 	s.changed.Broadcast()
 	return nil
 }

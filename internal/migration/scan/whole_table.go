@@ -19,13 +19,10 @@ const (
 	maximumSizeCount = 10_000
 )
 
-// readWholeTable reads a table that is not ordered. No key can select a row whose types the first scan
+// readWholeTable reads p.slice of a table that is not ordered. No key can select a row whose types the first scan
 // lacked, so a second scan selects all rows whose documents have the size of such a row.
 func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visit rowVisitor) error {
-	table, from := p.Table, formatFrom(p.Table)
-	if conn.Capabilities().HasStorageEngines {
-		from += source.IgnoreSecondaryIndexes
-	}
+	table, from := p.Table, p.slice.formatClauses(p.Table, conn, "")
 	scanTable := func(text string, visitCells func(cells [][]byte) error) error {
 		query := p.newQuery(text)
 		query.BeforeLargeRow, query.AfterRow = p.outlier.reserve, p.throttleLargeTable
@@ -124,7 +121,7 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 	}
 
 	if len(inexactSizes) < maximumSizeCount {
-		from += " WHERE" + sizeExpression + " IN (" + strings.Join(slices.Collect(maps.Keys(inexactSizes)), ", ") + ")"
+		from = p.slice.formatClauses(table, conn, sizeExpression+" IN ("+strings.Join(slices.Collect(maps.Keys(inexactSizes)), ", ")+")")
 	}
 	exactDecoder := newRowDecoder(table, conn.Dialect(), nil, formatTypes)
 	err = scanAllRows(selectList+", "+exactDecoder.selectList, func(cells [][]byte) error {
