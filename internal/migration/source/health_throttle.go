@@ -42,10 +42,12 @@ const (
 
 // healthThrottle limits the concurrent reads of a source to what leaves its application healthy. See journal/health-throttle.md.
 type healthThrottle struct {
-	// controller is held by the one call of control that adjusts the limit, and protects the baseline.
+	// controller is held by the one call of control that adjusts the limit, and protects the next three fields.
 	controller   *semaphore.Weighted
 	baseline     activity
 	baselineTime time.Time
+	// hasBeenSlow ends the fast growth of the limit from initialReadLimit, which every new leader repeats.
+	hasBeenSlow bool
 
 	// estimatedCost is the processor time that all reads have cost the source, as a time.Duration.
 	estimatedCost atomic.Int64
@@ -104,7 +106,7 @@ func (t *healthThrottle) control(ctx context.Context, measure func(context.Conte
 	}
 	defer t.controller.Release(1)
 	wasHealthy, wasUnaffected := true, false
-	for interval := firstHealthInterval; ; interval = healthInterval {
+	for interval := firstHealthInterval; ; {
 		startTime, startCost := time.Now(), t.estimatedCost.Load()
 		current, err := measure(ctx, interval)
 		if err != nil {
@@ -126,13 +128,18 @@ func (t *healthThrottle) control(ctx context.Context, measure func(context.Conte
 			}
 		case isHealthy && !isLimiting:
 			// A limit that grew while something else held the reads back would later admit a burst.
-		case isUnaffected && wasUnaffected:
+		case isUnaffected && wasUnaffected, isHealthy && !t.hasBeenSlow:
 			limit *= fastReadLimitIncrease
 		case isHealthy || (coreCount < guaranteedCoreCount && limit < maximumWaitingReadLimit):
 			limit *= readLimitIncrease
 		case !wasHealthy:
 			// One slow interval is as common without reads. A limit far above the source's cores falls faster.
 			limit = min(limit*readLimitDecrease, initialReadLimit+limit/2)
+		}
+		// An interval that was judged by an outdated baseline says nothing.
+		t.hasBeenSlow = t.hasBeenSlow || (!isHealthy && baselineAge <= maximumBaselineAge)
+		if interval = healthInterval; !t.hasBeenSlow && limit < maximumReadLimit {
+			interval /= 2
 		}
 		t.isOverloaded.Store(!wasHealthy && !isHealthy)
 		wasHealthy, wasUnaffected = isHealthy, isUnaffected
