@@ -2,6 +2,7 @@ package load
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/transload/transload/internal/base/scale"
@@ -30,14 +31,15 @@ func (r runsByIndex) addRuns(other runsByIndex) {
 
 // entrySorter turns the entries of several indexes into sorted runs in memory.
 type entrySorter struct {
-	// sorters are by index ID. Sorting each index alone is faster, because its keys share a prefix.
-	sorters                 map[uint32]*storage.Sorter
+	// sorters[i] has the entries of indexIDs[i]. Sorting each index alone is faster, because its keys share a prefix.
+	sorters                 []*storage.Sorter
+	indexIDs                []uint32
 	runs                    runsByIndex
 	unsortedBytes, runBytes int
 }
 
 func newEntrySorter() entrySorter {
-	return entrySorter{sorters: map[uint32]*storage.Sorter{}, runs: runsByIndex{}}
+	return entrySorter{runs: runsByIndex{}}
 }
 
 func (s *entrySorter) addEntry(key, value []byte) error {
@@ -45,22 +47,20 @@ func (s *entrySorter) addEntry(key, value []byte) error {
 		s.sortEntries()
 	}
 	indexID, _ := rowcodec.DecodeIndexID(key)
-	sorter := s.sorters[indexID]
-	if sorter == nil {
-		sorter = idleSorters.Get().(*storage.Sorter)
-		s.sorters[indexID] = sorter
+	index := slices.Index(s.indexIDs, indexID)
+	if index < 0 {
+		index, s.indexIDs, s.sorters = len(s.sorters), append(s.indexIDs, indexID), append(s.sorters, idleSorters.Get().(*storage.Sorter))
 	}
 	s.unsortedBytes += len(key) + len(value) + sortOverheadBytes
-	return sorter.Set(key, value)
+	return s.sorters[index].Set(key, value)
 }
 
 // sortEntries moves the buffered entries into runs.
 func (s *entrySorter) sortEntries() {
-	for indexID, sorter := range s.sorters {
-		run := sorter.TakeRun()
+	for i, sorter := range s.sorters {
+		indexID, run := s.indexIDs[i], sorter.TakeRun()
 		s.runs[indexID], s.runBytes = append(s.runs[indexID], run), s.runBytes+run.Size()
 		idleSorters.Put(sorter)
 	}
-	clear(s.sorters)
-	s.unsortedBytes = 0
+	s.sorters, s.indexIDs, s.unsortedBytes = nil, nil, 0
 }

@@ -25,8 +25,9 @@ import (
 // the same index files as the leader instead of receiving them. See journal/load-indexes.md.
 
 const (
-	// mergeRangeBytes is the size of the runs that one goroutine merges into one file.
-	mergeRangeBytes = 16 << 20
+	// One goroutine merges a range of runs into one file. A small group has smaller ranges, so that it occupies all goroutines.
+	minimumMergeRangeBytes = 4 << 20
+	maximumMergeRangeBytes = 16 << 20
 	// A table's entries are sent if they have fewer than minimumDerivedBytes, or less than 1/maximumDerivedRowRatio of the bytes of its rows.
 	minimumDerivedBytes    = 64 << 10
 	maximumDerivedRowRatio = 8
@@ -52,6 +53,12 @@ type indexDerivation struct {
 // replicateIndexFiles merges the runs of chunks into files that do not overlap. It returns those that exist after an error too.
 func replicateIndexFiles(ctx context.Context, epoch *commit.Epoch, chunks []*chunk) ([]logentry.FileReference, error) {
 	runs, ranges := planMerges(chunks)
+	if len(ranges) == 0 {
+		return nil, nil
+	}
+	if err := epoch.WaitForRunCapacity(ctx); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var followers sync.WaitGroup
@@ -88,12 +95,14 @@ func runInParallel(count int, run func(index int) error) error {
 func planMerges(chunks []*chunk) (runs runsByIndex, ranges []indexRange) {
 	runs = runsByIndex{}
 	isPrimary := map[uint32]bool{}
+	totalBytes := 0
 	for _, c := range chunks {
-		isPrimary[c.table.Primary.ID] = true
+		isPrimary[c.table.Primary.ID], totalBytes = true, totalBytes+c.runBytes
 		runs.addRuns(c.runs)
 	}
+	rangeBytes := min(max(totalBytes/(2*maximumReplicationCount), minimumMergeRangeBytes), scale.Divide(maximumMergeRangeBytes))
 	for _, indexID := range slices.Sorted(maps.Keys(runs)) {
-		bounds := storage.SplitRuns(runs[indexID], scale.Divide(mergeRangeBytes))
+		bounds := storage.SplitRuns(runs[indexID], rangeBytes)
 		for i := range len(bounds) - 1 {
 			ranges = append(ranges, indexRange{indexID, bounds[i], bounds[i+1], !isPrimary[indexID]})
 		}

@@ -75,7 +75,7 @@ func (e *Epoch) replicateFile(ctx context.Context, admit admitFunc, written disk
 		err = fmt.Errorf("%w: sstable has metadata key %x", ErrInvalid, start)
 	}
 	if err == nil {
-		err = e.waitForCompaction(ctx, admit)
+		err = e.waitForCompaction(ctx, admit, storage.MaxReadAmplification)
 	}
 	if err != nil {
 		_ = os.Remove(written.Path)
@@ -93,13 +93,18 @@ func (e *Epoch) replicateFile(ctx context.Context, admit admitFunc, written disk
 
 // waitForCompaction is the backpressure of ingestion, which Pebble never stalls. It applies here and
 // not in apply, where it would delay every later entry too. A compaction needs disk space, so an error of admit ends the wait.
-func (e *Epoch) waitForCompaction(ctx context.Context, admit admitFunc) error {
+func (e *Epoch) waitForCompaction(ctx context.Context, admit admitFunc, maximumRunCount int) error {
 	var rejection error
 	err := e.waitUntil(ctx, func() bool {
 		rejection = admit(ctx)
-		return rejection != nil || e.pipeline.machine.GetStatistics().ReadAmplification <= storage.MaxReadAmplification
+		return rejection != nil || e.pipeline.machine.GetStatistics().ReadAmplification <= maximumRunCount
 	})
 	return cmp.Or(err, rejection)
+}
+
+// WaitForRunCapacity precedes the sorted runs of a load. It blocks earlier than ReplicateFile, so that other files need not wait.
+func (e *Epoch) WaitForRunCapacity(ctx context.Context) error {
+	return e.waitForCompaction(ctx, e.waitForSpace, storage.MaxReadAmplification*3/4)
 }
 
 // ReplicateOutput completes the sstables of output and passes each to ReplicateFile. After an error none of them remains.
