@@ -3,8 +3,10 @@ package scan
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 )
 
@@ -29,7 +31,7 @@ func (p *RangeQuery) findSplitBounds(ctx context.Context, conn *source.Conn, cou
 	if err != nil || first == nil {
 		return nil, err
 	}
-	last, err := p.readBound(ctx, conn, p.Range, true, 0)
+	last, err := p.readLastKey(ctx, conn, p.Range)
 	if err != nil || last == nil {
 		return nil, err
 	}
@@ -55,6 +57,9 @@ func (p *RangeQuery) findSplitBounds(ctx context.Context, conn *source.Conn, cou
 func (p *RangeQuery) bisectByEstimates(ctx context.Context, conn *source.Conn, first, last Bound) (middle Bound, _ error) {
 	for range maximumBisectionCount {
 		next, err := p.readMiddleKey(ctx, conn, first, last)
+		if err == nil && next == nil && middle == nil && hasDescendingKey(p.Table) {
+			return p.bisectAfterSkipping(ctx, conn, first, last)
+		}
 		if err != nil || next == nil {
 			return middle, err
 		}
@@ -73,7 +78,7 @@ func (p *RangeQuery) bisectByEstimates(ctx context.Context, conn *source.Conn, f
 		case upperCount > maximumSplitRatio*lowerCount:
 			first = middle
 		case lowerCount > maximumSplitRatio*upperCount:
-			last, err = p.readBound(ctx, conn, lowerPart, true, 0)
+			last, err = p.readLastKey(ctx, conn, lowerPart)
 		default:
 			return middle, nil
 		}
@@ -100,7 +105,22 @@ func (p *RangeQuery) bisectAfterSkipping(ctx context.Context, conn *source.Conn,
 	return middle, err
 }
 
-// readMiddleKey returns a key after first and not after last, or nil if they are equal.
+func hasDescendingKey(table *catalog.Table) bool {
+	return slices.ContainsFunc(table.Primary.Parts, func(part catalog.IndexPart) bool { return part.Descending })
+}
+
+// readLastKey returns the last key of r, which must have rows. MySQL sorts a whole range of a descending key to read it
+// backward, so for such a key the result is r.Upper or the table's last key.
+func (p *RangeQuery) readLastKey(ctx context.Context, conn *source.Conn, r Range) (Bound, error) {
+	if hasDescendingKey(p.Table) {
+		if r.Lower = nil; r.Upper != nil {
+			return r.Upper, nil
+		}
+	}
+	return p.readBound(ctx, conn, r, true, 0)
+}
+
+// readMiddleKey returns a key of p.Range after first and not after last, or nil.
 func (p *RangeQuery) readMiddleKey(ctx context.Context, conn *source.Conn, first, last Bound) (Bound, error) {
 	estimate := estimateMiddle(p.Table, first, last)
 	if estimate == nil {
