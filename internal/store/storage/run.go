@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+
+	"github.com/transload/transload/internal/base/scale"
 )
 
 // restartIntervalBytes is the distance between the keys of a Run that are stored whole.
@@ -32,7 +34,7 @@ func (s *Sorter) TakeRun() *Run {
 	nextRestart := 0
 	_ = s.visitBuffer(func(key, value []byte) error {
 		if len(content) >= nextRestart {
-			run.restarts, nextRestart, previous = append(run.restarts, len(content)), len(content)+restartIntervalBytes, nil
+			run.restarts, nextRestart, previous = append(run.restarts, len(content)), len(content)+max(scale.Divide(restartIntervalBytes), 128), nil
 		}
 		sharedLength := countSharedBytes(previous, key)
 		content = binary.AppendUvarint(content, uint64(sharedLength))
