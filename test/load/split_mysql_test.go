@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/migration/load"
@@ -45,21 +46,19 @@ func testSkewedKeysAreSplitWithoutScans(f *fixture) {
 		name := fmt.Sprint("t", index)
 		f.execute(fmt.Sprintf("CREATE TABLE %s (a %s, n INT, PRIMARY KEY (a %s, n))", name, key.columnType, key.order))
 		f.insertSeries(name, key.expression+", n", rowCount)
+		f.execute("ANALYZE TABLE " + name)
 		snapshot := f.openSnapshot(4)
 		jobs := []*scan.Job{{Targets: []*scan.Target{{Table: f.planTable(snapshot, name), Ranges: []scan.Range{{}}}}}}
 		initialCount := f.countScannedRows(snapshot.Connections...)
-		var visitedCount, boundedCount atomic.Int64
+		var visitedCount atomic.Int64
 		require.NoError(f.t, scan.Run(f.ctx, snapshot, jobs, scan.Options{RangeQueryBytes: 16 << 10}, func(ctx context.Context, rangeQuery *scan.RangeQuery) error {
-			if rangeQuery.Range.Upper != nil {
-				boundedCount.Add(1)
-			}
+			assert.NotZero(f.t, rangeQuery.Range, "the first range was not split: %v", key)
 			return rangeQuery.Read(ctx, func([]byte, rowcodec.Row) error {
 				visitedCount.Add(1)
 				return nil
 			})
 		}))
 		require.EqualValues(f.t, rowCount, visitedCount.Load(), key)
-		require.Greater(f.t, boundedCount.Load(), int64(2), key)
 		require.Less(f.t, f.countScannedRows(snapshot.Connections...)-initialCount, rowCount*115/100, key)
 		snapshot.Close()
 	}

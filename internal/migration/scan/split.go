@@ -129,13 +129,14 @@ func (p *RangeQuery) readMiddleKey(ctx context.Context, conn *source.Conn, first
 	return p.readBound(ctx, conn, Range{Lower: estimate, Upper: p.Range.Upper}, false, 0)
 }
 
-// estimateRowCount returns at least 1.
+// estimateRowCount returns at least 1. r must have a bound.
 func (p *RangeQuery) estimateRowCount(ctx context.Context, conn *source.Conn, r Range) (rowCount int64, _ error) {
-	clauses, err := formatRange(p.Table, r)
+	condition, err := formatRangeCondition(p.Table, r)
 	if err != nil {
 		return 0, err
 	}
-	query := p.newQuery("1" + clauses)
+	// With FORCE INDEX, MySQL 8 skips the estimate.
+	query := p.newQuery("1 FROM " + p.Table.QualifiedName() + " AS t USE INDEX (" + catalog.QuoteIdentifier(p.Table.Primary.Name) + ") WHERE " + condition)
 	query.IsThrottled, query.IsExplained = false, true
 	err = p.visitRows(ctx, conn, query, func(cells [][]byte) error {
 		if len(cells) > explainRowsColumn {
