@@ -102,7 +102,6 @@ func (r *Run) seekKey(lower []byte) (cursor runCursor) {
 }
 
 // SplitRuns returns ascending bounds, of which the first and the last are nil, with about size bytes of runs between neighbors.
-// Runs with similar keys get mostly equal bounds, so a compaction can merge a narrow range of the resulting files.
 func SplitRuns(runs []*Run, size int) [][]byte {
 	var samples [][]byte
 	totalSize := 0
@@ -113,23 +112,11 @@ func SplitRuns(runs []*Run, size int) [][]byte {
 		}
 	}
 	slices.SortFunc(samples, bytes.Compare)
-	rangeCount := max(1, min(len(samples), (totalSize+size-1)/size))
-	bounds := make([][]byte, rangeCount+1)
-	getMiddleKey := func(rangeIndex int) []byte { return samples[(2*rangeIndex+1)*len(samples)/(2*rangeCount)] }
-	for i := 1; i < rangeCount; i++ {
-		bounds[i] = findShortestSeparator(getMiddleKey(i-1), getMiddleKey(i))
+	bounds := make([][]byte, max(1, min(len(samples), (totalSize+size-1)/size))+1)
+	for i := 1; i < len(bounds)-1; i++ {
+		bounds[i] = samples[i*len(samples)/(len(bounds)-1)]
 	}
 	return bounds
-}
-
-// findShortestSeparator returns the key with the fewest significant bits that is above lower, if upper is, and not above upper.
-func findShortestSeparator(lower, upper []byte) []byte {
-	length := countSharedBytes(lower, upper)
-	if length == len(lower) {
-		return upper
-	}
-	omittedBitCount := bits.Len8(lower[length]^upper[length]) - 1
-	return append(upper[:length:length], upper[length]>>omittedBitCount<<omittedBitCount)
 }
 
 // MergeRuns passes the changes of [lower, upper) to output in ascending key order. A nil bound is unlimited. If several

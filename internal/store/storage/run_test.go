@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -52,18 +51,4 @@ func TestRangesOfMergedRunsHaveTheLastChangeOfEachKey(t *testing.T) {
 		}
 		require.Equal(t, expected, actual)
 	}
-}
-
-func TestRunsWithSimilarKeysShareMostBounds(t *testing.T) {
-	random, sorter := rand.New(rand.NewPCG(1, 2)), NewSorter("", math.MaxInt)
-	boundCount, distinctBounds := 0, map[string]bool{}
-	for range 10 {
-		for range 100_000 {
-			require.NoError(t, sorter.Set(binary.BigEndian.AppendUint64(nil, random.Uint64()), nil))
-		}
-		for _, bound := range SplitRuns([]*Run{sorter.TakeRun()}, 100_000) {
-			boundCount, distinctBounds[string(bound)] = boundCount+1, true
-		}
-	}
-	require.Less(t, len(distinctBounds), boundCount/5)
 }
