@@ -59,7 +59,12 @@ func testSkewedKeysAreSplitWithoutScans(f *fixture) {
 			})
 		}))
 		require.EqualValues(f.t, rowCount, visitedCount.Load(), key)
-		require.Less(f.t, f.countScannedRows(snapshot.Connections...)-initialCount, rowCount*115/100, key)
+		maximumCount := rowCount * 115 / 100
+		if key.order == "DESC" {
+			// The end of a range is not known, so some splits skip rows.
+			maximumCount = rowCount * 5 / 2
+		}
+		require.Less(f.t, f.countScannedRows(snapshot.Connections...)-initialCount, maximumCount, key)
 		snapshot.Close()
 	}
 }
