@@ -14,6 +14,8 @@ import (
 type rowReader struct {
 	*Scan
 	pass *Pass
+	// filter is nil or Scan.AfterLookup.
+	filter *RowFilter
 	// assumed is the span of pass.Coverage.Assumed. isCovering is false if that has no single value.
 	assumed    keyrange.Span
 	isCovering bool
@@ -109,13 +111,17 @@ func (r *rowReader) match(ctx *expression.Context, encoded []byte) (_ bool, err 
 		r.computedCells = append(r.computedCells[:0], r.cells...)
 		err = computeColumns(ctx, r.Source.Table, r.computedCells, r.Computed.ForFilter...)
 	}
+	filter := RowFilter{r.Conditions, r.Decoded[:r.FilterColumnCount]}
+	if r.filter != nil {
+		filter = *r.filter
+	}
 	if err == nil {
-		err = r.decodeColumns(ctx, r.Decoded[:r.FilterColumnCount])
+		err = r.decodeColumns(ctx, filter.Decoded)
 	}
 	if err != nil {
 		return false, err
 	}
-	return expression.TestConditions(ctx, r.Conditions)
+	return expression.TestConditions(ctx, filter.Conditions)
 }
 
 func (r *rowReader) decodeRemainingColumns(ctx *expression.Context) error {

@@ -26,12 +26,20 @@ type Scan struct {
 	// Decoded lists the columns that get a value in their register. Conditions reads only the first FilterColumnCount.
 	Decoded           []expression.ColumnID
 	FilterColumnCount int
+	// AfterLookup, unless nil, replaces Conditions and their columns for spans that are keyrange.Builder.IsExact.
+	AfterLookup *RowFilter
 	// Computed is nil unless the scan reads virtual columns.
 	Computed *ComputedColumns
 	// IsDirect makes the scan publish State.DirectRow.
 	IsDirect bool
 	// DirectColumns are those whose cells are read from State.DirectRow.
 	DirectColumns []expression.ColumnID
+}
+
+// RowFilter has conditions, and the columns to decode before them.
+type RowFilter struct {
+	Conditions []expression.Expression
+	Decoded    []expression.ColumnID
 }
 
 // ComputedColumns has the positions of the virtual columns to compute for every row, and of the remaining ones for a row that matches.
@@ -48,6 +56,7 @@ type scanRun struct {
 	options     txn.ReadOptions
 	emit        func() error
 	operands    expression.Row
+	builder     keyrange.Builder
 	spans       []keyrange.Span
 	groupPrefix []byte
 	// returnedKeys holds the primary keys that a union has returned.
@@ -91,13 +100,15 @@ func (s *scanRun) release(ctx *expression.Context) {
 		clear(s.operands)
 		clear(s.spans)
 		clear(s.cells)
-		*s = scanRun{rowReader: rowReader{cells: s.cells[:0]}, operands: s.operands[:0], spans: s.spans[:0]}
+		s.builder.Buffers.Reset()
+		*s = scanRun{rowReader: rowReader{cells: s.cells[:0]}, builder: keyrange.Builder{Buffers: s.builder.Buffers}, operands: s.operands[:0], spans: s.spans[:0]}
 		state.idleScans = append(state.idleScans, s)
 	}
 }
 
 func (s *scanRun) runPass(ctx *expression.Context, pass *Pass) error {
-	builder := keyrange.Builder{Context: ctx, Table: cmp.Or(pass.SearchedTable, s.Source.Table), Index: pass.Searched, Operands: s.operands}
+	builder := &s.builder
+	*builder = keyrange.Builder{Context: ctx, Table: cmp.Or(pass.SearchedTable, s.Source.Table), Index: pass.Searched, Operands: s.operands, Buffers: builder.Buffers}
 	s.pass, s.assumed, s.isCovering = pass, keyrange.Span{}, pass.Coverage != nil
 	if s.PrimaryKey != nil {
 		return s.readByPrimaryKey(ctx, []byte(ctx.Registers[s.PrimaryKey.ID].(string)))
@@ -109,10 +120,13 @@ func (s *scanRun) runPass(ctx *expression.Context, pass *Pass) error {
 		}
 	}
 	if pass.SkipsFirstPart {
-		return s.runSkipScan(ctx, builder)
+		return s.runSkipScan(ctx, *builder)
 	}
 	if s.spans = builder.Build(s.spans[:0], &pass.Condition); pass.Index.HasComputedKey() {
 		s.spans = addUnknownKeys(s.spans, pass.Index)
+	}
+	if builder.IsExact {
+		s.filter = s.AfterLookup
 	}
 	if pass.IsReverse {
 		slices.Reverse(s.spans)
@@ -131,8 +145,10 @@ func (s *scanRun) runSkipScan(ctx *expression.Context, template keyrange.Builder
 		case row == nil || err != nil:
 			return err
 		}
-		builder, value := template, row[s.pass.Index.Parts[0].Column]
-		if err := s.readSpans(ctx, builder.Build(nil, &s.pass.Condition, value)); err != nil {
+		template.Buffers = s.builder.Buffers
+		s.builder = template
+		value := row[s.pass.Index.Parts[0].Column]
+		if err := s.readSpans(ctx, s.builder.Build(nil, &s.pass.Condition, value)); err != nil {
 			return err
 		}
 		lower = rowcodec.AppendPrefixEnd(nil, rowcodec.AppendIndexPrefix(nil, s.Source.Table, s.pass.Index, value))

@@ -72,6 +72,7 @@ func (b *Builder) buildScan(table filteredTable, above request) (_ executor.Oper
 	tested := expression.ListColumns(conditions...).Intersection(r.columns)
 	remaining := r.outputs.Difference(tested)
 	scan.Decoded, scan.FilterColumnCount = slices.Concat(tested, remaining), len(tested)
+	scan.AfterLookup = r.findFilterAfterLookup(scan, conditions)
 	if r.readsComputedColumn() {
 		forFilter := table.listComputedColumns(tested, nil)
 		scan.Computed = &executor.ComputedColumns{ForFilter: forFilter, ForMatch: table.listComputedColumns(remaining, forFilter)}

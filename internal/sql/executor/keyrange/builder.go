@@ -17,46 +17,28 @@ type Builder struct {
 	Table    *catalog.Table
 	Index    *catalog.Index
 	Operands expression.Row
-	count    int
+	Buffers  Buffers
+	// IsExact is true if the last Build has made each term an equality in a span.
+	IsExact bool
+	// hasAlternatives is true if the condition has a list or disjunction.
+	hasAlternatives bool
+	count           int
 }
 
 // Build appends to dst the spans of condition among the keys whose leading parts equal prefix.
 func (b *Builder) Build(dst []Span, condition *Conjunction, prefix ...rowcodec.Value) []Span {
-	// The common case: each term is an equality on the next part, so no intermediate span is needed.
-	values, usedCount := slices.Grow(prefix, len(condition.Terms)), 0
-	isSimple := len(condition.Lists)+len(condition.Disjunctions) == 0
-	for ; isSimple && usedCount < len(condition.Terms) && len(values) < len(b.Index.Parts); usedCount++ {
-		cell := b.findOnlyCell(condition, b.Index.Parts[len(values)].Column)
-		if cell == nil {
-			break
-		}
-		values = append(values, cell)
-	}
-	point := b.newPointSpan(values)
-	if isSimple && usedCount == len(condition.Terms) {
-		return append(dst, point)
-	}
-	spans := b.buildPart(condition, point)
-	return append(dst, spans...)
-}
-
-// findOnlyCell returns the value of the column at position if its only term is an equality with a storable value, or else nil.
-func (b *Builder) findOnlyCell(condition *Conjunction, columnIndex int) rowcodec.Value {
-	var only *Term
-	for i := range condition.Terms {
-		if term := &condition.Terms[i]; term.ColumnIndex == columnIndex {
-			if only != nil || !term.Comparison.IsEquality() || b.Operands[term.Operand] == nil {
-				return nil
-			}
-			only = term
+	b.hasAlternatives = len(condition.Lists)+len(condition.Disjunctions) > 0
+	values := b.addEqualities(prefix, condition.Terms)
+	if b.IsExact = len(values)-len(prefix) == len(condition.Terms); b.IsExact {
+		var points []Span
+		if points, b.IsExact = b.appendPoints(dst, condition, values); b.IsExact {
+			return points
 		}
 	}
-	if only != nil {
-		if bound, ok := only.Comparator.FindBound(b.Context, nil, &b.Table.Columns[columnIndex].Type, b.Operands[only.Operand]); ok && bound.IsEqual() {
-			return bound.Cell
-		}
+	if b.hasAlternatives { // They may restrict the same parts as the terms.
+		values = prefix
 	}
-	return nil
+	return append(dst, b.buildPart(condition, b.newPointSpan(values))...)
 }
 
 // intersectTerms keeps the parts of spans that satisfy at least one of terms.
@@ -90,7 +72,7 @@ func (b *Builder) appendMemberSpans(dst []Span, t Term, parent Span) []Span {
 // buildExclusion returns parent without NULL and, for <>, without the operand.
 func (b *Builder) buildExclusion(t *Term, parent Span) []Span {
 	exclude := func(cell rowcodec.Value) []Span {
-		point := b.newPointSpan(append(slices.Clip(parent.Values), cell))
+		point := b.newPointSpan(append(b.Buffers.copyValues(parent.Values, 1), cell))
 		return slices.DeleteFunc([]Span{{Lower: parent.Lower, Upper: point.Lower}, {Lower: point.Upper, Upper: parent.Upper}}, Span.IsEmpty)
 	}
 	spans := exclude(nil)
@@ -108,8 +90,8 @@ const maxRefinedSpans = 50_000
 
 func (b *Builder) newPointSpan(values []rowcodec.Value) Span {
 	b.count++
-	lower := rowcodec.AppendIndexPrefix(make([]byte, 0, 48), b.Table, b.Index, values...)
-	return Span{Lower: lower[:len(lower):len(lower)], Upper: rowcodec.AppendPrefixEnd(lower[len(lower):], lower), Values: values}
+	lower := b.Buffers.keys.Retain(rowcodec.AppendIndexPrefix(b.Buffers.keys.GetFreeSpace(), b.Table, b.Index, values...))
+	return Span{Lower: lower, Upper: b.Buffers.keys.Retain(rowcodec.AppendPrefixEnd(b.Buffers.keys.GetFreeSpace(), lower)), Values: values}
 }
 
 // buildPart narrows parent by the conditions on the part after parent.Values, and each resulting point by the next part.
@@ -153,7 +135,9 @@ func (b *Builder) buildPart(condition *Conjunction, parent Span) (spans []Span) 
 
 func (b *Builder) buildTerm(t *Term, value sqlvalue.Datum, parent Span) Span {
 	part := b.Index.Parts[len(parent.Values)]
-	newPoint := func(cell rowcodec.Value) Span { return b.newPointSpan(append(slices.Clip(parent.Values), cell)) }
+	newPoint := func(cell rowcodec.Value) Span {
+		return b.newPointSpan(append(b.Buffers.copyValues(parent.Values, 1), cell))
+	}
 	if value == nil {
 		if t.Comparison == expression.NullSafeEqual && b.Table.Columns[t.ColumnIndex].Nullable {
 			return newPoint(nil)

@@ -28,7 +28,7 @@ type Term struct {
 }
 
 // Conjunction is what an index can check of a condition. Every row that satisfies the condition satisfies all terms, one
-// term of each list, and one branch of each disjunction. The scan still tests the condition, so the converse need not hold.
+// term of each list, and one branch of each disjunction. The converse need not hold.
 type Conjunction struct {
 	Terms []Term
 	// Lists holds IN lists: equalities on one column.

@@ -1,0 +1,77 @@
+package planner
+
+import (
+	"github.com/transload/transload/internal/sql/executor"
+	"github.com/transload/transload/internal/sql/executor/keyrange"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/plan"
+)
+
+// findFilterAfterLookup returns executor.Scan.AfterLookup, which omits the equalities of integers that the spans enforce.
+// conditions are those of scan before their compilation.
+func (r *restriction) findFilterAfterLookup(scan *executor.Scan, conditions []plan.Expression) *executor.RowFilter {
+	if len(scan.Passes) != 1 || len(scan.Conditions) != len(conditions) || r.readsComputedColumn() {
+		return nil
+	}
+	pass := &scan.Passes[0]
+	// In a locking read, a row may be newer than its entry in a secondary index.
+	if pass.Index != r.Table.Primary || pass.SearchedTable != nil || pass.Sample != nil || countTerms(&pass.Condition) != countTerms(&r.Conjunction) {
+		return nil
+	}
+	filter, needed := &executor.RowFilter{}, r.outputs
+	for i, condition := range conditions {
+		if !r.isIntegerLookup(condition) {
+			filter.Conditions, needed = append(filter.Conditions, scan.Conditions[i]), needed.Union(expression.ListColumns(condition))
+		}
+	}
+	filter.Decoded = expression.ListColumns(conditions...).Intersection(r.columns).Intersection(needed)
+	return filter
+}
+
+func countTerms(conjunction *keyrange.Conjunction) (count int) {
+	conjunction.VisitTerms(func(*keyrange.Term) { count++ })
+	return count
+}
+
+// isIntegerLookup reports whether condition consists of equalities of integers, each of which is a term.
+func (r *restriction) isIntegerLookup(condition plan.Expression) bool {
+	count, ok := countIntegerEqualities(condition)
+	if !ok {
+		return false
+	}
+	var terms keyrange.Conjunction
+	plan.Modify(r, func(copied *restriction) { copied.operands = nil }).addCondition(&terms, condition)
+	return countTerms(&terms) == count
+}
+
+// countIntegerEqualities reports false if e has anything but AND, OR, and = or IN of integers that need no computation.
+func countIntegerEqualities(e plan.Expression) (count int, ok bool) {
+	call, isCall := e.(*expression.Call)
+	if !isCall {
+		return 0, false
+	}
+	switch operands := call.Operands(); call.Name {
+	case "and", "or":
+		for _, operand := range operands {
+			operandCount, ok := countIntegerEqualities(operand)
+			if !ok {
+				return 0, false
+			}
+			count += operandCount
+		}
+		return count, true
+	case "=", "in":
+		return len(operands) - 1, isTrueForAll(operands, isPlainInteger)
+	case expression.RowCallPrefix + "=":
+		return len(operands) / 2, isTrueForAll(operands, isPlainInteger)
+	}
+	return 0, false
+}
+
+func isPlainInteger(e plan.Expression) bool {
+	switch e.(type) {
+	case *plan.Column, *expression.Parameter, *expression.Constant:
+		return e.Type().Kind.IsInteger()
+	}
+	return false
+}
