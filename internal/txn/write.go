@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -15,6 +16,9 @@ import (
 
 // changeOverhead is charged to each row change and index entry, on top of its bytes.
 const changeOverhead = 16
+
+// typicalKeyPartSize is the size of a BIGINT in a key.
+const typicalKeyPartSize = 9
 
 // Insert adds row, or returns a *DuplicateKeyError. duplicateLock is the lock that it then keeps on
 // the existing row: LockExclusive for REPLACE and ON DUPLICATE KEY UPDATE, else LockShared.
@@ -41,7 +45,7 @@ func (t *Transaction) InsertAndCheck(ctx context.Context, table *catalog.Table, 
 		}
 		write.newKey = rowcodec.AppendRowIDKey(nil, table, rowID)
 	} else {
-		write.newKey = rowcodec.AppendPrimaryKey(nil, table, row)
+		write.newKey = rowcodec.AppendPrimaryKey(make([]byte, 0, rowcodec.IndexPrefixSize+typicalKeyPartSize*len(table.Primary.Parts)), table, row)
 	}
 	if err := write.execute(ctx); err != nil {
 		return write.newKey, t.handleError(err)
@@ -242,12 +246,12 @@ func (w *rowWrite) listNewEntries() (keys []string, size int) {
 	if hasNewKey && w.after != nil {
 		keys = append(make([]string, 0, 1+len(table.Indexes)), string(w.newKey))
 	}
-	buffer := make([]byte, 0, 128)
+	var buffer []byte
 	for _, index := range table.Indexes {
 		if !hasNewKey && rowcodec.EqualParts(index, w.before, w.after) {
 			continue
 		}
-		if w.before != nil {
+		if buffer = slices.Grow(buffer[:0], 128); w.before != nil {
 			buffer, _ = rowcodec.AppendIndexEntry(buffer[:0], table, index, w.before, w.oldKey)
 			size += len(buffer) + changeOverhead
 		}

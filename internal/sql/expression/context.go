@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/builtin"
+	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -55,6 +56,7 @@ type State struct {
 	// spareRegisters is the cleared memory from which AllocateRegisters takes.
 	spareRegisters []sqlvalue.Datum
 	idleFrames     []*callFrame
+	cells          rowcodec.Arena
 	progressCount  uint
 }
 

@@ -35,7 +35,7 @@ func Store(ctx *Context, destination Destination, datum sqlvalue.Datum, t *sqlva
 	}
 	wasStrict := ctx.IsStrict
 	ctx.IsStrict, ctx.RowNumber = destination.Strict, destination.RowNumber
-	cell := ctx.Store(nil, destination.Column, NewValue(datum, t))
+	cell := ctx.cells.Retain(ctx.Store(ctx.cells.GetFreeSpace(), destination.Column, NewValue(datum, t)))
 	ctx.IsStrict = wasStrict
 	return cell, ctx.TakeError()
 }

@@ -3,6 +3,7 @@
 package decimal
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"math/bits"
@@ -45,14 +46,41 @@ func NewFromUint(number uint64) Decimal {
 
 // NewFromMySQL parses a number without an exponent, of at most the digits of MySQL's DECIMAL arithmetic.
 func NewFromMySQL(text []byte) (Decimal, error) {
-	parsed, err := wide.NewFromMySQL(text)
+	if number, ok := parseShort(text); ok {
+		return number, nil
+	}
+	parsed, err := wide.NewFromMySQL(bytes.Clone(text)) // The copy lets text stay on the stack.
 	return newFromWide(parsed), err
 }
 
 // NewFromString parses a number of any length.
 func NewFromString(text string) (Decimal, error) {
+	if number, ok := parseShort(text); ok {
+		return number, nil
+	}
 	parsed, err := wide.NewFromString(text)
 	return newFromWide(parsed), err
+}
+
+// parseShort parses [-]digits[.[digits]] of at most 18 characters.
+func parseShort[T string | []byte](text T) (number Decimal, ok bool) {
+	if len(text) >= len(powersOfTen) {
+		return Zero, false
+	}
+	sign, exponentStep := int64(1), int32(0)
+	for i := range len(text) {
+		switch character := text[i]; {
+		case character >= '0' && character <= '9':
+			number.coefficient, number.exponent, ok = 10*number.coefficient+sign*int64(character-'0'), number.exponent+exponentStep, true
+		case character == '-' && i == 0:
+			sign = -1
+		case character == '.' && ok && exponentStep == 0:
+			exponentStep = -1
+		default:
+			return Zero, false
+		}
+	}
+	return number, ok
 }
 
 func newFromWide(number wide.Decimal) Decimal {
