@@ -41,6 +41,9 @@ func TestLookupsByKeyEqualFullScans(t *testing.T) {
 			condition += " AND " + draw(conditions)
 		}
 		condition = placeholder.ReplaceAllStringFunc(condition, func(string) string { return draw(values) })
+		if strings.Contains(condition, "IN ((") { // A fraction in a list of rows gets error 1235.
+			condition = strings.ReplaceAll(condition, "1.5", "1")
+		}
 		format := draw(statements)
 		expected, actual := client.MustExecute(fmt.Sprintf(format, "keyless", condition)), client.MustExecute(fmt.Sprintf(format, "keyed", condition))
 		require.Equalf(t, expected.String(), actual.String(), format, "keyed", condition)
