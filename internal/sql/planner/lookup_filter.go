@@ -18,14 +18,14 @@ func (r *restriction) findFilterAfterLookup(scan *executor.Scan, conditions []pl
 	if pass.Index != r.Table.Primary || pass.SearchedTable != nil || pass.Sample != nil || countTerms(&pass.Condition) != countTerms(&r.Conjunction) {
 		return nil
 	}
-	filter, needed := &executor.RowFilter{}, r.outputs
-	for i, condition := range conditions {
-		if !r.isIntegerLookup(condition) {
-			filter.Conditions, needed = append(filter.Conditions, scan.Conditions[i]), needed.Union(expression.ListColumns(condition))
-		}
+	// The compilation reorders conditions.
+	_, remaining := partition(conditions, r.isIntegerLookup)
+	_, compiled := partition(scan.Conditions, r.isIntegerLookup)
+	if len(remaining) != len(compiled) {
+		return nil
 	}
-	filter.Decoded = expression.ListColumns(conditions...).Intersection(r.columns).Intersection(needed)
-	return filter
+	needed := r.outputs.Union(expression.ListColumns(remaining...))
+	return &executor.RowFilter{Conditions: compiled, Decoded: expression.ListColumns(conditions...).Intersection(r.columns).Intersection(needed)}
 }
 
 func countTerms(conjunction *keyrange.Conjunction) (count int) {
