@@ -25,3 +25,19 @@ Together, in CPU seconds, one run each:
 The cost: the first statement that reads a large transaction's own rows builds the map, and cannot be interrupted meanwhile.
 Writing each row before the next is read would also avoid the second read. It was not built, because it changes the order of effects, and does not cover changes of the scanned key.
 `TestSpilledChangesEqualThoseInMemory` compares both stores under random changes and rollbacks.
+
+## Statements by key
+
+In TPC-C the profile is flat. Sockets take 16%, storage lookups about 25%, and no function of the SQL layers takes 2% by itself.
+Building key ranges made 21% of the allocations, and parsing decimals through big integers 4%.
+
+- Equalities, and one `IN` list of values or rows, now become points directly. Before, each point was intersected with the whole list again for the next part of the key.
+- A row that was found by integer equalities on its primary key skips those conditions, and the decoding of their columns. A list of n rows cost n²/2 row comparisons.
+  Secondary indexes still test them, because a locked row can be newer than its entry.
+- Keys and stored cells are cut from an arena that never overwrites. An arena that is reset for each statement would be unsafe, because transactions and buffered rows retain keys.
+- A decimal of up to 18 characters is parsed without big integers.
+
+`TestLookupsByKeyEqualFullScans` compares 2,000 random statements on a table with and without its key. It found a bug in the first version,
+which matched conditions by index although their compilation reorders them.
+
+Unboxed values and separate compiled statements were not built. Boxing makes about 5% of the allocations, and all allocation is 7% of the CPU time.
