@@ -45,8 +45,9 @@ The gap between the commits of a client on both sides. MySQL and three nodes sha
 | Before | 22.2 s | 108.9 s | 0.63 s | 1.46 s |
 | Proofs and pipelining | 1.53 s, 1.08 s | | 0.51 s, 0.43 s | |
 | Also lookups by name, the overlap and early connections | 0.61 s | 1.36 s | 0.45 s | 1.26 s |
+| The same, with a host load above 200 | 1.49 s | 1.53 s | 0.39 s | 1.35 s |
 
-The delay was switched on after the comparison of definitions, which precedes the freeze.
+The delay was switched on after the comparison of definitions, which precedes the freeze. That comparison took 28 s on loopback.
 
 ## Costs and limits
 

@@ -12,7 +12,8 @@ and 16 places assigned the phase. Tests without MySQL reached 14% of the migrati
 - `switchover` has the order of the steps, behind two interfaces.
 - `fence`, `reverse` and `unlogged` do the steps. `stream/statement` has the stream's rules for DDL, without I/O.
 
-The stored JSON is unchanged.
+The stored JSON is unchanged. With takeovers from the built-in upstream in one process, tests without MySQL reach 52%
+(`go test -coverpkg ./internal/migration/... ./internal/migration/...`). They reach only 17% of `fence` and 9% of `reverse`, which mostly send SQL that only MySQL has.
 
 ## Options that were rejected
 
