@@ -21,6 +21,9 @@ Snapshots and backups therefore carry it. A receipt proves a commit. Its absence
 
 The node that assigns an ID may learn of a finished upgrade before the leader. The leader then raises the entry's version instead of rejecting the commit.
 
+**Two wrong statuses of the first version.** A standby or a replayed backup has rows without receipts, and answered "rolled back". An ID now names its cluster.
+An ID also outlived a `ROLLBACK` within a procedure that started another transaction. The leader now reports the end of a transaction.
+
 **Limits.** A `CALL`, DDL or account statement that has committed still gets 1180, because the rest of its work is unknown. One that has committed nothing gets 1213.
 
 ## Logins without a quorum

@@ -123,6 +123,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	}
 	c.session.engine.SetReadConfirmed(c.pendingRead.TakeConfirmation() && isRead)
 	c.session.hasCommitted, c.session.trackedGTIDs = false, ""
+	c.session.hasEndedTransaction = false
 	wasInTransaction := c.inTransaction()
 	result, forwarded, err := c.route(ctx, parsed)
 	c.releaseReservedID(parsed, wasInTransaction)

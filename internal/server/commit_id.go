@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -31,6 +33,8 @@ type commitIDs struct {
 	// reservedID is what TRANSLOAD COMMIT ID has returned for the open or next transaction, or zero. It is alone in its series,
 	// so that no later commit replaces its receipt.
 	reservedID logentry.CommitID
+	// hasEndedTransaction is true once the client's current statement has ended a transaction, here or on the leader.
+	hasEndedTransaction bool
 	// runningWrite is the context of the running statement if that is a write with an ID.
 	runningWrite *commit.IdentifiedContext
 	// responseBuffer is reused, because the log entry has a copy.
@@ -70,7 +74,7 @@ func (c *connection) releaseReservedID(parsed *statement, wasInTransaction bool)
 		return
 	}
 	isWrite, isEnd := parsed.engine != nil && session.engine.IsWrite(parsed.engine), parsed.engine != nil && parsed.engine.IsTransactionEnd()
-	if session.hasCommitted || isEnd || !c.inTransaction() && (wasInTransaction || isWrite) {
+	if session.hasCommitted || session.hasEndedTransaction || isEnd || !c.inTransaction() && (wasInTransaction || isWrite) {
 		session.reservedID = logentry.CommitID{}
 	}
 }
@@ -90,7 +94,21 @@ func (s *session) showCommitID(ctx context.Context, writer engine.ResultWriter) 
 		}
 		s.reservedID = s.server.newCommitID(logentry.CommitID{})
 	}
-	return writeTable(writer, []column{newTextColumn("commit_id")}, []string{s.reservedID.String()})
+	clusterTag, err := s.server.getClusterTag(ctx)
+	if err != nil {
+		return err
+	}
+	return writeTable(writer, []column{newTextColumn("commit_id")}, []string{clusterTag + "-" + s.reservedID.String()})
+}
+
+// getClusterTag returns the prefix of the IDs that clients see. A standby or a restored cluster has another, because it may
+// have the rows of a transaction without its receipt.
+func (s *Server) getClusterTag(ctx context.Context) (string, error) {
+	state, err := s.config.Pipeline.WaitForIdentity(ctx)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%08x", crc32.ChecksumIEEE(state.ServerUUID[:])), nil
 }
 
 // beginReceipts returns the context under which the commits of parsed get receipts.

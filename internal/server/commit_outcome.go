@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 
 	"github.com/transload/transload/internal/base/admission"
 	"github.com/transload/transload/internal/base/poll"
@@ -141,22 +142,33 @@ func (s *session) parseCommitStatus(cursor *lexer.Cursor) (localStatement, error
 	if token.Kind != lexer.String {
 		return nil, newSyntaxError("a commit ID in quotes")
 	}
-	id, isValid := logentry.ParseCommitID(token.Unquote(lexer.Mode{}))
+	clusterTag, text, _ := strings.Cut(token.Unquote(lexer.Mode{}), "-")
+	id, isValid := logentry.ParseCommitID(text)
 	if !isValid {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "Incorrect commit ID %.80s; expected a result of TRANSLOAD COMMIT ID", token.Text)
 	}
 	return func(ctx context.Context, writer engine.ResultWriter) error {
-		status := "committed"
-		switch receipt, err := s.server.resolveCommitID(ctx, id); {
-		case errors.Is(err, statemachine.ErrReceiptExpired):
-			status = "expired"
-		case err != nil:
-			return sqlerror.New(sqlerror.OptionPrevents, "The status of commit ID %s is not available now: %v", id, err)
-		case receipt == nil:
-			status = "rolled back"
-		case len(receipt.Response) == 0:
-			status = "unknown"
+		status, err := s.server.getCommitStatus(ctx, clusterTag, id)
+		if err != nil {
+			return sqlerror.New(sqlerror.OptionPrevents, "The status of commit ID %.80s is not available now: %v", token.Text, err)
 		}
 		return writeTable(writer, []column{newTextColumn("status")}, []string{status})
 	}, nil
+}
+
+func (s *Server) getCommitStatus(ctx context.Context, clusterTag string, id logentry.CommitID) (string, error) {
+	if ownTag, err := s.getClusterTag(ctx); err != nil || clusterTag != ownTag {
+		return "unknown", err
+	}
+	switch receipt, err := s.resolveCommitID(ctx, id); {
+	case errors.Is(err, statemachine.ErrReceiptExpired):
+		return "expired", nil
+	case err != nil:
+		return "", err
+	case receipt == nil:
+		return "rolled back", nil
+	case len(receipt.Response) == 0:
+		return "unknown", nil
+	}
+	return "committed", nil
 }

@@ -116,7 +116,9 @@ func (f *forwardedSession) serveRequest() error {
 	}
 	readOnlyTransaction := engine.GetReadOnlyTransaction()
 	f.session.hasCommitted, f.session.trackedGTIDs = false, ""
+	f.session.hasEndedTransaction = false
 	reply, err := f.execute(&received)
+	reply.hasEndedTransaction = f.session.hasEndedTransaction
 	if failpoint.Enabled && f.session.hasCommitted {
 		failpoint.Trigger("after-forwarded-commit")
 	}

@@ -189,6 +189,7 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 	}
 	result, err = s.engine.Execute(ctx, parsed.engine, parsed.parameters, writer)
 	s.hasCommitted = s.hasCommitted || s.engine.HasCommitted()
+	s.hasEndedTransaction = s.hasEndedTransaction || s.engine.HasEndedTransaction()
 	switch {
 	case err == nil || !s.hasLostLocks():
 		return result, err

@@ -81,6 +81,7 @@ func TestFollowerCompletesStatementsWhoseLeaderCrashesAfterTheCommit(t *testing.
 
 func TestCommitStatusIsFinal(t *testing.T) {
 	cluster := startCluster(t)
+	connect(t, cluster.Leader().Endpoint, "CREATE PROCEDURE restart_transaction() BEGIN ROLLBACK; START TRANSACTION; END")
 	for _, writerNode := range cluster.Nodes {
 		for _, observerNode := range cluster.Nodes {
 			writer, observer := connect(t, writerNode.Endpoint, "DELETE FROM t"), connect(t, observerNode.Endpoint)
@@ -93,9 +94,14 @@ func TestCommitStatusIsFinal(t *testing.T) {
 			requireErrorNumber(t, sqlerror.Deadlock, writer, "COMMIT")
 			rolledBack := beginInsert()
 			clustertest.Execute(t, writer, "ROLLBACK AND CHAIN", "INSERT INTO t (token) VALUES (2)", "COMMIT")
+			restarted := beginInsert()
+			clustertest.Execute(t, writer, "CALL restart_transaction()", "INSERT INTO t (token) VALUES (4)", "COMMIT")
 			committed := beginInsert()
 			clustertest.Execute(t, writer, "COMMIT", "INSERT INTO t (token) VALUES (3)")
-			for statusQuery, expected := range map[string]string{fenced: "rolled back", rolledBack: "rolled back", committed: "committed"} {
+			otherCluster := strings.Replace(rolledBack, "'", "'0", 1)
+			for statusQuery, expected := range map[string]string{
+				fenced: "rolled back", rolledBack: "rolled back", restarted: "rolled back", committed: "committed", otherCluster: "unknown",
+			} {
 				require.Equal(t, expected, queryValues(t, observer, statusQuery))
 			}
 			requireErrorNumber(t, sqlerror.WrongArguments, observer, "TRANSLOAD COMMIT STATUS '1-2-3'")

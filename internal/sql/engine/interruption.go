@@ -38,6 +38,7 @@ func (s *Session) RunClientStatement(execute func() error) error {
 	case s.transaction != nil:
 		s.transaction.UndoClientStatement()
 	}
+	s.hasEndedTransaction = transaction != nil && s.transaction != transaction
 	switch {
 	case s.hasCommitted:
 		return ConvertErrorAfterCommit(err)
@@ -49,6 +50,9 @@ func (s *Session) RunClientStatement(execute func() error) error {
 
 // HasCommitted reports whether the last statement of RunClientStatement has committed a change, explicitly or implicitly.
 func (s *Session) HasCommitted() bool { return s.hasCommitted }
+
+// HasEndedTransaction reports whether the last statement of RunClientStatement has ended the transaction that was open before it.
+func (s *Session) HasEndedTransaction() bool { return s.hasEndedTransaction }
 
 // ConvertErrorAfterCommit returns the error of a statement that has committed a change: 1180 if err would tell the client that nothing
 // was applied, and otherwise err. As in MySQL, a deadlock and the error of SIGNAL stay unchanged.
