@@ -91,7 +91,7 @@ func (s *Session) DescribeTransaction() (status TransactionStatus, isOpen bool) 
 	}
 	scope.table.mutex.Lock()
 	defer scope.table.mutex.Unlock()
-	status.LockCount, status.ChangedRowCount = len(scope.held)+scope.spilledCount, int(scope.changeCount.Load())
+	status.LockCount, status.ChangedRowCount = int(scope.heldCount.Load())+scope.spilledCount, int(scope.changeCount.Load())
 	return status, true
 }
 

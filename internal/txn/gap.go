@@ -13,17 +13,19 @@ import (
 
 // tableLocks prevents phantoms in the indexes of one table. Uncommitted rows are private to their
 // transaction, so an insert publishes an intent for each new index entry, and a locking scan
-// publishes the gaps that it has passed. Both happen under the lock table's mutex, so of a scan and
+// publishes the gaps that it has passed. Both happen under mutex, so of a scan and
 // an insert into its range, the later one sees the earlier one and waits.
 type tableLocks struct {
 	// commitCount increases after a transaction that changed the table is submitted, and before its
 	// locks are released. A reader opened at the current count has every unlocked row's last version.
 	commitCount atomic.Uint64
-	intents     btree.Map[string, intent]
-	gaps        []*gapSet
+	rowCount    rowCountBound
+	// mutex protects the fields below, and each gapSet.
+	mutex   latch
+	intents btree.Map[string, intent]
+	gaps    []*gapSet
 	// lastGapCommit is the last commit that released a gap. It is the predecessor of later inserts.
 	lastGapCommit *commit.Future
-	rowCount      rowCountBound
 }
 
 // intent is an uncommitted index entry. Its scope holds an exclusive lock on primaryKey.
@@ -79,28 +81,28 @@ func (g *gapSet) addRange(start, end string) {
 func (t *lockTable) getTableLocks(tableID uint32) *tableLocks {
 	table, found := t.tables.Load(tableID)
 	if !found {
-		table, _ = t.tables.LoadOrStore(tableID, &tableLocks{})
+		table, _ = t.tables.LoadOrStore(tableID, &tableLocks{mutex: newLatch()})
 	}
 	return table.(*tableLocks)
 }
 
-// addGap protects [start, end) from the inserts of other scopes. The caller holds the mutex.
+// addGap protects [start, end) from the inserts of other scopes. The caller holds the mutex of state.locks.
 func (s *lockScope) addGap(state *tableState, start, end string) {
 	if start >= end {
 		return
 	}
 	table := state.locks
-	index := slices.IndexFunc(table.gaps, func(gaps *gapSet) bool { return gaps.scope == s })
+	index := slices.IndexFunc(s.gapSets, func(gaps *gapSet) bool { return gaps.table == table })
 	if index < 0 {
-		index = len(table.gaps)
-		table.gaps = append(table.gaps, &gapSet{scope: s, table: table})
-		s.gapSets = append(s.gapSets, table.gaps[index])
+		index = len(s.gapSets)
+		s.gapSets = append(s.gapSets, &gapSet{scope: s, table: table})
+		table.gaps = append(table.gaps, s.gapSets[index])
 	}
 	if s.completion == nil {
-		s.completion = &lock{}
-		s.completion.addHolder(s, modeExclusive)
+		s.completion = s.table.newUnlistedLock("")
+		s.changeLock(s.completion, func() { s.completion.addHolder(s, modeExclusive) })
 	}
-	gaps := table.gaps[index]
+	gaps := s.gapSets[index]
 	s.gapCount -= gaps.ends.Len()
 	gaps.addRange(start, end)
 	s.gapCount += gaps.ends.Len()
@@ -108,8 +110,8 @@ func (s *lockScope) addGap(state *tableState, start, end string) {
 
 // lockAbsentKey protects one key from inserts. The scope holds its row lock, so it has no intent.
 func (s *lockScope) lockAbsentKey(state *tableState, key []byte) {
-	s.table.mutex.Lock()
-	defer s.table.mutex.Unlock()
+	state.locks.mutex.Lock()
+	defer state.locks.mutex.Unlock()
 	s.addGap(state, string(key), string(key)+"\x00")
 }
 
@@ -121,14 +123,14 @@ func (s *lockScope) passRange(state *tableState, start, end string, reverse bool
 		key string
 		intent
 	}
-	spilledIntents, err := lockAfterProbe(s, func(spilled *spilledLocks) (keyedIntent, bool, error) {
+	spilledIntents, err := lockAfterProbe(s, &state.locks.mutex, func(spilled *spilledLocks) (keyedIntent, bool, error) {
 		key, found, err := spilled.findIntent(start, end, reverse)
 		return keyedIntent{key, found}, found.scope != nil, err
 	})
 	if err != nil {
 		return "", intent{}, err
 	}
-	defer s.table.mutex.Unlock()
+	defer state.locks.mutex.Unlock()
 	// visit narrows [start, end) to the keys before a blocker.
 	visit := func(candidateKey string, candidate intent) bool {
 		if candidate.scope != s && candidateKey >= start && candidateKey < end {
@@ -161,16 +163,16 @@ func (s *lockScope) passRange(state *tableState, start, end string, reverse bool
 // addIntents publishes the new index entries of the row at primaryKey, unless another scope has
 // locked a gap that one of them falls into. It then returns the lock to pass to waitForScope.
 func (s *lockScope) addIntents(state *tableState, keys []string, primaryKey []byte) (completion *lock, err error) {
-	blockers, err := lockAfterProbe(s, func(spilled *spilledLocks) (_ *lockScope, found bool, err error) {
+	blockers, err := lockAfterProbe(s, &state.locks.mutex, func(spilled *spilledLocks) (_ *spilledLocks, found bool, err error) {
 		for i := 0; i < len(keys) && !found && err == nil; i++ {
 			found, err = spilled.hasGapAt(keys[i])
 		}
-		return spilled.scope, found, err
+		return spilled, found, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	defer s.table.mutex.Unlock()
+	defer state.locks.mutex.Unlock()
 	if len(blockers) > 0 {
 		return blockers[0].completion, nil
 	}
@@ -195,23 +197,48 @@ func (s *lockScope) addIntents(state *tableState, keys []string, primaryKey []by
 	return nil, nil
 }
 
-// removeIntents removes the scope's intents from memory. The caller holds the mutex.
+// removeIntents removes the scope's intents from memory.
 func (s *lockScope) removeIntents() {
-	if len(s.intents) > releaseBatchSize && s.intents[0].table.intents.Len() == len(s.intents) &&
-		!slices.ContainsFunc(s.intents, func(reference intentReference) bool { return reference.table != s.intents[0].table }) {
-		s.intents[0].table.intents.Clear()
-		s.intents = nil
-	}
-	for i, reference := range s.intents {
-		reference.table.intents.Delete(reference.key)
-		s.table.yieldPeriodically(i)
+	for remaining := s.intents; len(remaining) > 0; {
+		table, count := remaining[0].table, 1
+		for count < len(remaining) && remaining[count].table == table {
+			count++
+		}
+		table.removeIntents(remaining[:count])
+		remaining = remaining[count:]
 	}
 	s.intents = nil
+}
+
+func (t *tableLocks) removeIntents(references []intentReference) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(references) > releaseBatchSize && t.intents.Len() == len(references) {
+		t.intents.Clear()
+		return
+	}
+	for i, reference := range references {
+		t.intents.Delete(reference.key)
+		t.mutex.yieldPeriodically(i)
+	}
+}
+
+// removeGaps releases the scope's gaps in memory.
+func (s *lockScope) removeGaps() {
+	for _, gaps := range s.gapSets {
+		table := gaps.table
+		table.mutex.Lock()
+		table.gaps = slices.DeleteFunc(table.gaps, func(other *gapSet) bool { return other == gaps })
+		table.lastGapCommit = commit.SelectLater(table.lastGapCommit, s.future)
+		table.mutex.Unlock()
+	}
+	s.gapSets = nil
 }
 
 // waitForScope waits until the scope that holds completion has released its locks.
 func (s *lockScope) waitForScope(ctx context.Context, completion *lock, timeout time.Duration) error {
 	s.table.mutex.Lock()
+	completion.shard.mutex.Lock()
 	granted, err := s.acquireAndUnlock(ctx, completion, modeShared, timeout)
 	s.revert(granted, 0)
 	return err

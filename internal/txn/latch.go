@@ -20,6 +20,8 @@ type latch struct {
 	wake chan struct{}
 }
 
+func newLatch() latch { return latch{wake: make(chan struct{}, 1)} }
+
 func (l *latch) Lock() {
 	for range latchSpinCount {
 		if l.state.Load() == latchFree && l.state.CompareAndSwap(latchFree, latchHeld) {

@@ -10,7 +10,7 @@ import (
 
 func TestLatchExcludesAndWakesEveryWaiter(t *testing.T) {
 	const workerCount, roundCount = 16, 500
-	l, total := latch{wake: make(chan struct{}, 1)}, 0
+	l, total := newLatch(), 0
 	var workers sync.WaitGroup
 	for range workerCount {
 		workers.Go(func() {

@@ -2,7 +2,6 @@ package txn
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -21,45 +20,22 @@ const (
 	uniqueLockPrefix = "\x03"
 )
 
-// lockTable holds all locks of one epoch. They vanish with it, and so does every transaction that
-// relied on them.
-type lockTable struct {
-	epoch *commit.Epoch
-	// mutex also protects every lock, lockScope and tableLocks.
-	mutex latch
-	locks map[string]*lock
-	// waiting holds the request that each blocked session waits for.
-	waiting map[*Session]*waiter
-	// remoteReaders holds the sessions of the running calls of AcquireReadLocks, by ID.
-	remoteReaders    map[uint64]*Session
-	releaseHistories [releaseHistoryCount]releaseHistory
-
-	// The fields below need no mutex. tables maps table IDs to *tableLocks.
-	tables sync.Map
-	// spills is replaced, under the mutex, whenever locks have moved to the disk or were released there.
-	spills atomic.Pointer[[]*spilledLocks]
-	// globalReadLockCount counts the scopes that hold the global read lock or wait for it.
-	globalReadLockCount atomic.Int64
-}
-
 // lock grants requests in arrival order, except that a session that holds it already goes first, and
 // that a free row goes to the request that blocks the most others; see promoteWaiter and addWaiter.
 type lock struct {
-	// key is empty and history is nil for a lockScope.completion, which is not in the table.
+	// key is empty and history is nil for a lockScope.completion, which is not in shard.locks.
 	key     string
 	history *releaseHistory
+	shard   *lockShard
 	holders []holder
 	waiters []*waiter
 	// countedWaiters is what the lock adds to the blockedCount of each holder.
 	countedWaiters int
-	firstHolder    [1]holder
-}
-
-type holder struct {
-	scope *lockScope
-	modes modeSet
-	// spilledModes are those of modes that the scope also holds on disk, so that revert must keep them.
-	spilledModes modeSet
+	// index is nil until the lock has had more than maxUnindexedHolderCount holders.
+	index *holderIndex
+	// firstHolder and shortKey are the storage of holders and key, if those fit.
+	firstHolder [1]holder
+	shortKey    [32]byte
 }
 
 type waiter struct {
@@ -78,10 +54,14 @@ type waiter struct {
 }
 
 // lockScope is a set of locks that are released together. Scopes of one session never conflict.
+// Other goroutines change it only under the table's mutex: blockedCount at any time, and held and predecessor while it waits or has spilled.
 type lockScope struct {
-	table   *lockTable
-	session *Session
-	held    []*lock
+	table     *lockTable
+	session   *Session
+	held      []*lock
+	firstHeld [8]*lock
+	// heldCount is the length of held, for other goroutines.
+	heldCount atomic.Int64
 	// changeCount is the work that a rollback loses; a deadlock aborts the scope with the least.
 	changeCount atomic.Int64
 	// blockedCount is the number of requests that wait on the locks in held.
@@ -100,6 +80,7 @@ type lockScope struct {
 	// predecessor is the last commit that released a lock that conflicts with one of the scope, and future is the
 	// scope's own commit. Either may be nil.
 	predecessor, future *commit.Future
+	releaseMutex        sync.Mutex
 	// isGlobalReader is true while the scope is a part of table.globalReadLockCount.
 	isGlobalReader bool
 	// isRevoked is set before the stream of a migration writes despite the scope's locks.
@@ -108,40 +89,9 @@ type lockScope struct {
 	period atomic.Pointer[commit.AccessPeriod]
 }
 
-func (l *lock) findHolder(scope *lockScope) int {
-	return slices.IndexFunc(l.holders, func(h holder) bool { return h.scope == scope })
-}
-
-// getHeldModes returns the modes that session holds, and those that other sessions hold.
-func (l *lock) getHeldModes(session *Session) (own, others modeSet) {
-	for _, h := range l.holders {
-		if h.scope.session == session {
-			own |= h.modes
-		} else {
-			others |= h.modes
-		}
-	}
-	return own, others
-}
-
-func (l *lock) addHolder(scope *lockScope, mode modeSet) {
-	if l.history != nil {
-		scope.predecessor = commit.SelectLater(scope.predecessor, l.history.findPredecessor(mode))
-	}
-	l.addModes(scope, mode)
-}
-
-func (l *lock) addModes(scope *lockScope, mode modeSet) {
-	if index := l.findHolder(scope); index >= 0 {
-		l.holders[index].modes |= mode
-		return
-	}
-	if l.holders == nil {
-		l.holders = l.firstHolder[:0]
-	}
-	l.holders = append(l.holders, holder{scope: scope, modes: mode})
-	scope.held = append(scope.held, l)
-	scope.blockedCount += l.countedWaiters
+func (s *lockScope) setHeld(held []*lock) {
+	s.held = held
+	s.heldCount.Store(int64(len(held)))
 }
 
 // addWaiter queues w. As in MySQL, an exclusive request for a table precedes the statements that wait to use it.
@@ -193,6 +143,10 @@ type grant struct {
 
 // acquire locks key for the scope. A timeout of 0 returns ErrLockNotAvailable instead of waiting.
 func (s *lockScope) acquire(ctx context.Context, key []byte, mode modeSet, timeout time.Duration) (grant, error) {
+	shard, history := s.table.locateKey(key)
+	if granted, isGranted := s.acquireUncontended(shard, history, key, mode); isGranted {
+		return granted, nil
+	}
 	spilledHolders, err := s.lockTableForKey(key, mode)
 	if err != nil {
 		return grant{}, err
@@ -201,46 +155,60 @@ func (s *lockScope) acquire(ctx context.Context, key []byte, mode modeSet, timeo
 		s.table.mutex.Unlock()
 		return grant{}, ErrLockNotAvailable
 	}
-	l := s.table.getLock(key)
+	shard.mutex.Lock()
+	l := shard.getLock(key, history)
 	for _, h := range spilledHolders {
 		l.addSpilledHolder(h.scope, h.modes)
 	}
 	return s.acquireAndUnlock(ctx, l, mode, timeout)
 }
 
-// getLock adds the lock of key if there is none. The caller holds the mutex, and adds a holder or waiter.
-func (t *lockTable) getLock(key []byte) *lock {
-	l := t.locks[string(key)]
-	if l == nil {
-		l = &lock{key: string(key), history: t.getReleaseHistory(key)}
-		t.locks[l.key] = l
+// acquireUncontended is tryAcquire without the table's mutex. It does nothing if the lock has waiters or may be spilled.
+func (s *lockScope) acquireUncontended(shard *lockShard, history *releaseHistory, key []byte, mode modeSet) (_ grant, isGranted bool) {
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if spills := s.table.spills.Load(); spills != nil && len(*spills) > 0 {
+		return grant{}, false
 	}
-	return l
+	if l := shard.getLock(key, history); len(l.waiters) == 0 {
+		return s.tryAcquire(l, mode)
+	}
+	return grant{}, false
 }
 
-// acquireAndUnlock is entered with the table's mutex held, and returns without it.
-func (s *lockScope) acquireAndUnlock(ctx context.Context, l *lock, mode modeSet, timeout time.Duration) (grant, error) {
-	table, result := s.table, grant{lock: l}
+// tryAcquire grants mode, unless the request must wait. The grant is then that of a successful wait.
+func (s *lockScope) tryAcquire(l *lock, mode modeSet) (_ grant, isGranted bool) {
+	result := grant{lock: l}
 	if index := l.findHolder(s); index >= 0 {
 		if result.previous = l.holders[index].modes; result.previous.covers(mode) {
-			table.mutex.Unlock()
-			return grant{}, nil
+			return grant{}, true
 		}
 	}
-	own, others := l.getHeldModes(s.session)
 	conflicts := mode.getConflicts()
-	if others&conflicts == 0 && (own != 0 || !slices.ContainsFunc(l.waiters, func(w *waiter) bool { return w.mode&conflicts != 0 })) {
-		l.addHolder(s, mode)
+	if l.hasConflictingHolder(s.session, conflicts) ||
+		slices.ContainsFunc(l.waiters, func(w *waiter) bool { return w.mode&conflicts != 0 }) && !l.isHeldBy(s.session) {
+		return result, false
+	}
+	l.addHolder(s, mode)
+	return result, true
+}
+
+// acquireAndUnlock is entered with the mutexes of the table and of l's shard held, and returns without them.
+func (s *lockScope) acquireAndUnlock(ctx context.Context, l *lock, mode modeSet, timeout time.Duration) (grant, error) {
+	table := s.table
+	result, isGranted := s.tryAcquire(l, mode)
+	if isGranted || timeout <= 0 {
+		l.shard.mutex.Unlock()
 		table.mutex.Unlock()
+		if !isGranted {
+			return grant{}, ErrLockNotAvailable
+		}
 		return result, nil
 	}
-	if timeout <= 0 {
-		table.mutex.Unlock()
-		return grant{}, ErrLockNotAvailable
-	}
-	w := &waiter{lock: l, scope: s, mode: mode, isUpgrade: own != 0, result: make(chan error, 1), startedAt: time.Now()}
+	w := &waiter{lock: l, scope: s, mode: mode, isUpgrade: l.isHeldBy(s.session), result: make(chan error, 1), startedAt: time.Now()}
 	l.addWaiter(w)
 	l.updateBlockedCounts()
+	l.shard.mutex.Unlock()
 	table.waiting[s.session] = w
 	table.resolveDeadlocks(w)
 	table.mutex.Unlock()
@@ -273,7 +241,10 @@ func (t *lockTable) waitForGrant(ctx context.Context, w *waiter, timeout time.Du
 	return <-w.result
 }
 
+// cancelWait requires t.mutex.
 func (t *lockTable) cancelWait(w *waiter, err error) {
+	w.lock.shard.mutex.Lock()
+	defer w.lock.shard.mutex.Unlock()
 	w.lock.waiters = slices.DeleteFunc(w.lock.waiters, func(other *waiter) bool { return other == w })
 	delete(t.waiting, w.scope.session)
 	w.result <- err
@@ -289,35 +260,30 @@ func (t *lockTable) grantWaiters(l *lock) {
 	var queued modeSet
 	l.waiters = slices.DeleteFunc(l.waiters, func(w *waiter) bool {
 		conflicts := w.mode.getConflicts()
-		if w.isUpgrade || queued&conflicts == 0 {
-			if _, others := l.getHeldModes(w.scope.session); others&conflicts == 0 {
-				l.addHolder(w.scope, w.mode)
-				delete(t.waiting, w.scope.session)
-				w.result <- nil
-				return true
-			}
+		if (w.isUpgrade || queued&conflicts == 0) && !l.hasConflictingHolder(w.scope.session, conflicts) {
+			l.addHolder(w.scope, w.mode)
+			delete(t.waiting, w.scope.session)
+			w.result <- nil
+			return true
 		}
 		queued |= w.mode
 		return false
 	})
 	l.updateBlockedCounts()
 	if len(l.holders)+len(l.waiters) == 0 {
-		delete(t.locks, l.key)
+		delete(l.shard.locks, l.key)
 	}
 }
 
-// setModes replaces the modes that the scope holds on l; 0 releases it. The caller holds the mutex
+// setModes replaces the modes that the scope holds on l; 0 releases it. The caller holds the mutexes of changeLock
 // and maintains s.held.
 func (s *lockScope) setModes(l *lock, modes modeSet) {
 	index := l.findHolder(s)
 	if s.future != nil && l.history != nil {
 		l.history.recordRelease(l.holders[index].modes, s.future)
 	}
-	if l.holders[index].modes = modes; modes == 0 {
-		last := len(l.holders) - 1
-		l.holders[index], l.holders[last] = l.holders[last], holder{}
-		l.holders = l.holders[:last]
-		s.blockedCount -= l.countedWaiters
+	if l.setHolderModes(index, modes); modes == 0 {
+		l.removeHolder(index)
 	}
 	s.table.grantWaiters(l)
 }
@@ -327,58 +293,40 @@ func (s *lockScope) revert(g grant, retained modeSet) {
 	if g.lock == nil {
 		return
 	}
-	s.table.mutex.Lock()
-	defer s.table.mutex.Unlock()
-	index := g.lock.findHolder(s)
-	if index < 0 {
-		return
-	}
-	modes := g.previous | retained | g.lock.holders[index].spilledModes
-	for i := len(s.held) - 1; modes == 0 && i >= 0; i-- {
-		if s.held[i] == g.lock {
-			s.held = slices.Delete(s.held, i, i+1)
-			break
+	s.changeLock(g.lock, func() {
+		index := g.lock.findHolder(s)
+		if index < 0 {
+			return
 		}
-	}
-	s.setModes(g.lock, modes)
+		modes := g.previous | retained | g.lock.holders[index].spilledModes
+		for i := len(s.held) - 1; modes == 0 && i >= 0; i-- {
+			if s.held[i] == g.lock {
+				s.setHeld(slices.Delete(s.held, i, i+1))
+				break
+			}
+		}
+		s.setModes(g.lock, modes)
+	})
 }
 
-// releaseBatchSize bounds the time for which a large release blocks other sessions.
-const releaseBatchSize = 1024
-
-// yieldPeriodically lets other sessions take the mutex, which the caller holds, once in releaseBatchSize iterations.
-func (t *lockTable) yieldPeriodically(iteration int) {
-	if iteration%releaseBatchSize == releaseBatchSize-1 {
-		t.mutex.Unlock()
-		runtime.Gosched()
-		t.mutex.Lock()
-	}
-}
-
-// release releases all locks of the scope, which can then be used again.
+// release releases all locks of the scope, which can then be used again. Concurrent calls are safe.
 func (s *lockScope) release() {
-	if s.spilled != nil {
-		defer s.spilled.close()
-	}
-	s.table.mutex.Lock()
-	defer s.table.mutex.Unlock()
+	s.releaseMutex.Lock()
+	defer s.releaseMutex.Unlock()
 	// Intents go before the row locks: a scan that meets an intent waits for its row's lock.
 	s.removeIntents()
-	for _, gaps := range s.gapSets {
-		table := gaps.table
-		table.gaps = slices.DeleteFunc(table.gaps, func(other *gapSet) bool { return other == gaps })
-		table.lastGapCommit = commit.SelectLater(table.lastGapCommit, s.future)
-	}
+	s.removeGaps()
 	if s.spilled != nil {
+		defer s.spilled.close()
 		s.releaseSpill()
 	}
 	// Releasing in reverse order keeps each table's lock until its rows are released.
-	for i, l := range slices.Backward(s.held) {
-		s.setModes(l, 0)
-		s.table.yieldPeriodically(i)
+	for _, l := range slices.Backward(s.held) {
+		s.changeLock(l, func() { s.setModes(l, 0) })
 	}
-	s.held, s.gapSets, s.completion = nil, nil, nil
-	s.rowLockCount, s.gapCount, s.longKeyWeight, s.spilledCount = 0, 0, 0, 0
+	s.setHeld(nil)
+	clear(s.firstHeld[:])
+	s.completion, s.rowLockCount, s.gapCount, s.longKeyWeight = nil, 0, 0, 0
 	if s.isGlobalReader {
 		s.isGlobalReader = false
 		s.table.globalReadLockCount.Add(-1)

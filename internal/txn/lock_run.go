@@ -61,14 +61,17 @@ func (s *lockScope) lockInRun(key []byte, mode modeSet, maxLength int) (isLocked
 	if err != nil {
 		return false, err
 	}
-	if isLocked = len(spilledHolders) == 0 && s.table.locks[string(key)] == nil; isLocked {
-		historyIndex := getHistoryIndex(key)
-		s.predecessor = commit.SelectLater(s.predecessor, s.table.releaseHistories[historyIndex].findPredecessor(mode))
+	historyIndex := getHistoryIndex(key)
+	shard, history := s.table.locateHistory(historyIndex)
+	shard.mutex.Lock()
+	if isLocked = len(spilledHolders) == 0 && shard.locks[string(key)] == nil; isLocked {
+		s.predecessor = commit.SelectLater(s.predecessor, history.findPredecessor(mode))
 		s.spilled.historyModes[historyIndex] |= mode
 		run.mode, run.keys = mode, append(run.keys, key...)
 		run.ends = append(run.ends, len(run.keys))
 		s.spilledCount++
 	}
+	shard.mutex.Unlock()
 	s.table.mutex.Unlock()
 	if max(len(run.ends), len(run.keys)/keyBytesPerLock) >= maxLength {
 		err = wrapSpillError(s.storeRun())

@@ -9,7 +9,7 @@ import (
 
 // A scope with too many locks moves them to its spilledLocks, which every request of another scope consults. A lock is first
 // stored, then announced by a new lockTable.spills, and only then removed from memory. A request that has probed the current
-// lockTable.spills and holds the mutex therefore sees every lock, and nothing reads the disk under the mutex.
+// lockTable.spills and holds the mutex of the locks in memory therefore sees every lock, and nothing reads the disk under a mutex.
 
 const (
 	// defaultMaxLockCount is the number of row locks, intents and gaps that one transaction keeps in memory.
@@ -20,9 +20,9 @@ const (
 	recentLockCount = 64
 )
 
-// lockAfterProbe locks the table's mutex, and returns the results of probe for the spilled locks of the other sessions
+// lockAfterProbe locks mutex, and returns the results of probe for the spilled locks of the other sessions
 // for which it reports a conflict. After an error the mutex is not held.
-func lockAfterProbe[T any](s *lockScope, probe func(*spilledLocks) (conflict T, found bool, err error)) ([]T, error) {
+func lockAfterProbe[T any](s *lockScope, mutex *latch, probe func(*spilledLocks) (conflict T, found bool, err error)) ([]T, error) {
 	for {
 		var conflicts []T
 		spills := s.table.spills.Load()
@@ -36,16 +36,16 @@ func lockAfterProbe[T any](s *lockScope, probe func(*spilledLocks) (conflict T, 
 				conflicts = append(conflicts, conflict)
 			}
 		}
-		if s.table.mutex.Lock(); s.table.spills.Load() == spills {
+		if mutex.Lock(); s.table.spills.Load() == spills {
 			return conflicts, nil
 		}
-		s.table.mutex.Unlock()
+		mutex.Unlock()
 	}
 }
 
 // lockTableForKey is lockAfterProbe for the spilled row locks that conflict with mode on key.
 func (s *lockScope) lockTableForKey(key []byte, mode modeSet) ([]holder, error) {
-	spilledHolders, err := lockAfterProbe(s, func(spilled *spilledLocks) (holder, bool, error) {
+	spilledHolders, err := lockAfterProbe(s, &s.table.mutex, func(spilled *spilledLocks) (holder, bool, error) {
 		modes, err := spilled.findConflictingMode(key, mode)
 		return holder{scope: spilled.scope, modes: modes}, modes != 0, err
 	})
@@ -95,8 +95,10 @@ func (s *lockScope) spillLocks(retainedCount int) error {
 	candidates := s.held[:max(len(s.held)-retainedCount, 0)]
 	modes := make([]modeSet, len(candidates))
 	for i, l := range candidates {
+		l.shard.mutex.Lock()
 		modes[i] = l.holders[l.findHolder(s)].modes
-		table.yieldPeriodically(i)
+		l.shard.mutex.Unlock()
+		table.mutex.yieldPeriodically(i)
 	}
 	table.mutex.Unlock()
 	if err := s.storeLocks(candidates, modes); err != nil {
@@ -104,14 +106,20 @@ func (s *lockScope) spillLocks(retainedCount int) error {
 	}
 
 	table.mutex.Lock()
-	defer table.mutex.Unlock()
 	s.publishSpill()
+	table.mutex.Unlock()
 	s.removeIntents()
 	for _, gaps := range s.gapSets {
+		gaps.table.mutex.Lock()
 		gaps.ends.Clear()
+		gaps.table.mutex.Unlock()
 	}
+
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
 	var retained []*lock
 	for i, l := range candidates {
+		l.shard.mutex.Lock()
 		if l.key < uniqueLockPrefix {
 			retained = append(retained, l)
 		} else if len(l.waiters) > 0 {
@@ -121,13 +129,17 @@ func (s *lockScope) spillLocks(retainedCount int) error {
 			s.setModes(l, 0)
 			s.spilledCount++
 		}
-		table.yieldPeriodically(i)
+		l.shard.mutex.Unlock()
+		table.mutex.yieldPeriodically(i)
 	}
-	if len(table.locks) <= releaseBatchSize {
+	table.visitShards(func(shard *lockShard) {
 		// A map never shrinks, and each lookup in a large one misses the processor's cache.
-		table.locks = maps.Collect(maps.All(table.locks))
-	}
-	s.held, s.rowLockCount, s.gapCount, s.longKeyWeight = append(retained, s.held[len(candidates):]...), 0, 0, 0
+		if len(shard.locks) <= releaseBatchSize/lockShardCount {
+			shard.locks = maps.Collect(maps.All(shard.locks))
+		}
+	})
+	s.setHeld(append(retained, s.held[len(candidates):]...))
+	s.rowLockCount, s.gapCount, s.longKeyWeight = 0, 0, 0
 	return nil
 }
 
@@ -142,6 +154,9 @@ func (s *lockScope) storeLocks(held []*lock, modes []modeSet) error {
 	}
 	for _, reference := range s.intents {
 		entries = append(entries, spilledEntry{intentKind + reference.key, string(reference.primaryKey)})
+	}
+	if s.spilled.completion == nil {
+		s.spilled.completion = s.completion
 	}
 	var allGaps gapSet
 	for _, gaps := range s.gapSets {
@@ -161,11 +176,16 @@ func (l *lock) addSpilledHolder(scope *lockScope, modes modeSet) {
 	l.holders[l.findHolder(scope)].spilledModes |= modes
 }
 
-// releaseSpill releases the spilled locks. The caller holds the mutex, and closes them after it.
+// releaseSpill releases the spilled locks, which the caller then closes.
 func (s *lockScope) releaseSpill() {
 	for index, modes := range &s.spilled.historyModes {
-		s.table.releaseHistories[index].recordRelease(modes, s.future)
+		shard, history := s.table.locateHistory(uint64(index))
+		shard.mutex.Lock()
+		history.recordRelease(modes, s.future)
+		shard.mutex.Unlock()
 	}
-	s.spilled = nil
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	s.spilled, s.spilledCount = nil, 0
 	s.publishSpill()
 }

@@ -53,9 +53,7 @@ func (m *Manager) getLockTable() (*lockTable, error) {
 		if current != nil && current.epoch == epoch {
 			return current, nil
 		}
-		m.locks.CompareAndSwap(current, &lockTable{
-			epoch: epoch, mutex: latch{wake: make(chan struct{}, 1)}, locks: map[string]*lock{}, waiting: map[*Session]*waiter{}, remoteReaders: map[uint64]*Session{},
-		})
+		m.locks.CompareAndSwap(current, newLockTable(epoch))
 	}
 }
 
@@ -76,10 +74,6 @@ func (m *Manager) FindNamedLockOwner(ctx context.Context, name string) (sessionI
 	if err != nil {
 		return 0, false, ConvertError(err)
 	}
-	table.mutex.Lock()
-	if l := table.locks[getNamedLockKey(name)]; l != nil && len(l.holders) > 0 {
-		sessionID, isHeld = l.holders[0].scope.session.id, true
-	}
-	table.mutex.Unlock()
+	table.inspectLock([]byte(getNamedLockKey(name)), func(l *lock) { sessionID, isHeld = l.holders[0].scope.session.id, true })
 	return sessionID, isHeld, ConvertError(table.epoch.ConfirmLeadership(ctx))
 }

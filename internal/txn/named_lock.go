@@ -118,15 +118,17 @@ func (m *Manager) ListNamedLocks() ([]NamedLockRequest, error) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	var pending, granted []NamedLockRequest
-	for key, l := range table.locks {
-		if name, isNamed := strings.CutPrefix(key, namedLockPrefix); isNamed {
-			for _, request := range l.waiters {
-				pending = append(pending, NamedLockRequest{request.scope.session.id, name})
-			}
-			for _, owner := range l.holders {
-				granted = append(granted, NamedLockRequest{owner.scope.session.id, name})
+	table.visitShards(func(shard *lockShard) {
+		for key, l := range shard.locks {
+			if name, isNamed := strings.CutPrefix(key, namedLockPrefix); isNamed {
+				for _, request := range l.waiters {
+					pending = append(pending, NamedLockRequest{request.scope.session.id, name})
+				}
+				for _, owner := range l.holders {
+					granted = append(granted, NamedLockRequest{owner.scope.session.id, name})
+				}
 			}
 		}
-	}
+	})
 	return append(pending, granted...), nil
 }

@@ -92,9 +92,8 @@ func (s *Session) ReleaseTableLock(table TableLock) {
 		return
 	}
 	for _, key := range [][]byte{table.getReadKey(), table.getKey()} {
-		s.tables.table.mutex.Lock()
-		held := s.tables.table.locks[string(key)]
-		s.tables.table.mutex.Unlock()
+		var held *lock
+		s.tables.table.inspectLock(key, func(l *lock) { held = l })
 		s.tables.revert(grant{lock: held}, 0)
 	}
 }

@@ -21,10 +21,6 @@ const releaseHistoryCount = 1 << 14
 // releaseHistory holds, for the bit of each mode, the last commit that released a lock in that mode.
 type releaseHistory [4]*commit.Future
 
-func (t *lockTable) getReleaseHistory(key []byte) *releaseHistory {
-	return &t.releaseHistories[getHistoryIndex(key)]
-}
-
 func getHistoryIndex(key []byte) uint64 { return xxhash.Sum64(key) % releaseHistoryCount }
 
 func (h *releaseHistory) recordRelease(modes modeSet, future *commit.Future) {

@@ -116,13 +116,13 @@ func (t *lockTable) findWriteLock(name TableLock) *commit.AccessPeriod {
 	return nil
 }
 
-func (t *lockTable) findExclusiveHolder(key []byte) *lockScope {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if l := t.locks[string(key)]; l != nil && len(l.holders) > 0 && l.holders[0].modes&modeExclusive != 0 {
-		return l.holders[0].scope
-	}
-	return nil
+func (t *lockTable) findExclusiveHolder(key []byte) (scope *lockScope) {
+	t.inspectLock(key, func(l *lock) {
+		if l.holders[0].modes&modeExclusive != 0 {
+			scope = l.holders[0].scope
+		}
+	})
+	return scope
 }
 
 // conflictsWithReads is false in a database that clients cannot write, so that no reader delays a migration through another session.
@@ -208,7 +208,7 @@ func (r Reader) belongsTo(session *Session) bool {
 func (s *lockScope) pollReaders(ctx context.Context, query ReaderQuery, timeout time.Duration, selectBlockers func([]Reader) []Reader) error {
 	admission.ReleaseSlot(ctx)
 	table := s.table
-	w := &waiter{lock: &lock{key: tableLockPrefix}, scope: s, mode: modeExclusive, result: make(chan error, 1), startedAt: time.Now()}
+	w := &waiter{lock: table.newUnlistedLock(tableLockPrefix), scope: s, mode: modeExclusive, result: make(chan error, 1), startedAt: time.Now()}
 	defer func() {
 		table.mutex.Lock()
 		defer table.mutex.Unlock()

@@ -25,7 +25,9 @@ const (
 // spilledLocks is a temporary database with the row locks, intents and gaps of a scope that has too many for memory. Only that
 // scope writes it. Its locks are held until the scope is released.
 type spilledLocks struct {
-	scope *lockScope
+	// completion is that of scope. It is set before the first gap is stored.
+	completion *lock
+	scope      *lockScope
 	// historyModes are the modes of the row locks by release history. Only the scope uses them.
 	historyModes [releaseHistoryCount]modeSet
 	run          lockRun

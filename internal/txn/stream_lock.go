@@ -69,31 +69,35 @@ func (m *Manager) LockForStream(ctx context.Context, tables []TableLock, waitFor
 	return scope.release, nil
 }
 
-// revoke leaves h with a mode that conflicts with no request, because only its session may release a scope.
-func (h *holder) revoke() {
-	h.modes = modeIntentShared
-	h.scope.isRevoked.Store(true)
+// revokeHolder leaves the holder at index with a mode that conflicts with no request, because only its session may release a scope.
+func (l *lock) revokeHolder(index int) {
+	l.setHolderModes(index, modeIntentShared)
+	l.holders[index].scope.isRevoked.Store(true)
 }
 
 // revokeMovedHolders revokes the locks that a cutover or rollback has ended, which an idle session has not noticed yet.
 func (s *lockScope) revokeMovedHolders(key []byte, database string) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	l := s.table.locks[string(key)]
-	for i := 0; l != nil && i < len(l.holders); i++ {
-		if period := l.holders[i].scope.period.Load(); period != nil && period.CheckAuthority(database) != nil {
-			l.holders[i].revoke()
+	s.table.inspectLock(key, func(l *lock) {
+		for i, h := range l.holders {
+			if period := h.scope.period.Load(); period != nil && period.CheckAuthority(database) != nil {
+				l.revokeHolder(i)
+			}
 		}
-	}
+	})
 }
 
 // revokeHolders grants a stream key to s at once.
 func (s *lockScope) revokeHolders(key []byte) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	l := s.table.getLock(key)
+	shard, history := s.table.locateKey(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	l := shard.getLock(key, history)
 	for i := range l.holders {
-		l.holders[i].revoke()
+		l.revokeHolder(i)
 	}
 	l.addHolder(s, modeIntentExclusive)
 }
