@@ -44,3 +44,16 @@ Each client computes its write from the value of the one before, and may see tha
     1 / (quorum commit + the client's round trips from the read's response to its COMMIT)
 
 MySQL has the same bound with its own commit, which is two local syncs. No design that keeps condition 1 can put two such transactions into one sync.
+
+## Result
+
+Three nodes on one idle machine and one disk, with 4 cores for the leader and 2 for each follower. The benchmark's `hot-row` with 64 clients, three alternated runs of 2 s:
+
+| | tx/s | Leader's CPU, µs/tx | Follower's |
+|---|---|---|---|
+| Before | 792; 809; 737 | 1,362; 1,340; 1,455 | 608; 596; 675 |
+| After | 924; 912; 813 | 1,042; 1,118; 1,260 | 492; 488; 526 |
+| One MySQL 8.4 | 854; 853; 875 | 875; 856; 816 | |
+
+That is 1.15x, and 1.07x MySQL. **The target of 3x is missed**: it needs the whole bound above to take 390 µs, and it takes 1,100 µs here.
+TPC-C on 4 warehouses did not change beyond its noise: 1,326; 1,579; 1,693 tx/s before, and 1,475; 1,520; 1,517 after.
