@@ -12,12 +12,6 @@ import (
 )
 
 const (
-	// spinDuration is how long a worker without work keeps polling. It exceeds a round trip within a host.
-	spinDuration = 100 * time.Microsecond
-	// With a round trip above maxSpinningRoundTrip, the wake-up that polling saves is a small part of a read, and not worth a processor.
-	maxSpinningRoundTrip = 5 * spinDuration
-	// maxSpinningCount bounds the workers that poll without work.
-	maxSpinningCount = 2
 	// Another worker starts from activationBacklog queued tasks for each worker, and flush is called up to flushBacklog.
 	activationBacklog = 4
 	flushBacklog      = 2
@@ -44,6 +38,7 @@ type Loop struct {
 	hasPolled        atomic.Bool
 	spinningCount    atomic.Int32
 	hasLongRoundTrip atomic.Bool
+	spinBudget       spinBudget
 
 	// mutex guards the remaining fields. Those that are atomic may be read without it.
 	mutex       sync.Mutex

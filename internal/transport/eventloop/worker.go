@@ -1,6 +1,9 @@
 package eventloop
 
-import "time"
+import (
+	"runtime/metrics"
+	"time"
+)
 
 // worker is the state of one goroutine of a Loop.
 type worker struct {
@@ -8,8 +11,9 @@ type worker struct {
 	// generation is the one in whose activeCount this worker is included.
 	generation uint64
 	// spinDeadline is not zero while this worker is included in spinningCount.
-	spinDeadline time.Time
-	events       eventBuffer
+	spinDeadline   time.Time
+	events         eventBuffer
+	runnableSample [1]metrics.Sample
 }
 
 // activateWorker requires l.mutex.
@@ -51,10 +55,10 @@ func (w *worker) run() {
 			l.flush()
 		}
 		if hasWork || l.queuedCount.Load() > 0 {
-			w.stopSpinning()
+			w.stopSpinning(true)
 		}
 		if task := l.takeTask(); task != nil {
-			w.stopSpinning()
+			w.stopSpinning(true)
 			task()
 			hasWork = true
 		}
@@ -80,31 +84,10 @@ func (w *worker) dispatchEvents() bool {
 	return count > 0
 }
 
-// spin reports whether a worker without work should poll again.
-func (w *worker) spin() bool {
-	if w.loop.hasLongRoundTrip.Load() {
-		return false
-	}
-	now := time.Now()
-	if w.spinDeadline.IsZero() {
-		w.spinDeadline = now.Add(spinDuration)
-		return w.loop.spinningCount.Add(1) <= maxSpinningCount
-	}
-	yieldProcessor()
-	return now.Before(w.spinDeadline)
-}
-
-func (w *worker) stopSpinning() {
-	if !w.spinDeadline.IsZero() {
-		w.spinDeadline = time.Time{}
-		w.loop.spinningCount.Add(-1)
-	}
-}
-
 // park waits until the worker is needed, and returns false if it should end. The last one to park watches for events.
 func (w *worker) park() (isNeeded bool) {
 	l := w.loop
-	w.stopSpinning()
+	w.stopSpinning(false)
 	l.flush()
 	l.mutex.Lock()
 	if w.generation == l.generation.Load() {
