@@ -33,3 +33,9 @@ I had expected a gain on one core with few holders too. There is none: with 32 h
 - Locks are not pooled. A statement keeps a pointer to a lock that it may release later, and a reused lock would make it release another row.
 
 `TestIndexedHoldersConflictLikeAListOfModes` and `TestShardedLocksExcludeAndEveryDeadlockIsDetected` check the two structures.
+
+## An unexplained failure
+
+One run of the fault suite's seed 1 failed with this change, at a load average of 300 on 32 cores. Writes to the built-in upstream waited 2.3 s during its own `CREATE INDEX`, against a limit of 2 s.
+All five nodes had plain reads or writes of over a second at the same time, so a stall of the host is the likely cause. That is not proven.
+The same code passed seed 2 beside it, and seed 1 in one more run. The second test above therefore also takes exclusive table locks, and has found no lost wake-up.

@@ -62,6 +62,12 @@ func TestShardedLocksExcludeAndEveryDeadlockIsDetected(t *testing.T) {
 	var rows [keyCount]sync.RWMutex
 	runTransaction := func(scope *lockScope, random *rand.Rand) {
 		defer scope.release()
+		tableMode := modeIntentExclusive
+		if random.IntN(100) == 0 {
+			tableMode = modeExclusive
+		}
+		_, err := scope.acquire(t.Context(), []byte(tableLockPrefix+"t"), tableMode, time.Minute)
+		assert.NoError(t, err)
 		for _, key := range random.Perm(keyCount)[:4] {
 			mode, tryLock, unlock := modeExclusive, rows[key].TryLock, rows[key].Unlock
 			if random.IntN(2) == 0 {
