@@ -54,6 +54,8 @@ The delay was switched on after the comparison of definitions, which precedes th
 - A new leader has no earlier reading, and reads everything in the freeze. The round trips stay fixed, but the source's work does not.
 - The counts of `performance_schema` are not read atomically. A count that is too high by exactly the number of later writes would hide those.
   The cluster could then give out an ID that no remaining row has.
+- The proof misses an unlogged `DROP TABLE` and `CREATE TABLE ... AUTO_INCREMENT=5000` of a table without writes, and a rolled-back insert while an instrument is briefly off.
+  No committed ID is reused. Counting `CREATE TABLE` would cover the first case, but each temporary table would then void the proof.
 - A source without an option file still needs one `ALTER SCHEMA` for each database.
 - Each enabled event is disabled with seven round trips. That precedes the fence, but proxied clients already wait.
   Those statements are not pipelined, because an `ALTER EVENT` must not run after its `SET` has failed.
