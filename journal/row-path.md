@@ -37,6 +37,9 @@ Building key ranges made 21% of the allocations, and parsing decimals through bi
 - Keys and stored cells are cut from an arena that never overwrites. An arena that is reset for each statement would be unsafe, because transactions and buffered rows retain keys.
 - A decimal of up to 18 characters is parsed without big integers.
 
+Together they lower the allocations of a TPC-C transaction on one node from 1,301 and 1,415 to 1,020 and 943, in short runs that include the preparation of statements.
+The changes were not measured one by one. The host had a load average above 200 by then, so the gain in CPU time is unknown.
+
 `TestLookupsByKeyEqualFullScans` compares 2,000 random statements on a table with and without its key. It found a bug in the first version,
 which matched conditions by index although their compilation reorders them.
 
