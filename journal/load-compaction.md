@@ -13,7 +13,7 @@ All figures come from four cores of an overloaded host, so they are processor ti
 | The merge compares 8-byte abbreviations, and exchanges nodes without a branch | Its loser tree took 8.1 s instead of 19.2 for 80 million entries, in one profile each |
 | Files of secondary indexes have no Bloom filter, because entries are found by prefix | 57 to 68 ns of about 320 for each entry, and 1.3 bytes |
 | Small groups of keys are sorted by insertion | 7.4 s instead of 8.1 in those profiles, which is within the noise |
-| Compactions wait for 48 sorted runs during the first load | Not timed alone. It moves one merge to the time after the load, and saves the earlier ones |
+| Compactions wait for 48 sorted runs during the first load | In the scale model below, 236 s instead of 272, and 0.94 rewritten bytes for each stored byte instead of 1.19; single runs. It also moves one merge to the time after the load |
 | Small groups have smaller merge ranges; the read limit grows fast until the application first slows | Not timed |
 | A load waits at 150 sorted runs, so that the stream's files do not wait at 200 | None for the load |
 
@@ -30,4 +30,4 @@ Until the load ends, reads of other databases and the stream's index lookups may
 ## What remains
 
 The time for each row still grows with the data. With a divisor of 256, a row of `BenchmarkRowsWithRandomIndexes` took 4.1 µs of processor time at 3 million rows and 4.8 at 30 million, before these changes.
-At 40 million it took 6.6 µs before and 7.5 after, in single runs under different host loads. Compaction was half of both, and the second ended with 188 sorted runs. Deferral cannot help beyond its limit. That needs tiered merges, or a base level that grows with the load.
+At 40 million it took 6.6 µs before and 7.5 after, in single runs under different host loads. Compaction was half of both, and the second ended with 188 sorted runs. That was not explained. Flat growth needs tiered merges, or a base level that grows with the load.
