@@ -26,6 +26,14 @@ An ID also outlived a `ROLLBACK` within a procedure that started another transac
 
 **Limits.** A `CALL`, DDL or account statement that has committed still gets 1180, because the rest of its work is unknown. One that has committed nothing gets 1213.
 
+## Results
+
+`test/outcomes` with `-faults 55` killed the leader of three nodes 55 times under 96 clients. Of 114,865 transactions, none got 1180, 1,846 got 1213,
+and 1,760 lost their connection with their node. All 3,067 statuses that were asked for matched the table.
+
+**Cost.** The parent and the change ran at the same time on the same four busy cores, each with 1,000 autocommit updates a second through a follower.
+The cluster's CPU time for each commit changed by +0.5%, +4.6%, -1.1% and +4.1%. Alternated runs at full rate were too noisy: 546 to 680 µs before, and 544 to 698 µs after.
+
 ## Logins without a quorum
 
 Zabbix retries connection errors, 1053, 1045, 1205, 1213 and a few others (`is_recoverable_mysql_error`), and exits on 1290 at login. Error 1053 was tried first,
