@@ -98,6 +98,29 @@ Lookups that miss the block cache and hit the page cache, on 77 MB sampled from 
 
 Applying one batch on several goroutines was rejected without a measurement. Pebble would need several batches, and a flush between them would store part of a transaction.
 
+## Beside the peers
+
+Commit `e6bc8fc`, 48 connections, 4 cores for the writer and 2 for each follower, three alternated runs of 4 to 8 s. Three comparisons ran at once on separate cores of one machine with one disk.
+The clients of `orders` checked every read; the final checks were skipped. Rates are tx/s, with Transload's ratio of medians.
+
+| In memory, three nodes | Transload | One MySQL | Group Replication | Galera |
+|---|---|---|---|---|
+| TPC-C, 4 warehouses | 1,144; 1,281; 1,251 | 893; 921; 985 (1.36x) | 913; 796; 894 (1.40x) | 1,198; 1,234; 1,199 (1.04x) |
+| `orders`, 30,000 | 4,764; 5,935; 5,664 | 3,235; 4,457; 4,847 (1.27x) | 3,830; 3,563; 3,623 (1.56x) | 4,890; 5,272; 5,079 (1.12x) |
+
+| One node with 640 MiB, and 2 to 2.5 GB of rows | Transload | One MySQL |
+|---|---|---|
+| TPC-C, 30 warehouses | 764, one run | Exited in its first run, probably at the memory limit |
+| `orders`, 600,000 | 1,913; 1,624; 1,477 | 2,411; 2,370; 1,922 (0.69x) |
+| Uniform point reads | 23,842; 24,932; 25,144 | 26,089; 26,461; 32,336 (0.94x) |
+
+The targets of 2x, and of 1x for point reads, are missed, on data of only about four times the memory.
+
+`orders` slows from run to run, and its ratio is below the 0.86x of the single run under "Problem". The two builds were not alternated on it here, so a regression is not excluded.
+The cause is unknown. The candidates are L0's growing sublevels, the scrub that starts after 10 s, and the small blocks, which were compared only with 8 KiB on this workload.
+
+`sustained` ran once for 60 s, with three nodes and the clients on 12 cores, beside bulk loads on the same disk. It held the 20,000 reads/s, but only 1,820 of the 6,000 tx/s. That run cannot tell whether an idle machine holds the rate.
+
 ## Tests
 
 `TestQueuedReadsEqualDirectOnes`, `TestCachedLookupsEqualUncachedOnesInEverySnapshot` and `TestResultsFromDiskEqualThoseFromMemory` compare each fast path with the direct one.
