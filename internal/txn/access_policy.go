@@ -12,6 +12,10 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
+// commitLockKey is the part of the global read lock that blocks commits. As in MySQL, it is requested after globalLockKey is granted,
+// because DDL that holds globalLockKey may be waiting for a commit.
+const commitLockKey = globalLockKey + "commit"
+
 // lockGlobally waits for the global read lock of other sessions. A statement only passes it, once;
 // a commit holds it off until the transaction is ordered.
 func (t *Transaction) lockGlobally(ctx context.Context, isCommit bool) error {
@@ -22,7 +26,11 @@ func (t *Transaction) lockGlobally(ctx context.Context, isCommit bool) error {
 	if t.options.Session.global != nil {
 		return ErrGlobalReadLock
 	}
-	granted, err := t.scope.acquire(ctx, []byte(globalLockKey), modeIntentExclusive, t.options.MetadataLockTimeout)
+	key := globalLockKey
+	if isCommit {
+		key = commitLockKey
+	}
+	granted, err := t.scope.acquire(ctx, []byte(key), modeIntentExclusive, t.options.MetadataLockTimeout)
 	if isCommit && !t.options.Autocommit && errors.Is(err, ErrLockWaitTimeout) {
 		return errCommitTimeout
 	}

@@ -169,6 +169,9 @@ func (s *Session) acquireScope(ctx context.Context, globalMode modeSet, tables [
 	if globalMode != 0 {
 		_, err = scope.acquire(ctx, []byte(globalLockKey), globalMode, timeout)
 	}
+	if err == nil && scope.isGlobalReader {
+		_, err = scope.acquire(ctx, []byte(commitLockKey), modeShared, timeout)
+	}
 	tables = sortTableLocks(tables)
 	for i := 0; i < len(tables) && err == nil; i++ {
 		mode := modeShared

@@ -62,6 +62,27 @@ func TestGlobalReadLockBlocksWritesAndCommitsButDoesNotWaitForOpenTransactions(t
 	}
 }
 
+func TestGlobalReadLockThatWaitsForDDLDoesNotBlockCommits(t *testing.T) {
+	f := newFixture(t, twoRows...)
+	session, first, second := f.manager.NewSession(1), f.begin(repeatableRead), f.begin(repeatableRead)
+	require.NoError(t, first.add(10, 1))
+	schemaChange := f.startBlocked(func() error {
+		release, err := f.manager.NewSession(2).LockForSchemaChange(t.Context(), []txn.TableLock{{Database: "d", Name: "t", Exclusive: true}}, time.Minute)
+		if err == nil {
+			release()
+		}
+		return err
+	})
+	globalLock := f.startBlocked(func() error { return session.AcquireGlobalReadLock(t.Context(), time.Minute) })
+	write := f.startBlocked(func() error { return second.add(20, 1) })
+	require.NoError(t, first.commit())
+	require.NoError(t, <-schemaChange)
+	require.NoError(t, <-globalLock)
+	require.Empty(t, write)
+	session.UnlockTables()
+	require.NoError(t, <-write)
+}
+
 func TestGlobalReadLockWaitsForPendingCommits(t *testing.T) {
 	f := newFixture(t, twoRows...)
 	c := f.begin(repeatableRead)
