@@ -28,6 +28,10 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [The preflight checks every statement of a stored program](program-check.md)
 - [Definitions that differed, and nothing said so](comparing-definitions.md)
 - [utf8mb4 in an expression of MySQL 5.7](mysql-5.7-expression-collation.md)
+- [Checking a load without a second scan](one-pass-check.md)
+- [A comparison whose cost does not grow with its age](comparison-in-rounds.md)
+- [Dividing a table among connections](range-splitting.md)
+- [The nodes' work for narrow rows](load-compaction.md)
 
 ## Migration: stream, cutover and rollback
 
@@ -48,6 +52,8 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [A promotion dropped known transactions silently](promotion-with-known-loss.md)
 - [A named lock had two holders after a cutover or rollback](named-locks-at-a-switch.md)
 - [What a rollback and `finish` left wrong on the old source](old-source-after-a-switch.md)
+- [The migration as a state machine](migration-state-machine.md)
+- [A freeze of a fixed number of round trips](fixed-freeze.md)
 
 ## Consensus
 
@@ -62,6 +68,8 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Large entries and files on slow links](slow-links.md)
 - [A slow disk on the leader](slow-leader-disk.md)
 - [The multiplexer between follower and leader](multiplexer.md)
+- [Earlier copies of a directory, and settings that the binlog omits](remaining-copies-and-settings.md)
+- [Polling and batching under write traffic](commit-path-cpu.md)
 
 ## Storage and transactions
 
@@ -79,6 +87,11 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Serving a binlog](binlog-files.md)
 - [The stored-format plan](stored-format-plan.md)
 - [Outcomes and locking reads across a cutover or rollback](outcomes-across-a-switch.md)
+- [Log entry version 8](entry-version-8.md)
+- [Client traffic on data larger than memory](beyond-memory.md)
+- [Hot rows that are read first](hot-rows.md)
+- [The lock table's shards](lock-table.md)
+- [Commit outcomes](commit-outcomes.md)
 
 ## SQL
 
@@ -101,6 +114,9 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Values that a write gets without naming them](implicit-values-in-writes.md)
 - [Joined writes and stateful calls: fix, reject or leave to the plan](joined-write-order.md)
 - [Collations that the collation library lacks](own-collations.md)
+- [The cost of a row in a statement](row-path.md)
+- [Definitions of earlier releases, and the names of view columns](definitions-of-earlier-releases.md)
+- [Dropped defaults, index lengths, and dates of MySQL 5.7](dropped-defaults-and-mysql57-dates.md)
 
 ## Schema changes
 
@@ -111,6 +127,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Partitions](partitions.md)
 - [Keys and row changes that MySQL rejects](keys-that-mysql-rejects.md)
 - [Expression indexes during an upgrade](expression-indexes-in-upgrades.md)
+- [Schema changes that stay online and survive a leader change](resumable-schema-changes.md)
 
 ## Clients
 
@@ -123,6 +140,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [The cost of a statement, and why linearizable point reads miss their target](point-reads.md)
 - [Admission control](admission-control.md)
 - [session_track_gtids](gtid-tracking.md)
+- [The warnings of a moved session](warnings-of-moved-sessions.md)
 
 ## Operations
 
@@ -130,6 +148,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Integrity and self-repair](integrity.md)
 - [Point-in-time recovery and incremental backups](point-in-time-recovery.md)
 - [Diagnosis](diagnosis.md)
+- [The continuous archive, object stores and standby clusters](continuous-archive.md)
 
 ## Tests and measurements
 
@@ -143,6 +162,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [The check on separate machines, with data beyond the page cache](check-on-separate-machines.md)
 - [The cost of the correctness fixes](cost-of-the-correctness-fixes.md)
 - [A cheaper CI, with the race detector](ci-cost.md)
+- [Documented limits that have a script](documented-limits.md)
 
 ## Bugs
 
@@ -176,6 +196,8 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [An independent check of the cutover, rollback and upgrade fixes](check-switches-and-upgrades.md)
 - [Independent check of writes and DDL validation](check-writes-and-ddl.md)
 - [Independent check of the changes for slow members](check-slow-members.md)
+- [Independent check after 26026d2](check-after-26026d2.md)
+- [Independent check of the archive, online DDL and the restructured switchover](check-of-archive-and-online-ddl.md)
 
 ## The former SQL engine, on go-mysql-server
 
