@@ -16,7 +16,7 @@ A cutover waited for a comparison that read every page of the source again. On w
 | Where do the keys come from? | A second reader of the received binlog events. Its GTID set must contain the applied one. | The stream's batches, which lack exactly the rows that a bug has skipped. |
 | What survives a leader? | The equal ranges and one GTID set. The next leader reads the binlog from there. | A replicated set of keys, which adds a write for each changed row. |
 
-The first bound of each range is looked up too. A wrong range condition would omit that row from the read and from its hash alike.
+The first bound of each range is looked up too. A wrong range condition would omit that row from the read and from its hash alike. [An independent check](check-of-one-pass-and-freeze.md) added the row after each range, and a proof for slices.
 
 ## Results
 
@@ -49,10 +49,10 @@ All of these concern a large table, between the copy of a row and the end of the
 - A change of the source without a binlog event: `sql_log_bin=0`, or a damaged page.
 - A change that the binlog parser drops from a transaction that it otherwise delivers. Both readers share that parser.
 - A write or deletion by the cluster to a row that no binlog event names, after that row's check.
-- A row that the source omits from a range query, other than at its first bound, or a value that the select list renders inexactly. For wide rows the second pass used other SQL. For narrow rows it used the same.
+- A row that the source omits from a range query, other than at its start or end, or a value that the select list renders inexactly. For wide rows the second pass used other SQL. For narrow rows it used the same.
 - Two JSON values of one document that have exchanged their types but kept their text.
 
-One thing is new: on narrow rows the second pass used the load's decoder on both sides, and could not find its errors.
+The hash notices an error of the load's decoder, but that only sends the range to the second pass. That uses the same decoder, and reports the rows equal, as it always has.
 
 ## What still needs a second pass
 

@@ -124,6 +124,11 @@ func (c *checkedLoad) corruptLastColumn(name string) {
 // runLookups stands for a later round of the load, and returns the progress that it saves.
 func (c *checkedLoad) runLookups() []byte {
 	c.stream("UPDATE busy SET amount = amount + 1 WHERE id = 1")
+	return c.waitForProgress()
+}
+
+// waitForProgress returns saved progress that includes all earlier reads.
+func (c *checkedLoad) waitForProgress() []byte {
 	// The queue of commits has passed the first call once the others have returned.
 	for range 4 {
 		c.checker.CheckReads(nil)
@@ -165,7 +170,26 @@ func deleteRange(c *checkedLoad, read *scan.ReadChecksum) bool {
 	return true
 }
 
+// omitRow removes the first or the last row of read from the copy and from the checksum.
+func omitRow(c *checkedLoad, read *scan.ReadChecksum, isLast bool) bool {
+	lower, upper := read.Range.EncodeKeys(read.Table)
+	entries := slices.DeleteFunc(c.readEntries(read.Table.Primary), func(entry logentry.Write) bool {
+		return bytes.Compare(entry.Key, lower) < 0 || bytes.Compare(entry.Key, upper) >= 0
+	})
+	if isLast {
+		slices.Reverse(entries)
+	}
+	row, err := rowcodec.DecodeRow(nil, read.Table, entries[0].Value)
+	require.NoError(c.t, err)
+	hash, err := read.HashRow(row, new([]byte))
+	require.NoError(c.t, err)
+	read.RowCount, read.Sum = read.RowCount-1, read.Sum-hash
+	c.commit(logentry.Transaction{DeleteSpans: []logentry.Span{{Start: entries[0].Key, End: append(bytes.Clone(entries[0].Key), 0)}}})
+	return true
+}
+
 var plantedBugs = []plantedBug{
+	{name: "ReadEndsEarly", table: "items", inRead: func(c *checkedLoad, read *scan.ReadChecksum) bool { return omitRow(c, read, true) }},
 	{name: "LostChunk", table: "items", inRead: deleteRange},
 	{name: "OmittedRange", table: "items", inRead: func(c *checkedLoad, read *scan.ReadChecksum) bool { return !deleteRange(c, read) }},
 	{name: "WrongDecoder", table: "items", inRead: func(c *checkedLoad, _ *scan.ReadChecksum) bool { c.corruptLastColumn("items"); return true }},
@@ -239,6 +263,28 @@ func TestOnePassCheck(t *testing.T) {
 			}
 		}
 	}
+	t.Run("ReadStartsLateAtAPartialBound", func(t *testing.T) {
+		c := newCheckedLoad(t, server)
+		c.execute("CREATE TABLE pairs (a INT, b INT, PRIMARY KEY (a, b))")
+		c.insertSeries("pairs", "n * 1000, n", checkedTableRowCount)
+		var delayed []*scan.ReadChecksum
+		c.load(load.Options{RangeQueryBytes: 4000, ConnectionCount: 2, CheckReads: func(reads []*scan.ReadChecksum) {
+			c.checker.CheckReads(slices.DeleteFunc(reads, func(read *scan.ReadChecksum) bool {
+				if delayed != nil || len(read.Range.Lower) != 1 || read.RowCount == 0 {
+					return false
+				}
+				delayed = append(delayed, read)
+				return omitRow(c, read, false)
+			}))
+		}})
+		require.Len(t, delayed, 1)
+		progress := c.waitForProgress() // The leader changes while the lookup is pending.
+		c.checker.Close()
+		c.startChecker(progress)
+		c.checker.CheckReads(delayed)
+		_, report := c.compare()
+		require.Len(t, report.DifferingTables, 1)
+	})
 	t.Run("EveryTypeMatchesItsText", func(t *testing.T) {
 		c := newCheckedLoad(t, server)
 		c.createEdgeValueTables()

@@ -87,6 +87,11 @@ func formatFromIndex(table *catalog.Table, index *catalog.Index) string {
 	return " FROM " + table.QualifiedName() + " AS t FORCE INDEX (" + catalog.QuoteIdentifier(index.Name) + ")"
 }
 
+// formatFromEstimatedIndex selects the primary index without FORCE INDEX, with which MySQL 8 does not estimate ranges.
+func formatFromEstimatedIndex(table *catalog.Table) string {
+	return " FROM " + table.QualifiedName() + " AS t USE INDEX (" + catalog.QuoteIdentifier(table.Primary.Name) + ")"
+}
+
 // formatLookup returns the text after the select list that reads the rows with the given keys.
 func formatLookup(table *catalog.Table, keys []Bound) (string, error) {
 	alternatives := make([]string, len(keys))

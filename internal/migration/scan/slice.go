@@ -141,8 +141,13 @@ func (p *RangeQuery) listValueSlices(ctx context.Context, conn *source.Conn, col
 	return planned, nil
 }
 
-// readSlices reads on several connections, and calls visit for one row at a time.
+// readSlices reads on several connections, and calls visit for one row at a time. If planned omits a row, one query reads the table.
 func (p *RangeQuery) readSlices(ctx context.Context, planned []tableSlice, visit rowVisitor) error {
+	if isCovered, err := p.confirmCoverage(ctx, planned); err != nil {
+		return err
+	} else if !isCovered {
+		return p.readOnOneConnection(ctx, visit)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(2, len(p.snapshot.Connections)/2))
 	var mutex sync.Mutex

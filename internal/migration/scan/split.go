@@ -135,8 +135,7 @@ func (p *RangeQuery) estimateRowCount(ctx context.Context, conn *source.Conn, r 
 	if err != nil {
 		return 0, err
 	}
-	// With FORCE INDEX, MySQL 8 skips the estimate.
-	query := p.newQuery("1 FROM " + p.Table.QualifiedName() + " AS t USE INDEX (" + catalog.QuoteIdentifier(p.Table.Primary.Name) + ") WHERE " + condition)
+	query := p.newQuery("1" + formatFromEstimatedIndex(p.Table) + " WHERE " + condition)
 	query.IsThrottled, query.IsExplained = false, true
 	err = p.visitRows(ctx, conn, query, func(cells [][]byte) error {
 		if len(cells) > explainRowsColumn {

@@ -54,7 +54,7 @@ func (c *Checker) observeThrough(ctx context.Context, appliedSet gtid.Set) error
 }
 
 // listDueKeys returns the changed rows that lie in checked ranges. Unless includesLater, it omits those that change again after view.
-// It forgets the applied changes outside those ranges, since a later read has them.
+// It forgets the applied changes outside those ranges, since a later read has them. A bound waits for that read.
 func (c *Checker) listDueKeys(ctx context.Context, view *statemachine.View, includesLater bool) (keysByTable, error) {
 	appliedSet, due := view.SourceGTIDSet(), keysByTable{}
 	if err := c.observeThrough(ctx, appliedSet); err != nil {
@@ -74,10 +74,10 @@ func (c *Checker) listDueKeys(ctx context.Context, view *statemachine.View, incl
 				spans = encodeSpans(table, checked.Ranges)
 			}
 			for _, key := range keys {
-				isApplied, isChecked := key.lastGTID == gtid.GTID{} || appliedSet.Contains(key.lastGTID), spans.contains(key.key)
+				isApplied, isChecked := key.isBound() || appliedSet.Contains(key.lastGTID), spans.contains(key.key)
 				if isChecked && (isApplied || includesLater) {
 					due[table] = append(due[table], key)
-				} else if isApplied {
+				} else if isApplied && !key.isBound() {
 					c.changes.removeKey(id, key)
 				}
 			}
@@ -89,7 +89,9 @@ func (c *Checker) listDueKeys(ctx context.Context, view *statemachine.View, incl
 // checkChangedRows compares the rows that have changed up to view with the source's latest ones, and advances record.CheckedSet.
 func (c *Checker) checkChangedRows(ctx context.Context, view *statemachine.View) error {
 	appliedSet := view.SourceGTIDSet()
-	if appliedSet.Equal(c.lookupSet) {
+	// The saved progress has the pending bounds, so they must not accumulate while the source is idle.
+	const maximumNewBoundCount = 256
+	if appliedSet.Equal(c.lookupSet) && c.newBoundCount < maximumNewBoundCount {
 		return nil
 	}
 	due, err := c.listDueKeys(ctx, view, false)
@@ -101,7 +103,7 @@ func (c *Checker) checkChangedRows(ctx context.Context, view *statemachine.View)
 		return err
 	}
 	latest := &mismatch{c.lookupSet, executedSet}
-	c.lookupSet, c.record.CheckedSet = appliedSet, appliedSet
+	c.lookupSet, c.record.CheckedSet, c.newBoundCount = appliedSet, appliedSet, 0
 	c.changes.update(func() {
 		for table, keys := range due {
 			for _, key := range keys {

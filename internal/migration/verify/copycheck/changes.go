@@ -201,6 +201,19 @@ func (s *changeSet) addKey(tableID uint32, added *changedKey) {
 	s.excludeTable(tableID, "too many of its rows have changed at once")
 }
 
+func (k *changedKey) isBound() bool { return k.lastGTID == gtid.GTID{} }
+
+func (s *changeSet) listPendingBounds() (bounds []pendingBound) {
+	for tableID, keys := range s.keys {
+		for _, key := range keys {
+			if key.isBound() {
+				bounds = append(bounds, pendingBound{tableID, []byte(key.key), key.bound})
+			}
+		}
+	}
+	return bounds
+}
+
 func (k *changedKey) getMemoryBytes() int64 { return int64(keyOverheadBytes + 2*len(k.key)) }
 
 // removeKey does nothing if a later change has replaced removed.

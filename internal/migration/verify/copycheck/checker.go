@@ -1,9 +1,10 @@
 // Package copycheck shows the ranges of a load equal to the source without reading them a second time.
 //
-// A range is equal if two things hold:
+// A range is equal if three things hold:
 //
 //  1. When it was committed, its stored rows formatted to the text that the source had sent; see scan.ReadChecksum.
 //  2. Each of its rows that the binlog has changed since has the hash that the source computes.
+//  3. So have the row at its first bound, and the source's row after its last stored one.
 //
 // Changed rows are looked up after each commit of the load, while the source has them cached. Those lookups need no snapshot:
 // a row that does not match stays pending, and either a later change explains that or its table is excluded.
@@ -65,7 +66,7 @@ type Checker struct {
 	options Options
 	ctx     context.Context
 	cancel  context.CancelFunc
-	// tasks run in order, and only they use record, lookupSet and nextSaveTime. observations update changes in the order of the binlog.
+	// tasks run in order, and only they use record, lookupSet, newBoundCount and nextSaveTime. observations update changes in the order of the binlog.
 	tasks, observations chan func()
 	goroutines          sync.WaitGroup
 	// startMutex guards unsubscribe, which is nil until the Checker has started.
@@ -73,10 +74,11 @@ type Checker struct {
 	unsubscribe func()
 
 	record *record
-	// lookupSet is the applied set at the last lookups of changed rows.
-	lookupSet    gtid.Set
-	nextSaveTime time.Time
-	changes      changeSet
+	// lookupSet is the applied set at the last lookups of changed rows, and newBoundCount counts the bounds that were added since.
+	lookupSet     gtid.Set
+	newBoundCount int
+	nextSaveTime  time.Time
+	changes       changeSet
 }
 
 // New returns a Checker that the caller must close.
@@ -102,6 +104,9 @@ func (c *Checker) start(initial *record) {
 				c.options.Logger.Info("table will be compared in full after the load", "table", table.QualifiedName(), "cause", cause)
 			}
 		},
+	}
+	for _, pending := range initial.PendingBounds {
+		c.changes.addKey(pending.TableID, &changedKey{key: string(pending.Key), bound: pending.Bound})
 	}
 	for _, queue := range []chan func(){c.tasks, c.observations} {
 		c.goroutines.Go(func() {
@@ -162,7 +167,7 @@ func (c *Checker) CheckReads(checksums []*scan.ReadChecksum) {
 	view := c.options.Machine.View()
 	c.startMutex.Lock()
 	if c.unsubscribe == nil && c.ctx.Err() == nil && c.options.EstimateLoadBytes(view.State) >= c.options.MinimumLoadBytes {
-		c.start(&record{recordVersion, view.SourceGTIDSet(), map[uint32]*verify.EqualRanges{}, map[uint32]bool{}})
+		c.start(&record{recordVersion, view.SourceGTIDSet(), map[uint32]*verify.EqualRanges{}, map[uint32]bool{}, nil})
 	}
 	c.startMutex.Unlock()
 	if !c.hasStarted() {
@@ -187,7 +192,10 @@ func (c *Checker) saveProgress() {
 		return
 	}
 	var encoded []byte
-	c.changes.update(func() { encoded, _ = json.Marshal(c.record) }) // Numbers, strings and bytes always encode.
+	c.changes.update(func() {
+		c.record.PendingBounds = c.changes.listPendingBounds()
+		encoded, _ = json.Marshal(c.record) // Numbers, strings and bytes always encode.
+	})
 	c.options.SaveProgress(encoded)
 	c.nextSaveTime = time.Now().Add(verify.GetSaveInterval(encoded))
 	failpoint.Trigger("copy-check-after-save")

@@ -21,6 +21,14 @@ type record struct {
 	// Tables and ExcludedTableIDs are indexed by catalog.Table.ID.
 	Tables           map[uint32]*verify.EqualRanges `json:"tables"`
 	ExcludedTableIDs map[uint32]bool                `json:"excluded_table_ids"`
+	// PendingBounds are the remaining lookups that the binlog does not supply.
+	PendingBounds []pendingBound `json:"pending_bounds,omitempty"`
+}
+
+type pendingBound struct {
+	TableID uint32     `json:"table_id"`
+	Key     []byte     `json:"key"`
+	Bound   scan.Bound `json:"bound"`
 }
 
 // decodeRecord returns nil for a record that it cannot decode, since a full comparison is always correct.
