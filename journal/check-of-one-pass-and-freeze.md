@@ -31,9 +31,9 @@ The tests are `ReadEndsEarly` and `ReadStartsLateAtAPartialBound` of `TestOnePas
 
 Each of 18 schemas had up to 24 generated tables and a cascade. One had 300 more small tables. Keys had up to four parts, some descending or prefixes. Their types were strings in 12 collations, binary strings, numbers, ENUM, SET, BIT, YEAR, and temporal values that included invalid dates. Some tables had partitions or no key.
 
-Fifteen reached a cutover. A separate program compared their 1,163,370 rows through SQL, and through each initial secondary index, and found no difference. Nine of those ran under traffic with key changes: 34,000 statements, 33 attempts at DDL, 15 leader kills, 6 pauses and 8 recopies. Four used MINIMAL images, one a dump, and one `--load-from`. No comparison failed to end, and none reported a false difference.
+Fifteen reached a cutover. A separate program compared their 1,163,370 rows through SQL, and through each initial secondary index, and found no difference. Ten of those ran under traffic with key changes: 34,000 statements, 33 attempts at DDL, 15 leader kills, 6 pauses and 8 recopies. Four used MINIMAL images, one a dump, and one `--load-from`. No comparison failed to end, and none reported a false difference.
 
-The other three stopped the load or rejected the cutover. Each had `PARTITION BY KEY` on a `utf8mb4_unicode_ci` or `utf8mb4_unicode_520_ci` column. A separate trial with the latter showed that MySQL 8.4 stores both `'z'` and `'z \0'` in such a primary key, although they are equal.
+The other three stopped the load or rejected the cutover. Each had `PARTITION BY KEY` on a `utf8mb4_unicode_ci` or `utf8mb4_unicode_520_ci` column. A separate test with the latter showed that MySQL 8.4 stores both `'z'` and `'z \0'` in such a primary key, although they are equal.
 
 ## The freeze
 
