@@ -17,8 +17,11 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
+// temporalTokenPattern matches the words whose result may depend on the date modes or the time zone.
+var temporalTokenPattern = regexp.MustCompile(`(?i)date|time|day|week|month|quarter|year|hour|minute|second|convert_tz`)
+
 // settingTokenPattern matches the words and operators whose result may depend on a session variable.
-var settingTokenPattern = regexp.MustCompile(`(?i)date|time|day|week|month|quarter|year|hour|minute|second|convert_tz|aes_|^/$|^div$`)
+var settingTokenPattern = regexp.MustCompile(temporalTokenPattern.String() + `|aes_|^/$|^div$`)
 
 // nullTestPattern matches a test of one column for NULL, which no setting affects.
 var nullTestPattern = regexp.MustCompile("\\(`[^`]+` is (not )?null\\)|isnull\\(`[^`]+`\\)")
@@ -26,15 +29,20 @@ var nullTestPattern = regexp.MustCompile("\\(`[^`]+` is (not )?null\\)|isnull\\(
 // dependsOnSettings reports whether the column at columnIndex is virtual, and two sessions may compute different values for it.
 func dependsOnSettings(table *catalog.Table, columnIndex int) bool {
 	return table.Columns[columnIndex].IsVirtual() && slices.ContainsFunc(table.AddVirtualInputs([]int{columnIndex}), func(virtualIndex int) bool {
-		column := &table.Columns[virtualIndex]
-		for cursor := lexer.NewCursor(column.Generated.Expression, lexer.Mode{}); cursor.Token.Kind != lexer.End; cursor.Advance() {
-			if token := cursor.Token; token.Kind != lexer.String && token.Kind != lexer.QuotedIdentifier && settingTokenPattern.MatchString(token.Text) {
-				return true
-			}
+		return hasTokenOrTemporalType(table, virtualIndex, settingTokenPattern)
+	})
+}
+
+// hasTokenOrTemporalType reports whether the generated column at columnIndex has a token that matches tokenPattern, or a temporal type or input.
+func hasTokenOrTemporalType(table *catalog.Table, columnIndex int, tokenPattern *regexp.Regexp) bool {
+	column := &table.Columns[columnIndex]
+	for cursor := lexer.NewCursor(column.Generated.Expression, lexer.Mode{}); cursor.Token.Kind != lexer.End; cursor.Advance() {
+		if token := cursor.Token; token.Kind != lexer.String && token.Kind != lexer.QuotedIdentifier && tokenPattern.MatchString(token.Text) {
+			return true
 		}
-		return column.Type.Kind.IsTemporal() || slices.ContainsFunc(table.Columns, func(input catalog.Column) bool {
-			return input.Type.Kind.IsTemporal() && input.MayBeReadBy(nullTestPattern.ReplaceAllString(column.Generated.Expression, ""))
-		})
+	}
+	return column.Type.Kind.IsTemporal() || slices.ContainsFunc(table.Columns, func(input catalog.Column) bool {
+		return input.Type.Kind.IsTemporal() && input.MayBeReadBy(nullTestPattern.ReplaceAllString(column.Generated.Expression, ""))
 	})
 }
 
@@ -55,10 +63,16 @@ func listWriterSettings(table *catalog.Table, columnIndexes []int, serverVersion
 		return slices.ContainsFunc(columnIndexes, func(columnIndex int) bool { return matches(table.Columns[columnIndex].Generated.Expression) })
 	}
 	addSession := func(session ddl.Session) { candidates = append(candidates, &writerSettings{session: session}) }
-	for _, sqlMode := range []string{"ALLOW_INVALID_DATES", "", "NO_ZERO_DATE,NO_ZERO_IN_DATE"} {
+	addDateModes := func(sqlMode string) {
 		candidates = append(candidates, &writerSettings{session: ddl.Session{SQLMode: sqlMode}, changesDateModes: true})
 	}
-	addSession(ddl.Session{SQLMode: "TIME_TRUNCATE_FRACTIONAL"})
+	// Without temporal values, this candidate gives the same values as the next three.
+	addDateModes("ALLOW_INVALID_DATES")
+	if slices.ContainsFunc(columnIndexes, func(columnIndex int) bool { return hasTokenOrTemporalType(table, columnIndex, temporalTokenPattern) }) {
+		addDateModes("")
+		addDateModes("NO_ZERO_DATE,NO_ZERO_IN_DATE")
+		addSession(ddl.Session{SQLMode: "TIME_TRUNCATE_FRACTIONAL"})
+	}
 	if hasExpression(catalog.ExtractsWeek) {
 		for weekFormat := range weekFormatCount {
 			addSession(ddl.Session{DefaultWeekFormat: weekFormat})
