@@ -41,3 +41,12 @@ Functional indexes have no stored value, and a unique one on a `TIMESTAMP` was a
 Only tables whose indexed virtual column uses dates, times, a division or encryption pay for lookups, and `verify` reads their rows instead of digests. In single runs on 5.7 and 8.0.21, with four
 shared and overloaded cores, a lookup took the source 50 to 100 µs for each row. That is far more than sending the row. It was not measured on an idle host, or optimized.
 `TestClusterHasTheIndexedValuesOfEachWriter` in test/load has seven kinds of expression under three kinds of key, each written by two sessions.
+
+## Redundant evaluations
+
+Two regression scripts reached timeouts on an overloaded host. The first guess was a regression, but 26026d2e needed the same user CPU time. Profiles showed older redundant work. Each figure is from one run.
+
+| Script | Redundant work | User CPU at 26026d2e | Before | After |
+|---|---|---|---|---|
+| unsampled_virtual_entry_gets_global_settings.py | Each row was computed under three date modes, although the expression has no temporal value. | 25.6 s | 25.4 s | 21.3 s |
+| index_build_outlasts_retention.py | A client's `CREATE INDEX` validated an expression as `e <=> e`, which evaluates it twice. It now evaluates `e` once, as `INSERT` does. | 59.5 s | 59.7 s | 47.3 s |

@@ -95,7 +95,7 @@ func (b *tableBuilder) planKeyConditions() {
 		for _, part := range index.Parts {
 			if part.Key != nil && b.session.isClient() {
 				b.work.RowError = cmp.Or(b.work.RowError, CheckKeyWeekFormat(index, b.session.DefaultWeekFormat))
-				b.work.Conditions = append(b.work.Conditions, Condition{Expression: "(" + part.Expression + " <=> " + part.Expression + ")", KeyOf: index})
+				b.work.Conditions = append(b.work.Conditions, Condition{Expression: part.Expression, KeyOf: index})
 			}
 		}
 	}

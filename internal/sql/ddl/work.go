@@ -93,7 +93,7 @@ func (s *ColumnSource) changesValue() bool {
 type Condition struct {
 	Expression string
 	Error      error
-	// KeyOf is nil, or the functional index for which Expression only evaluates a part.
+	// KeyOf is nil, or the functional index of which Expression is a part. Any value then satisfies the condition.
 	KeyOf *catalog.Index
 }
 

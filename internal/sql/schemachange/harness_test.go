@@ -186,6 +186,9 @@ func (h *harness) readLines(name string) []string {
 type hookEvaluator struct{ hook func() error }
 
 func (e hookEvaluator) Compile(_ context.Context, _ ddl.Session, _ *catalog.Table, _ string, target *catalog.Column) (func(rowcodec.Row) (rowcodec.Value, error), error) {
+	if target == nil {
+		return func(rowcodec.Row) (rowcodec.Value, error) { return nil, e.hook() }, nil
+	}
 	return func(rowcodec.Row) (rowcodec.Value, error) { return rowcodec.AppendInt(nil, &target.Type, 1), e.hook() }, nil
 }
 

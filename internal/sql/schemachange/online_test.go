@@ -13,6 +13,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	_ "github.com/transload/transload/internal/sql/indexkey" // Registers the evaluator of functional indexes.
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -137,6 +138,18 @@ func TestWritersRunDuringTheBuild(t *testing.T) {
 	require.NoError(t, h.executeRequest(request))
 	h.insert("t", "3|3|1")
 	require.Equal(t, []string{"1|1|1", "1|1|1", "2|2|1", "3|3|1"}, h.readLines("t"))
+}
+
+func TestIndexExpressionIsValidatedOncePerRow(t *testing.T) {
+	h := newHarness(t, "CREATE TABLE t (a varchar(9))")
+	h.insert("t", "x", "y", "z")
+	request, evaluationCount := h.newRequest("CREATE INDEX i ON t ((REPLACE(a, 'x', 'y')))"), 0
+	request.Evaluator = hookEvaluator{func() error {
+		evaluationCount++
+		return nil
+	}}
+	require.NoError(t, h.executeRequest(request))
+	require.Equal(t, 3, evaluationCount)
 }
 
 func BenchmarkCreateIndex(b *testing.B) {

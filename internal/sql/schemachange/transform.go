@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -29,8 +30,6 @@ type transformer struct {
 	// expressions is aligned with work.Columns, and conditions with work.Conditions.
 	expressions, conditions         []compiledExpression
 	deleteCondition, partitionIndex compiledExpression
-	// keyLengthChecks is aligned with work.Conditions.
-	keyLengthChecks [][]compiledExpression
 	// keyMap, unless nil, gets one more entry for each row; see unique.go.
 	keyMap     *catalog.Index
 	references []*reference
@@ -73,16 +72,7 @@ func (e *execution) newTransformer(ctx context.Context, p plan) (t *transformer,
 		t.expressions = append(t.expressions, compile(source.Expression, &work.New.Columns[columnIndex]))
 	}
 	for _, condition := range work.Conditions {
-		t.conditions = append(t.conditions, compile(condition.Expression, conditionColumn))
-		var checks []compiledExpression
-		if condition.KeyOf != nil && e.Base.Origin == logentry.OriginClient {
-			for _, part := range condition.KeyOf.Parts {
-				if strings.Contains(part.Expression, "replace(") && strings.Contains(condition.Expression, part.Expression) {
-					checks = append(checks, compile(part.Expression, nil))
-				}
-			}
-		}
-		t.keyLengthChecks = append(t.keyLengthChecks, checks)
+		t.conditions = append(t.conditions, compile(condition.Expression, generic.IfElse(condition.KeyOf == nil, conditionColumn, nil)))
 	}
 	if session.SQLMode = e.relaxStrictMode(p); e.Base.Origin == logentry.OriginClient && session.SQLMode != e.Session.SQLMode {
 		for columnIndex, source := range work.Columns {
@@ -187,11 +177,6 @@ func (t *transformer) transformRow(table *catalog.Table, encoded []byte) (isKept
 	}
 	for i, condition := range t.conditions {
 		value, err := condition(t.row)
-		for _, check := range t.keyLengthChecks[i] {
-			if err == nil {
-				_, err = check(t.row)
-			}
-		}
 		if index := work.Conditions[i].KeyOf; index != nil {
 			err = ddl.CheckKey(work.New, index, t.row, err)
 		}
