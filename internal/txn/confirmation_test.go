@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -112,4 +113,34 @@ func TestLeaderDeposedDuringALockWaitDoesNotRespond(t *testing.T) {
 	f.Log.SetIsolated(true)
 	second.Rollback()
 	require.ErrorIs(t, <-thirdResult, commit.ErrNoQuorum)
+}
+
+func TestLocksOfAnEarlierTermRejectASnapshot(t *testing.T) {
+	for name, test := range map[string]struct {
+		acquireLock func(*txn.Session, *client) error
+		expected    error
+	}{
+		"no lock": {func(*txn.Session, *client) error { return nil }, nil},
+		"row":     {func(_ *txn.Session, c *client) error { return c.lock(10, txn.LockShared) }, txn.ErrLeaderChanged},
+		"table": {func(s *txn.Session, _ *client) error {
+			return s.LockTables(t.Context(), []txn.TableLock{{Database: "d", Name: "t"}}, time.Minute)
+		}, txn.ErrSessionLocksLost},
+		"global": {func(s *txn.Session, _ *client) error { return s.AcquireGlobalReadLock(t.Context(), time.Minute) }, txn.ErrSessionLocksLost},
+		"named": {func(s *txn.Session, _ *client) error {
+			_, err := s.AcquireNamedLock(t.Context(), "n", time.Minute)
+			return err
+		}, txn.ErrSessionLocksLost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, twoRows...)
+			session := f.manager.NewSession(1)
+			reader := f.begin(txn.Options{Session: session})
+			require.NoError(t, test.acquireLock(session, reader))
+			require.NoError(t, reader.BeginStatement())
+			f.Log.StepDown(0)
+			f.Log.StartTerm()
+			_, err := reader.Snapshot(t.Context())
+			require.ErrorIs(t, err, test.expected)
+		})
+	}
 }

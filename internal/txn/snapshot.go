@@ -44,6 +44,11 @@ func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, er
 	if t.statement.hasFreshSnapshot = err == nil; t.options.Session.hasLostLocksToMigration() {
 		return nil, t.handleError(ErrSessionLocksLost)
 	}
+	if err == nil {
+		if err := t.checkSnapshotTerm(); err != nil {
+			return nil, t.handleError(err)
+		}
+	}
 	// After a cutover or rollback, the snapshot may have writes that the transaction's locks did not exclude.
 	if len(t.tables) > 0 && t.checkAuthority() != nil {
 		return nil, t.handleError(commit.ErrAuthorityChanged)
@@ -52,6 +57,19 @@ func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, er
 		_, err = t.readRemotely(ctx, RemoteRead{})
 	}
 	return t.snapshot, ConvertError(err)
+}
+
+// checkSnapshotTerm fails if t.snapshot has entries of a later leader, whose writes the locks of the transaction and its
+// session did not exclude. A read that waits for a quorum can get such a snapshot.
+func (t *Transaction) checkSnapshotTerm() error {
+	isOutdated := func(scope *lockScope) bool { return scope != nil && scope.table.epoch.Term() < t.snapshot.AppliedTerm }
+	if s := t.options.Session; s != nil && (len(s.namedLocks) > 0 && isOutdated(s.named) || isOutdated(s.tables) || isOutdated(s.global)) {
+		return ErrSessionLocksLost
+	}
+	if isOutdated(t.scope) {
+		return commit.ErrNotLeader
+	}
+	return nil
 }
 
 // HasSnapshot reports whether Snapshot would return an existing view.
