@@ -42,3 +42,6 @@ A login that names no database still succeeds, so that `status` and `KILL` work.
 
 This does not save Zabbix 6.0.14. In a 25 s loss of the quorum, its open connections got 1290 for `BEGIN`, and its HA manager stopped the server before any new login.
 It would need another error for statements, or a closed connection. Both contradict the documented contract, and neither was tried.
+
+**The closed login was reverted.** Commit 6b5cbdfa has it. It did not keep Zabbix running, it changed a documented error, and
+`TestUpstreamTransactionsAreNotAppliedWithoutQuorum` requires 1290. A fix must cover the statements of open connections too.

@@ -111,7 +111,7 @@ func (c *connection) logIn(login wire.Login) error {
 	if err != nil {
 		c.server.failedLoginCount.Add(1)
 		if !isCurrent && login.User != accounts.Root.User && sqlerror.HasNumber(err, sqlerror.AccessDenied) {
-			return c.abortLogin()
+			return sqlerror.New(sqlerror.OptionPrevents, "This node is behind its leader or has no quorum, and its copy of the accounts does not accept the login")
 		}
 		return err
 	}
@@ -158,22 +158,10 @@ func (c *connection) selectLoginDatabase() (err error) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, loginDatabaseTimeout)
 	defer cancel()
-	err = c.selectDatabase(ctx, c.login.Database)
-	if err != nil && ctx.Err() != nil || c.lacksQuorumAtLogin(err) {
-		return c.abortLogin()
+	if err = c.selectDatabase(ctx, c.login.Database); err != nil && ctx.Err() != nil {
+		return sqlerror.New(sqlerror.OptionPrevents, "This node is behind its leader or has no quorum, so it cannot select the database")
 	}
 	return err
-}
-
-func (c *connection) lacksQuorumAtLogin(err error) bool {
-	return c.unconfirmedAccount != nil && sqlerror.HasNumber(err, sqlerror.OptionPrevents)
-}
-
-// abortLogin closes the connection without an error packet. Clients retry that like a server that is down, and
-// treat most error numbers as permanent; see journal/commit-outcomes.md.
-func (c *connection) abortLogin() error {
-	c.close()
-	return errNoLeader
 }
 
 func (c *connection) authenticate(set *accounts.Set, login wire.Login, isCurrent bool) (*accounts.Account, error) {

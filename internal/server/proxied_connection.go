@@ -74,9 +74,7 @@ func (c *connection) openProxiedSession(account *accounts.Account) (err error) {
 	}
 	c.credential = nil
 	adapter := &proxiedConnection{connection: c, initialVariables: c.session.engine.DescribeState().SystemVariables}
-	if c.proxied, err = c.server.config.Proxy.Open(c.ctx, adapter, login); c.lacksQuorumAtLogin(err) {
-		return c.abortLogin()
-	} else if err != nil {
+	if c.proxied, err = c.server.config.Proxy.Open(c.ctx, adapter, login); err != nil {
 		return err
 	}
 	status, side := c.proxied.GetStatus()

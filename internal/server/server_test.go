@@ -131,7 +131,7 @@ func TestNodeWithoutAClusterAnswersOnlyAdminStatements(t *testing.T) {
 	requireOutcome(t, 1290, connect(t, server.root, "TRANSLOAD ADMIN status 00"), "SELECT 1")
 	pool := server.root.Open("shop")
 	defer pool.Close()
-	require.EqualError(t, pool.Ping(), "invalid connection", "a login with a database needs a quorum")
+	require.EqualValues(t, 1290, sqlclient.GetErrorNumber(pool.Ping()), "a login with a database needs a quorum")
 	server.root.Password = "incorrect"
 	_, err := tryConnect(t, server.root)
 	require.EqualValues(t, 1045, sqlclient.GetErrorNumber(err))
