@@ -30,7 +30,10 @@ func (c *leaderController) unblockProxiedWrites(ctx context.Context, current sta
 	hasRunningWrite := func(response proxy.Response) bool { return response.HasRunningWrite }
 	for delay := time.Duration(0); slices.ContainsFunc(slices.Collect(maps.Values(responses)), hasRunningWrite) && poll.Sleep(unblockContext, delay) == nil; delay = pollInterval {
 		// The end of unblockContext must not fail listBlockers, because nil Blockers select every old transaction.
-		responses, _ = c.manager.config.CallProxies(unblockContext, proxy.Request{UnblocksWrites: true, Blockers: c.listBlockers(ctx, current)})
+		request := proxy.Request{UnblocksWrites: true, Blockers: c.listBlockers(ctx, current)}
+		callContext, cancelCall := context.WithTimeout(ctx, proxy.UnblockTimeout)
+		responses, _ = c.manager.config.CallProxies(callContext, request)
+		cancelCall()
 	}
 }
 
@@ -47,7 +50,8 @@ func (c *leaderController) listBlockers(ctx context.Context, current state.Recor
 		}
 		return &blockers
 	}
-	ctx, cancel := context.WithTimeout(ctx, proxy.UnblockTimeout/2)
+	const lookupTimeout = time.Second // It includes a login to a busy source.
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
