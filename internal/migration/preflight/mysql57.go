@@ -53,10 +53,14 @@ func (c *checker) checkSessionCollations(ctx context.Context, schema *catalog.Ca
 	tables := slices.DeleteFunc(slices.Clone(schema.AllTables()), func(table *catalog.Table) bool {
 		return !slices.Contains(c.report.Databases, table.Database) || !c.options.IncludesTable(ddl.GetTableName(table))
 	})
-	for _, name := range c.options.Definitions.ListColumnsComparingByDefaultCollation(ctx, schema, tables) {
-		c.addError("generated column "+name,
-			"it compares strings in the collation of the session that opened the table, so the cluster can compute other values",
-			"add COLLATE to an operand of that comparison on the source")
+	columnNames := c.options.Definitions.ListColumnsComparingByDefaultCollation(ctx, schema, tables)
+	for _, table := range tables {
+		tableName := table.Database + "." + table.Name
+		for _, columnName := range columnNames[table] {
+			c.addError("generated column "+tableName+"."+columnName,
+				"it compares strings in the collation of the session that opened the table, so the cluster can compute other values",
+				"add COLLATE to an operand of that comparison on the source; if release 637b8e9 loaded the table, first try `transload migrate recopy --tables "+tableName+"`")
+		}
 	}
 }
 

@@ -101,7 +101,7 @@ type Options struct {
 // DefinitionChecker finds the definitions that the cluster stores but cannot execute.
 type DefinitionChecker interface {
 	FindUnsupportedDefinitions(ctx context.Context, schema *catalog.Catalog, report func(kind, database, name string, cause error))
-	ListColumnsComparingByDefaultCollation(ctx context.Context, schema *catalog.Catalog, tables []*catalog.Table) []string
+	ListColumnsComparingByDefaultCollation(ctx context.Context, schema *catalog.Catalog, tables []*catalog.Table) map[*catalog.Table][]string
 }
 
 type checker struct {

@@ -13,9 +13,9 @@ import (
 // collatingCalls compare or weigh their first operands.
 var collatingCalls = append(strings.Fields("= <> < <= > >= <=> between collation field find_in_set greatest in instr least like locate nullif strcmp weight_string"), "case of")
 
-// ListColumnsComparingByDefaultCollation returns the qualified names of the generated columns of tables that compare text in catalog.CollationDefault.
-func (e *Engine) ListColumnsComparingByDefaultCollation(ctx context.Context, schema *catalog.Catalog, tables []*catalog.Table) (names []string) {
-	b := e.newDefinitionBinder(ctx, schema)
+// ListColumnsComparingByDefaultCollation returns the names of the generated columns of tables that compare text in catalog.CollationDefault.
+func (e *Engine) ListColumnsComparingByDefaultCollation(ctx context.Context, schema *catalog.Catalog, tables []*catalog.Table) map[*catalog.Table][]string {
+	b, names := e.newDefinitionBinder(ctx, schema), map[*catalog.Table][]string{}
 	for _, table := range tables {
 		for _, column := range table.Columns {
 			if column.Generated == nil {
@@ -25,7 +25,7 @@ func (e *Engine) ListColumnsComparingByDefaultCollation(ctx context.Context, sch
 			_ = b.run(func() error {
 				bound, err := b.session.bindRowExpression(b.ctx, table, column.Generated.Expression)
 				if err == nil && expression.Contains(bound.Value, comparesByDefaultCollation) {
-					names = append(names, table.Database+"."+table.Name+"."+column.Name)
+					names[table] = append(names[table], column.Name)
 				}
 				return err
 			})
