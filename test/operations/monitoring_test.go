@@ -14,10 +14,12 @@ import (
 
 func TestHealthChecksAndMetricsFollowTheCluster(t *testing.T) {
 	t.Parallel()
+	archiveDirectory := t.TempDir()
 	upstream, cluster := clustertest.StartUpstream(t), clustertest.Start(t, 3)
 	startTraffic(t, upstream.Endpoint).Stop()
 	cluster.RunCLI("migrate", "start", "--source", upstream.FormatURL())
 	cluster.RunCLI("migrate", "wait")
+	cluster.RunCLI("archive", "enable", "--to", archiveDirectory)
 	leaderIndex := slices.Index(cluster.Nodes, cluster.Leader())
 	followerIndex := (leaderIndex + 1) % 3
 	requireResponse := func(nodeIndex int, path string, expectedCode int) string {
@@ -39,7 +41,7 @@ func TestHealthChecksAndMetricsFollowTheCluster(t *testing.T) {
 	require.NoError(t, err)
 	for _, name := range regexp.MustCompile(`transload_\w+`).FindAllString(string(rules), -1) {
 		if name != "transload_reverse_stream_running" { // It needs real MySQL as the source.
-			require.Contains(t, metrics, "\n"+name+" ")
+			require.Regexp(t, "\n"+name+"[ {]", metrics)
 		}
 	}
 
