@@ -198,6 +198,8 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Independent check of the changes for slow members](check-slow-members.md)
 - [Independent check after 26026d2](check-after-26026d2.md)
 - [Independent check of the archive, online DDL and the restructured switchover](check-of-archive-and-online-ddl.md)
+- [Independent check of the one-pass check, the faster load and the fixed freeze](check-of-one-pass-and-freeze.md)
+- [Independent check of lookups, cold reads, the lock table and commit IDs](check-of-locks-and-outcomes.md)
 
 ## The former SQL engine, on go-mysql-server
 
