@@ -118,10 +118,14 @@ func (c *connection) resolveOutcome(ctx context.Context, parsed *statement, caus
 // resolveReportedError is resolveOutcome for any error that an engine has returned. Other statements than writes and commits keep
 // their error 1180, because it may also stand for changes of the session.
 func (c *connection) resolveReportedError(ctx context.Context, parsed *statement, err error) (engine.Result, error) {
-	if sqlerror.HasNumber(err, sqlerror.ErrorDuringCommit) && parsed.engine != nil && (c.session.engine.IsWrite(parsed.engine) || parsed.engine.IsIdempotentCommit()) {
+	if sqlerror.HasNumber(err, sqlerror.ErrorDuringCommit) && c.canResolveReportedError(parsed) {
 		return c.resolveOutcome(ctx, parsed, err)
 	}
 	return engine.Result{}, err
+}
+
+func (c *connection) canResolveReportedError(parsed *statement) bool {
+	return parsed.engine != nil && (c.session.engine.IsWrite(parsed.engine) || parsed.engine.IsIdempotentCommit())
 }
 
 // completeStatement does what remains of parsed after its commit.

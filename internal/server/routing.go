@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 // Routing rules:
@@ -123,7 +124,13 @@ func (c *connection) executeOnLeader(ctx context.Context, parsed *statement, dea
 
 // executeLocally runs a statement in this node's session.
 func (c *connection) executeLocally(ctx context.Context, parsed *statement) (engine.Result, error) {
-	c.assignCommitID(parsed)
+	// An ID that nobody will resolve could only cause error 1213: a query that writes through a stored function may start on a
+	// follower and commit after that node has become the leader, in a term that rejects the ID.
+	if c.session.reservedID.IsZero() && !c.canResolveReportedError(parsed) {
+		parsed.commitID = logentry.CommitID{}
+	} else {
+		c.assignCommitID(parsed)
+	}
 	result, err := c.session.execute(ctx, parsed, &c.encoder)
 	if err != nil {
 		return c.resolveReportedError(ctx, parsed, err)
