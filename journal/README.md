@@ -155,6 +155,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [A workload whose ledger determines every byte](workload-oracle.md)
 - [The baseline](baseline.md)
 - [A takeover benchmark that tells the truth](takeover-benchmark.md)
+- [End-to-end speed of commit 5697f68](end-to-end-speed.md)
 - [What separate machines showed](separate-machines.md)
 - [Statements of MariaDB's test suite as a source of differences](mariadb-statements.md)
 - [Independent check](independent-check.md)
