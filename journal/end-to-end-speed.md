@@ -65,3 +65,28 @@ These limits are inferred from each process's CPU time in each second, not from 
 - The nodes' CPU limits `narrow`. During the load the leader uses about 3.5 cores and each follower about 2, so the followers are the larger part.
 - `many` costs the nodes 3.5 times as much CPU for each GB as `freight`. It still needs 7 to 9 s after the load.
 - `freight` and `fragmented` saturate no CPU: the source peaks at 3 of its 4 cores. The start, the leader's death and the comparison take about 5 of their 12 s, so larger data may give other ratios.
+
+## `orders` beyond memory against 26026d2
+
+[beyond-memory.md](beyond-memory.md) could not exclude a regression. Two comparisons ran in turn on an idle machine, each with five alternated rounds:
+
+    bench --measures orders --orders 600000 --nodes 1 --leader-cores 4 --node-memory-mib 640 \
+      --buffer-pool 192M --threads 48 --duration 10s --warm-up 4s --rounds 5 --binaries ...
+
+The first used seed 41, listed the new build first, included one MySQL and skipped the final check. The second used seed 42, listed the old build first and took CPU profiles. Its final checks passed.
+All systems had the same 4 cores, so one's compactions could overlap another's run.
+
+| Comparison, system | tx/s | Median | CPU µs/tx | p99, ms | KB read for each tx |
+|---|---|---|---|---|---|
+| 1, 5697f68 | 2,525; 1,744; 3,602; 2,887; 3,421 | 2,887 | 1,392; 1,989; 953; 1,198; 1,008 | 63; 106; 49; 68; 53 | 18; 57; 23; 38; 14 |
+| 1, 26026d2 | 2,841; 2,432; 1,984; 1,693; 1,518 | 1,984 | 1,115; 1,320; 1,699; 1,876; 2,281 | 56; 62; 70; 85; 93 | 36; 49; 44; 45; 36 |
+| 1, MySQL | 3,121; 2,553; 2,547; 2,791; 2,897 | 2,791 | 1,131; 1,314; 1,258; 1,241; 1,168 | 184; 180; 207; 239; 247 | 65 in each |
+| 2, 5697f68 | 2,205; 1,823; 3,670; 2,632; 1,756 | 2,205 | 1,590; 1,934; 938; 1,320; 2,020 | 69; 88; 52; 81; 92 | 27; 36; 25; 31; 37 |
+| 2, 26026d2 | 2,802; 2,121; 2,608; 2,045; 2,050 | 2,121 | 1,200; 1,387; 1,284; 1,458; 1,643 | 55; 71; 60; 79; 77 | 31; 44; 37; 40; 52 |
+
+- The ratios of medians are 1.46x and 1.04x, and 1.03x against MySQL. Each build varies by about a factor of two, so these runs show neither an overall regression nor a gain.
+- In the first two rounds of both comparisons, the new build was slower: 0.72x to 0.89x. Its rate then doubled in the third round, both times. That fits a cycle of L0 compactions, but the sublevels were not recorded.
+- Inserting the initial rows took 81 and 88 s, against 67 and 70 s for the old build. The systems did that concurrently on shared cores. The cause is unknown.
+- In its last run, at 1,756 tx/s, the new build spent 18% of its CPU time in Pebble's `readFilterBlock`, 12% in `readDataBlock` and 17% in background garbage collection. The old build spent 20% in `readDataBlock`, and under 9% in each of the other two.
+
+So filter blocks probably miss the block cache. Keeping them cached and lowering the L0 threshold are the next things to try, in runs long enough for several compactions.
