@@ -8,6 +8,7 @@ const { MYSQL_HOST, MYSQL_TCP_PORT, MYSQL_USER, MYSQL_PWD, MYSQL_DATABASE, WRITE
 const pool = mysql.createPool({
   host: MYSQL_HOST, port: Number(MYSQL_TCP_PORT), user: MYSQL_USER, password: MYSQL_PWD, database: MYSQL_DATABASE, connectionLimit: POOL_SIZE,
   ssl: WRITER_USES_TLS === 'true' ? { rejectUnauthorized: false } : undefined,
+  allowPublicKeyRetrieval: true, // Without TLS, the account's first login needs the server's RSA key.
 });
 let isStopped = false;
 process.stdin.on('end', () => { isStopped = true; }).resume();
