@@ -71,3 +71,7 @@ A statement has at least two more log entries.
 
 - Numbering rows, dropping the only key and a foreign key to the same table still exclude writers. So does partition maintenance whose rows change meanwhile.
 - The stream applies nothing else during a build, because any later transaction would be a state that the source never had.
+
+**Open: a writer at full speed prolongs a build.** On a loaded host, the package's tests took 40 to 338 s, and `TestOnlineChangesKeepConcurrentWrites` was stopped
+after 12 minutes under the race detector, while it still applied changes. The probable cause is that each checkpoint lifts the throttle, so each part of the scan builds a new backlog.
+Race builds now stop that writer after 1,000 transactions for each statement. Other builds keep the unlimited writer. The throttle is unchanged.

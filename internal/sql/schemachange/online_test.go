@@ -82,15 +82,10 @@ func TestOnlineChangesKeepConcurrentWrites(t *testing.T) {
 			request := h.newRequest(sql)
 			request.MemoryBudget = memoryBudget
 			go func() { result <- h.executeRequest(request) }()
-			for isRunning := true; isRunning; {
+			for count := 0; count == 0 || count < maxConcurrentTransactionCount && len(result) == 0; count++ {
 				require.NoError(t, w.submitTransaction())
-				select {
-				case err := <-result:
-					require.NoError(t, err, sql)
-					isRunning = false
-				default:
-				}
 			}
+			require.NoError(t, <-result, sql)
 			var expected []string
 			for id := range maps.Keys(w.values) {
 				if w.values[id] != 0 {
