@@ -9,7 +9,7 @@ def scenario() -> None:
     source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, v VARCHAR(200), KEY (v)) ENGINE=MyISAM DELAY_KEY_WRITE=1")
     cluster.follow(source)
     cluster.run("migrate", "cutover")
-    cluster.nodes[0].query("INSERT INTO d.t VALUES " + ",".join(f"({number}, RAND())" for number in range(4, 500)), "DELETE FROM d.t LIMIT 50", "INSERT INTO d.t VALUES (1, 1)")
+    cluster.nodes[0].query("INSERT INTO d.t VALUES " + ",".join(f"({number}, CONCAT(RAND()))" for number in range(4, 500)), "DELETE FROM d.t LIMIT 50", "INSERT INTO d.t VALUES (1, 1)")
     wait_until(lambda: source.query("SELECT * FROM d.t WHERE id = 1"), "the reverse stream")
     time.sleep(1)
     source.kill()
