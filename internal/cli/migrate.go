@@ -240,7 +240,8 @@ func newCutoverCommand() *cobra.Command {
 	command.Flags().StringVar(&request.ReverseAuthorityPath, "reverse-tls-ca", "",
 		"`path` on the source's machine of the CA certificate with which it verifies the nodes (default: its ssl_ca, except on loopback)")
 	command.Flags().BoolVar(&request.SkipsReverseVerification, "reverse-tls-skip-verify", false, "without --reverse-tls-ca, let the source follow nodes that it has not verified")
-	requireOwnTable(command, "external-fence", "source-restarts-read-only")
+	command.Flags().BoolVar(&request.AcceptsRejectedStatements, "accept-refused-statements", false, "cut over although the cluster refuses statements that have run on the source")
+	requireOwnTable(command, "external-fence", "source-restarts-read-only", "accept-refused-statements")
 	return newRemoteCommand(command, func(ctx context.Context, session *remote) (err error) {
 		if request.AttemptNumber, err = session.client.ReadAttemptNumber(ctx); err != nil {
 			return err

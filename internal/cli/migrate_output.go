@@ -67,6 +67,9 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	}
 	if report := status.ShadowValidation; report != nil {
 		printField("Rehearsal", fmt.Sprintf("%d distinct statements, %d planned, %d compared, %d findings", report.StatementCount, report.PlannedCount, report.ComparedCount, report.FindingCount))
+		if report.PendingCount > 0 {
+			printField("Rehearsal is behind", fmt.Sprintf("%d statements are queued, so the findings are incomplete", report.PendingCount))
+		}
 	}
 	if status.Cutover != nil {
 		printField("Lost at the promotion", status.Cutover.LostGTIDSet)
@@ -127,7 +130,7 @@ func printPromotionResult(output io.Writer, status migration.Status) {
 }
 
 func printPreflightReport(output io.Writer, report *preflight.Report) {
-	if report.SourceVersion != "" {
+	if report.SourceVersion != "" && (len(report.Databases) > 0 || report.Err() == nil) {
 		fmt.Fprintf(output, "Source %s: %d tables in %s, about %s rows and %s. Estimated load time: %s.\n", report.SourceVersion,
 			report.TableCount, strings.Join(report.Databases, ", "), humanize.Comma(report.EstimatedRows),
 			progress.FormatBytes(report.EstimatedBytes), time.Duration(report.EstimatedSeconds+1)*time.Second)

@@ -85,6 +85,8 @@ type CutoverRequest struct {
 	// The default is the source's ssl_ca, unless SkipsReverseVerification is set or the nodes are on loopback.
 	ReverseAuthorityPath     string `json:"reverse_authority_path,omitempty"`
 	SkipsReverseVerification bool   `json:"skips_reverse_verification,omitempty"`
+	// AcceptsRejectedStatements skips the check that the cluster can plan the statements that applications have sent to the source.
+	AcceptsRejectedStatements bool `json:"accepts_refused_statements,omitempty"`
 	// Exclusions are added to those of the StartRequest.
 	Exclusions []string `json:"exclusions,omitempty"`
 	// AttemptNumber, unless it is zero, is Status.AttemptNumber from before the first call. If that attempt

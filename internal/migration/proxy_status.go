@@ -26,7 +26,7 @@ type proxyState struct {
 
 func (c *leaderController) monitorProxies(ctx context.Context) (err error) {
 	for ; err == nil; err = poll.Sleep(ctx, proxyStatusInterval) {
-		c.pollProxies(ctx)
+		c.pollProxies(ctx, proxyStatusInterval)
 	}
 	c.proxyStatus.Store(nil)
 	return err
@@ -47,9 +47,9 @@ func (c *leaderController) openViewsBetween(ctx context.Context, openSnapshot fu
 	return follower.OpenViewsBetween(ctx, openSnapshot)
 }
 
-// pollProxies collects the status and the samples of all nodes.
-func (c *leaderController) pollProxies(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, proxyStatusInterval)
+// pollProxies collects the status and the samples of the nodes that respond within timeout.
+func (c *leaderController) pollProxies(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	current := c.shadowValidation.Load()
 	responses, _ := c.manager.config.CallProxies(ctx, proxy.Request{ShadowValidationID: current.ID})

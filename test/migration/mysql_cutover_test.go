@@ -54,12 +54,12 @@ func TestXATransactionsCannotCommitAfterCutover(t *testing.T) {
 	k.follow()
 	k.RunCLI("migrate", "verify") // The first scan must not use up the short timeout.
 	k.execute("XA START 'prepared'", "INSERT INTO entries (note) VALUES ('prepared')", "XA END 'prepared'", "XA PREPARE 'prepared'")
-	k.requireRejection("XA", "migrate", "cutover", "--timeout", "3s")
+	k.requireRejection("XA", "migrate", "cutover", "--accept-refused-statements", "--timeout", "3s")
 	k.requireOnlySourceWritable()
 
 	open := k.openSession(k.source)
 	clustertest.Execute(t, open, "XA START 'open'", "INSERT INTO entries (note) VALUES ('open')", "XA END 'open'")
-	wait := k.startCLI("migrate", "cutover", "--timeout", "2m")
+	wait := k.startCLI("migrate", "cutover", "--accept-refused-statements", "--timeout", "2m")
 	k.waitForSourceFence()
 	k.execute("XA COMMIT 'prepared'")
 	output, err := wait()
@@ -77,7 +77,7 @@ func TestAbortIsRetriedUntilTheSourceIsUnfenced(t *testing.T) {
 	k.createLedger()
 	k.follow()
 	k.execute("XA START 'x'", "INSERT INTO entries (note) VALUES ('x')", "XA END 'x'", "XA PREPARE 'x'")
-	waitForCutover := k.startCLI("migrate", "cutover", "--timeout", "2m")
+	waitForCutover := k.startCLI("migrate", "cutover", "--accept-refused-statements", "--timeout", "2m")
 	k.waitForSourceFence()
 	server.Kill()
 	waitForAbort := k.startCLI("migrate", "abort")

@@ -194,7 +194,7 @@ func TestLargePreparedXATransactionIsReadAgainAtItsCommit(t *testing.T) {
 	k.execute("XA ROLLBACK 'rolled back'", "XA COMMIT 'committed'", "DELETE FROM files WHERE id = 0")
 	k.requireCaughtUp()
 	require.Equal(t, "19", queryValue(t, k.connect(k.Nodes[0]), "SELECT COUNT(*) FROM files"))
-	k.RunCLI("migrate", "cutover")
+	k.RunCLI("migrate", "cutover", "--accept-refused-statements")
 }
 
 func TestMismatchedBeforeImageBlocksItsTable(t *testing.T) {

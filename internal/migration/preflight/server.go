@@ -19,7 +19,11 @@ func (c *checker) checkVersion() bool {
 	if c.conn.Dialect() == source.MySQL57 {
 		minimumVersion = 50720
 	}
-	if strings.Contains(version, "MariaDB") || c.conn.VersionNumber() < minimumVersion {
+	if strings.Contains(version, "MariaDB") {
+		c.addError("version", "the source is "+version+", and MariaDB's GTIDs and binlog are not supported", "move the data to MySQL 8.0.17 or later, and migrate from there")
+		return false
+	}
+	if c.conn.VersionNumber() < minimumVersion {
 		c.addError("version", "the source is "+version, "upgrade it to MySQL 8.0.17 or later, or to a MySQL 5.7 from 5.7.20")
 		return false
 	}

@@ -3,7 +3,10 @@ package preflight
 import (
 	"context"
 	"fmt"
+	"strconv"
 	"strings"
+
+	"github.com/go-mysql-org/go-mysql/mysql"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/rehearsal"
@@ -11,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/plancache"
 )
 
 // StatementChecker plans statements without executing them.
@@ -27,42 +31,90 @@ const recordedStatementsQuery = `SELECT *, @@global.sql_mode FROM (
     WHERE LENGTH(p.SQL_TEXT) <= 1020 GROUP BY 1, 2
 ) statements (name, text, execution_count, is_prepared) WHERE name IN (%s) ORDER BY execution_count DESC LIMIT %d`
 
-// checkRecordedStatements plans the statements that the source has executed most often.
+// RejectedStatement is a statement that the source has recorded and the cluster cannot plan.
+type RejectedStatement struct {
+	rehearsal.Finding
+	// BlocksCutover is false for the statements of administration tools, and for errors that may depend on the session.
+	BlocksCutover bool
+}
+
+// fallbackSQLModes are tried after the global mode, because the digest table does not show the mode of a session.
+var fallbackSQLModes = []string{"", "ANSI_QUOTES,PIPES_AS_CONCAT,IGNORE_SPACE"}
+
 func (c *checker) checkRecordedStatements(ctx context.Context, schema *catalog.Catalog) error {
-	const maxStatementCount, maxListedSize = 2000, 300
-	if c.options.Statements == nil || c.conn.Dialect() != source.MySQL8 || len(c.report.Databases) == 0 {
+	if c.options.Statements == nil {
 		return nil
 	}
-	rows, err := c.conn.Query(ctx, fmt.Sprintf(recordedStatementsQuery, source.FormatStringList(c.report.Databases), maxStatementCount))
+	options := c.options
+	options.Databases = c.report.Databases
+	rejected, plannedCount, err := PlanRecordedStatements(ctx, c.conn, schema, options)
 	if source.IsAccessDenied(err) {
 		c.addWarning("statements", "the source's digest table cannot be read, so they are not checked", "grant SELECT ON performance_schema.* to the source account")
 		return nil
 	}
-	for _, row := range rows {
-		database, text, executionCount, isPrepared, sqlMode := row[0], strings.ToValidUTF8(row[1], "_"), row[2], row[3] == "1", row[4]
-		mode := lexer.Mode{NoBackslashEscapes: lexer.ParseMode(sqlMode).NoBackslashEscapes}
-		if !proxy.IsShadowValidated(text, mode) {
-			continue
+	c.report.StatementCount = plannedCount
+	for _, statement := range rejected {
+		hint := "if an application sends it, change that before the cutover"
+		if statement.BlocksCutover {
+			hint = "change the application before the cutover, which otherwise needs --accept-refused-statements"
 		}
-		c.report.StatementCount++
-		// Parameters are planned as NULL, which can cause other errors.
-		err := c.options.Statements.CheckStatement(ctx, schema, database, sqlMode, text)
-		if rehearsal.IsRejection(err, text) && c.needsOtherSQLMode(ctx, database, sqlMode, text, err) {
-			err = c.options.Statements.CheckStatement(ctx, schema, database, "", text)
-		}
-		if rehearsal.IsRejection(err, text) && (!isPrepared || sqlerror.HasNumber(err, sqlerror.NotSupportedYet)) {
-			c.addWarning("statement "+lexer.Redact(text, mode, maxListedSize), fmt.Sprintf("the cluster refuses it with %s (executions on the source: %s)",
-				rehearsal.DescribeRejection(err, text, mode), executionCount), "change the application before the cutover")
-		}
+		c.addWarning("statement "+statement.Statement,
+			fmt.Sprintf("the cluster refuses it with %s (executions on the source: %d)", statement.Detail, statement.ExecutionCount), hint)
 	}
 	return err
 }
 
-// needsOtherSQLMode reports whether the source, in its global mode, also rejects text with clusterError. It has executed the
-// statement, so the session then had another mode, which the digest table does not show.
-func (c *checker) needsOtherSQLMode(ctx context.Context, database, globalMode, text string, clusterError error) bool {
-	if sqlerror.HasNumber(clusterError, sqlerror.NotSupportedYet) {
-		return false
+// PlanRecordedStatements plans, with options.Statements, the statements that the source has executed most often in options.Databases.
+func PlanRecordedStatements(ctx context.Context, conn *source.Conn, schema *catalog.Catalog, options Options) (rejected []RejectedStatement, plannedCount int, err error) {
+	const maxStatementCount, maxListedSize = 2000, 300
+	if conn.Dialect() != source.MySQL8 || len(options.Databases) == 0 {
+		return nil, 0, nil
 	}
-	return sqlerror.HasNumber(clusterError, source.GetErrorNumber(source.PrepareInSQLMode(ctx, c.options.Source, database, globalMode, text)))
+	rows, err := conn.Query(ctx, fmt.Sprintf(recordedStatementsQuery, source.FormatStringList(options.Databases), maxStatementCount))
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, row := range rows {
+		database, text, isPrepared, sqlMode := row[0], strings.ToValidUTF8(row[1], "_"), row[3] == "1", row[4]
+		mode := lexer.Mode{NoBackslashEscapes: lexer.ParseMode(sqlMode).NoBackslashEscapes}
+		if !proxy.IsShadowValidated(text, mode) {
+			continue
+		}
+		plannedCount++
+		cause := findRejection(ctx, schema, options, database, sqlMode, text)
+		isUnsupported := sqlerror.HasNumber(cause, sqlerror.NotSupportedYet)
+		// Parameters are planned as NULL, which can cause other errors.
+		if cause == nil || isPrepared && !isUnsupported {
+			continue
+		}
+		executionCount, err := strconv.ParseUint(row[2], 10, 64)
+		if err != nil {
+			return nil, 0, fmt.Errorf("read the execution count of a recorded statement: %w", err)
+		}
+		isAdministrative := lexer.NewCursor(text, mode).Token.Is("SET") || rehearsal.NamesSystemSchema(text)
+		rejected = append(rejected, RejectedStatement{
+			Finding: rehearsal.Finding{
+				Kind: rehearsal.KindRejected, Database: database, Statement: lexer.Redact(text, mode, maxListedSize),
+				Digest:         fmt.Sprintf("%016x", plancache.ComputeDigest(text, mode)),
+				ExecutionCount: executionCount, Detail: rehearsal.DescribeRejection(cause, text, mode),
+			},
+			BlocksCutover: !isAdministrative && (isUnsupported || sqlerror.HasNumber(cause, mysql.ER_PARSE_ERROR)),
+		})
+	}
+	return rejected, plannedCount, context.Cause(ctx)
+}
+
+// findRejection returns the cluster's error for text in the first sql_mode in which the source does not have the same error, or nil.
+func findRejection(ctx context.Context, schema *catalog.Catalog, options Options, database, globalMode, text string) error {
+	for _, sqlMode := range append([]string{globalMode}, fallbackSQLModes...) {
+		err := options.Statements.CheckStatement(ctx, schema, database, sqlMode, text)
+		if !rehearsal.IsRejection(err, text) {
+			return nil
+		}
+		if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) ||
+			!sqlerror.HasNumber(err, source.GetErrorNumber(source.PrepareInSQLMode(ctx, options.Source, database, sqlMode, text))) {
+			return err
+		}
+	}
+	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -58,18 +57,22 @@ func (c *comparison) openSnapshot(ctx context.Context) (err error) {
 	return err
 }
 
+// getPlannedText returns valid UTF-8. Binary strings and other character sets get the same plan with other bytes.
+func getPlannedText(sample proxy.Sample) string { return strings.ToValidUTF8(string(sample.Text), "_") }
+
+// classifyError returns the outcome of a sample for which the cluster has returned err.
+func classifyError(sample proxy.Sample, err error) outcome {
+	text := getPlannedText(sample)
+	if !IsRejection(err, text) {
+		return outcome{}
+	}
+	return outcome{kind: KindRejected, detail: DescribeRejection(err, text, getRedactionMode(sample))}
+}
+
 // trySample returns an error only if the source cannot be read.
 func (c *comparison) trySample(ctx context.Context, sample proxy.Sample) (outcome, error) {
-	text, sqlMode, schema := string(sample.Text), sample.Variables["sql_mode"], c.options.Machine.State().Catalog
-	if !utf8.ValidString(text) { // Binary strings and other character sets get the same plan with other bytes.
-		text = strings.ToValidUTF8(text, "_")
-	}
-	reject := func(err error) outcome {
-		if !IsRejection(err, text) {
-			return outcome{}
-		}
-		return outcome{kind: KindRejected, detail: DescribeRejection(err, text, getRedactionMode(sample))}
-	}
+	text, sqlMode, schema := getPlannedText(sample), sample.Variables["sql_mode"], c.options.Machine.State().Catalog
+	reject := func(err error) outcome { return classifyError(sample, err) }
 	if err := c.options.Engine.CheckStatement(ctx, schema, sample.Database, sqlMode, text); err != nil {
 		return reject(err), nil
 	}

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -49,6 +51,8 @@ type statement struct {
 	executionCount                  uint64
 	isQueued, isPlanned, isCompared bool
 	finding                         Finding
+	// rejection is the last finding of KindRejected, even if finding has another kind.
+	rejection Finding
 }
 
 // queuedSample is a sample that waits for its round.
@@ -168,10 +172,45 @@ func (r *Validator) finishSample(finished queuedSample, result outcome) {
 		return
 	}
 	found.isPlanned, found.isCompared = true, found.isCompared || result.isCompared
-	if result.kind != "" && result.kind == finished.suspectedKind && (found.finding.Kind == "" || found.finding.Kind == KindSlower) {
-		found.finding = Finding{
-			Kind: result.kind, Digest: fmt.Sprintf("%016x", finished.Digest), Database: finished.Database, Detail: result.detail,
-			Statement: lexer.Redact(string(finished.Text), getRedactionMode(finished.Sample), maxListedStatementSize),
+	if result.kind == "" || result.kind != finished.suspectedKind {
+		return
+	}
+	finding := newFinding(finished.Sample, result)
+	if found.finding.Kind == "" || found.finding.Kind == KindSlower {
+		found.finding = finding
+	}
+	if result.kind == KindRejected {
+		found.rejection = finding
+	}
+}
+
+func newFinding(sample proxy.Sample, result outcome) Finding {
+	return Finding{
+		Kind: result.kind, Digest: fmt.Sprintf("%016x", sample.Digest), Database: sample.Database, Detail: result.detail,
+		Statement: lexer.Redact(string(sample.Text), getRedactionMode(sample), maxListedStatementSize),
+	}
+}
+
+// ListRejections returns the findings of KindRejected, without execution counts. It also plans the queued samples,
+// which Run may not reach for minutes. globalSQLMode is that of the source.
+func (r *Validator) ListRejections(ctx context.Context, planner *engine.Engine, schema *catalog.Catalog, globalSQLMode string) (findings []Finding) {
+	r.mutex.Lock()
+	for _, statement := range r.statements {
+		if statement.rejection.Kind != "" {
+			findings = append(findings, statement.rejection)
 		}
 	}
+	queue := slices.DeleteFunc(slices.Clone(r.queue), func(queued queuedSample) bool { return r.statements[queued.Digest].rejection.Kind != "" })
+	r.mutex.Unlock()
+	for _, queued := range queue {
+		sqlMode, isChanged := queued.Variables["sql_mode"]
+		if !isChanged {
+			sqlMode = globalSQLMode
+		}
+		err := planner.CheckStatement(ctx, schema, queued.Database, sqlMode, getPlannedText(queued.Sample))
+		if result := classifyError(queued.Sample, err); result.kind != "" {
+			findings = append(findings, newFinding(queued.Sample, result))
+		}
+	}
+	return findings
 }

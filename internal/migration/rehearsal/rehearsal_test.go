@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
@@ -28,6 +29,16 @@ func TestDeterminismCoversViewsAndFunctions(t *testing.T) {
 		assert.Equal(t, expected, analyzeDeterminism(text, "ONLY_FULL_GROUP_BY", objects), text)
 	}
 	assert.True(t, analyzeDeterminism("SELECT a, COUNT(*) FROM t", "", nil).hasArbitraryRows)
+}
+
+func TestReportCountsPendingStatements(t *testing.T) {
+	validator, response := New(), proxy.Response{Samples: []proxy.Sample{{Digest: 1}, {Digest: 2}}}
+	validator.AddSamples(response)
+	assert.Equal(t, 2, validator.GetReport().PendingCount)
+	validator.finishSample(validator.queue[0], outcome{})
+	validator.finishSample(validator.queue[0], outcome{kind: KindRejected})
+	validator.AddSamples(response)
+	assert.Equal(t, 1, validator.GetReport().PendingCount, "an unconfirmed finding is pending, and a repeated sample is not")
 }
 
 func TestRefusalsShowNoLiteral(t *testing.T) {

@@ -33,6 +33,8 @@ type Report struct {
 	StatementCount int `json:"statements"`
 	PlannedCount   int `json:"planned"`
 	ComparedCount  int `json:"compared"`
+	// PendingCount is the number of statements whose first sample is still queued.
+	PendingCount int `json:"pending"`
 	// FindingCount may exceed the length of Findings, which has the most frequent statements of each kind first.
 	FindingCount int       `json:"finding_count"`
 	Findings     []Finding `json:"findings,omitempty"`
@@ -56,6 +58,8 @@ func (r *Validator) GetReport() *Report {
 	for _, statement := range r.statements {
 		if statement.isPlanned {
 			report.PlannedCount++
+		} else if statement.isQueued {
+			report.PendingCount++
 		}
 		if statement.isCompared {
 			report.ComparedCount++
@@ -78,12 +82,15 @@ var (
 	wordPattern         = regexp.MustCompile(`[\pL\pN_]+`)
 )
 
+// NamesSystemSchema reports whether text qualifies a name with one of the server's own databases.
+func NamesSystemSchema(text string) bool { return systemSchemaPattern.MatchString(text) }
+
 // IsRejection reports whether err, from planning text, would fail a statement that has succeeded on the source. A missing object
 // may be temporary or the result of later DDL, so it counts only if it is one of the server's own.
 func IsRejection(err error, text string) bool {
 	failure, isResponse := sqlerror.As(err)
 	if isResponse && slices.Contains([]uint16{sqlerror.NoSuchTable, sqlerror.UnknownColumn, sqlerror.UnknownDatabase, sqlerror.RoutineDoesNotExist, sqlerror.WrongValueCountOnRow, sqlerror.UnknownTable, sqlerror.UnknownKey}, failure.Number) {
-		return systemSchemaPattern.MatchString(text)
+		return NamesSystemSchema(text)
 	}
 	return isResponse
 }

@@ -36,10 +36,11 @@ const (
 // sessionSetup makes results independent of the source's defaults: values arrive in their column's
 // character set, TIMESTAMP in UTC, and SHOW CREATE in its plain form. Backpressure and throttling may
 // leave a connection unread or idle for long; a watchdog ends those that hold locks for an unresponsive process.
-// init_connect or a server option may have overridden the character set of the handshake.
+// init_connect or a server option may have overridden the character set of the handshake. MariaDB and MySQL 5.6 skip
+// the versioned comment, so that the preflight can report their version.
 var sessionSetup = "SET @login_collation = COALESCE(@login_collation, @@session.collation_connection), " +
 	"NAMES utf8mb4, SESSION character_set_results = 'binary', time_zone = '+00:00', sql_mode = " + sessionSQLMode + ", autocommit = 1, " +
-	"sql_quote_show_create = 1, sql_select_limit = 18446744073709551615, max_execution_time = 0, sql_big_selects = 1, " +
+	"sql_quote_show_create = 1, sql_select_limit = 18446744073709551615, /*!50708 max_execution_time = 0, */ sql_big_selects = 1, " +
 	"group_concat_max_len = 4294967295, net_write_timeout = 600, wait_timeout = 28800"
 
 // dial returns an authenticated connection with the source's default session settings. ctx bounds

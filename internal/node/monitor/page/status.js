@@ -99,7 +99,8 @@ function renderProxy({ proxy, rehearsal }) {
   findElement("unmovable-connections").replaceChildren(...(proxy.unmovable_connections ?? []).map(({ connection_id: id, user, host, node, cause }) =>
     createElement("li", "bad", `Connection ${id} of ${user}@${host} to ${node} cannot move: it has ${cause}.`)));
   findElement("rehearsal-summary").textContent = rehearsal ? `${formatCount(rehearsal.statements)} distinct statements, ` +
-    `${formatCount(rehearsal.planned)} planned, ${formatCount(rehearsal.compared)} compared, ${formatCount(rehearsal.finding_count)} findings` : "";
+    `${formatCount(rehearsal.planned)} planned, ${formatCount(rehearsal.compared)} compared, ${formatCount(rehearsal.finding_count)} findings` +
+    (rehearsal.pending ? `; ${formatCount(rehearsal.pending)} statements are queued, so the findings are incomplete` : "") : "";
   findElement("finding-table").hidden = !rehearsal?.findings;
   findElement("findings").replaceChildren(...(rehearsal?.findings ?? []).map((finding) => createElement("tr", "",
     createElement("td", finding.kind === "slower" ? "" : "bad", finding.kind),

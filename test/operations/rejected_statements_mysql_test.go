@@ -1,0 +1,73 @@
+//go:build mysql
+
+package operations
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/mysqltest"
+)
+
+const rejectedRead = "SELECT " + rejectedCall + " FROM items WHERE name = '" + secretLiteral + "'"
+
+var itemsSetup = []string{
+	"CREATE DATABASE shop", "USE shop", "CREATE USER app IDENTIFIED BY 'password'", "GRANT ALL ON shop.* TO app", "CREATE TABLE items (id INT PRIMARY KEY, name TEXT)",
+}
+
+func requireBlockedCutover(t *testing.T, cluster *clustertest.Cluster) (output string) {
+	t.Helper()
+	output, err := cluster.TryCLI("migrate", "cutover")
+	require.Error(t, err)
+	output += err.Error()
+	require.Regexp(t, "(?s)FROM items WHERE name = .*error 1235: .*st_buffer.*--accept-refused-statements", output)
+	require.NotContains(t, output, secretLiteral)
+	require.Equal(t, migration.PhaseFollowing, cluster.Status().Migration.Phase)
+	return output
+}
+
+func TestRecordedStatementsBlockCutover(t *testing.T) {
+	t.Parallel()
+	server, cluster := mysqltest.Start(t), clustertest.Start(t, 1)
+	source, err := server.Connect(t, "").Conn(t.Context())
+	require.NoError(t, err)
+	defer source.Close()
+	clustertest.Execute(t, source, itemsSetup...)
+	cluster.RunCLI("migrate", "start", "--source", server.FormatURL())
+	cluster.RunCLI("migrate", "wait")
+	clustertest.Execute(t, source, rejectedRead, "XA START 'a'", "XA END 'a'", "XA ROLLBACK 'a'")
+	require.Contains(t, requireBlockedCutover(t, cluster), "XA START ?")
+
+	clustertest.Execute(t, source, "TRUNCATE performance_schema.events_statements_summary_by_digest",
+		"SET sql_log_bin = 0", "SET sql_mode = 'ANSI_QUOTES'", `SELECT "id" FROM "items"`)
+	require.NotContains(t, cluster.RunCLI("migrate", "check", "--source", server.FormatURL()), "statement SELECT")
+	cluster.RunCLI("migrate", "verify")
+	cluster.RunCLI("migrate", "cutover")
+}
+
+func TestSampledStatementsBlockCutover(t *testing.T) {
+	t.Parallel()
+	server, cluster := mysqltest.Start(t, "--performance-schema-consumer-statements-digest=OFF"), clustertest.Start(t, 1)
+	source, err := server.Connect(t, "").Conn(t.Context())
+	require.NoError(t, err)
+	defer source.Close()
+	clustertest.Execute(t, source, itemsSetup...)
+	cluster.RunCLI("migrate", "start", "--source", server.FormatURL())
+	cluster.RunCLI("migrate", "wait")
+	cluster.RunCLI("migrate", "proxy", "--enable")
+	clustertest.Execute(t, clustertest.Connect(t, sqlclient.Endpoint{Address: cluster.Nodes[0].Address, User: "app", Password: "password"}, "shop"), rejectedRead)
+	requireBlockedCutover(t, cluster) // A finding takes two rounds, so the sample is usually still queued.
+	clustertest.WaitUntil(t, func() error {
+		if report := cluster.Status().Migration.ShadowValidation; report.FindingCount == 0 {
+			return fmt.Errorf("the rehearsal has no finding: %+v", report)
+		}
+		return nil
+	})
+	requireBlockedCutover(t, cluster)
+	cluster.RunCLI("migrate", "cutover", "--accept-refused-statements")
+}
