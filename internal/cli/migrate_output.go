@@ -35,14 +35,15 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	printField("Migration", phase)
 	printField("Source", status.Source)
 	printField("Load from", status.LoadFrom)
-	printField("Databases", strings.Join(status.Databases, ", "))
-	printField("Excluded tables", strings.Join(status.ExcludedTables, ", "))
+	printField("Databases", formatShortList(status.Databases, ", "))
+	printField("Excluded tables", formatShortList(status.ExcludedTables, ", "))
 	printField("Applied GTID set", status.AppliedGTIDSet)
 	if status.MaxBytesPerSecond > 0 {
 		printField("Throttle", progress.FormatBytes(status.MaxBytesPerSecond)+"/s")
 	}
 	if status.Load != nil {
-		printField("Load", progress.DescribeLoad(status.Load))
+		printField("Load", progress.FormatBar(status.Load.Fraction)+"  "+progress.DescribeLoad(status.Load))
+		printField("Tables", describeTableCounts(status.Load.Tables))
 	}
 	// During the load the stream connects only between snapshots.
 	if status.Stream != nil && (status.Phase == migration.PhaseLoading || status.IsRecopying) {
@@ -75,14 +76,15 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 		printField("Lost at the promotion", status.Cutover.LostGTIDSet)
 	}
 	printField("Written only on the source", status.SourceOnlyGTIDSet)
-	printField("Unchecked tables", strings.Join(status.UncheckedTables, ", "))
+	printField("Unchecked tables", formatShortList(status.UncheckedTables, ", "))
 	if status.ComparedRows > 0 {
 		printField("Compared so far", humanize.Comma(status.ComparedRows)+" rows")
 	}
-	printField("Differences", strings.Join(status.Differences, "; "))
-	for _, table := range status.InvalidTables {
+	printField("Differences", formatShortList(status.Differences, "; "))
+	for _, table := range truncateList(status.InvalidTables) {
 		printField("Invalid table", fmt.Sprintf("%s.%s (%s): %s", table.Database, table.Name, table.State, table.Cause))
 	}
+	printField("Invalid tables", describeOmittedItems(len(status.InvalidTables)))
 	printField("Repair with", status.RecopyCommand)
 	printField("Waiting for", status.WaitingFor)
 	printField("Retrying after", status.RetryError)
@@ -94,18 +96,8 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 			fmt.Fprintf(output, "\n%s: %s\n  %s; %d executions, database %q, digest %s\n", finding.Kind, finding.Statement, finding.Detail, finding.ExecutionCount, finding.Database, finding.Digest)
 		}
 	}
-	if status.Load != nil && len(status.Load.Tables) > 0 {
+	if status.Load != nil {
 		printTableProgress(output, status.Load.Tables)
-	}
-}
-
-func printTableProgress(output io.Writer, tables []migration.TableStatus) {
-	writer := newTableWriter(output)
-	defer writer.Flush()
-	fmt.Fprintln(writer, "\nTABLE\tROWS\tBYTES\tESTIMATED BYTES\tCOMPLETE")
-	for _, table := range tables {
-		fmt.Fprintf(writer, "%s.%s\t%s\t%s\t%s\t%t\n", table.Database, table.Name, humanize.Comma(table.CopiedRows),
-			progress.FormatBytes(table.CopiedBytes), progress.FormatBytes(table.EstimatedBytes), table.Complete)
 	}
 }
 
@@ -132,7 +124,7 @@ func printPromotionResult(output io.Writer, status migration.Status) {
 func printPreflightReport(output io.Writer, report *preflight.Report) {
 	if report.SourceVersion != "" && (len(report.Databases) > 0 || report.Err() == nil) {
 		fmt.Fprintf(output, "Source %s: %d tables in %s, about %s rows and %s. Estimated load time: %s.\n", report.SourceVersion,
-			report.TableCount, strings.Join(report.Databases, ", "), humanize.Comma(report.EstimatedRows),
+			report.TableCount, formatShortList(report.Databases, ", "), humanize.Comma(report.EstimatedRows),
 			progress.FormatBytes(report.EstimatedBytes), time.Duration(report.EstimatedSeconds+1)*time.Second)
 	}
 	if report.StatementCount > 0 {

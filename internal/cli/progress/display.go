@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,13 @@ const (
 	barWidth          = 30
 	barSteps          = 1000
 )
+
+// FormatBar returns a static bar with its percentage for fraction, from 0 to 1.
+func FormatBar(fraction float64) string {
+	fraction = min(max(fraction, 0), 1)
+	filledWidth := int(fraction * barWidth)
+	return fmt.Sprintf("[%s%s] %.0f%%", strings.Repeat("=", filledWidth), strings.Repeat("-", barWidth-filledWidth), 100*fraction)
+}
 
 // Display shows one task at a time. It is safe for concurrent use.
 type Display struct {
