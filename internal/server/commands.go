@@ -39,7 +39,7 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	case mysql.COM_STMT_RESET:
 		return c.acknowledge(c.prepared.reset(arguments))
 	case mysql.COM_STMT_FETCH:
-		return sqlerror.New(sqlerror.StatementHasNoOpenCursor, "The statement has no open cursor.")
+		return c.fetchPrepared(arguments)
 	case mysql.COM_PING:
 		return c.acknowledge(c.checkLocks())
 	case mysql.COM_INIT_DB:

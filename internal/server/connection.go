@@ -69,6 +69,8 @@ type connection struct {
 	remote   *remoteSession
 	encoder  wire.ResultEncoder
 	prepared preparedStatements
+	// cursors has the open cursors by statement ID.
+	cursors map[uint32]*serverCursor
 	// localFile is the file that the client is sending, or nil.
 	localFile *localFile
 
@@ -160,6 +162,7 @@ func (c *connection) resetSession() {
 }
 
 func (c *connection) closeSession() {
+	c.closeAllCursors()
 	c.closeProxiedSession()
 	if c.process != nil {
 		c.server.processes.remove(c.process)
@@ -225,7 +228,7 @@ func (c *connection) serveCommand() bool {
 	if len(payload) > 0 && payload[0] == mysql.COM_QUIT {
 		return false
 	}
-	if c.proxied != nil {
+	if c.closeReplacedCursors(payload); c.proxied != nil {
 		return c.serveProxiedCommand(payload)
 	}
 	return c.serveUnlessDraining(payload)

@@ -95,7 +95,17 @@ func (c *connection) executePrepared(ctx context.Context, arguments []byte) erro
 			}
 		}
 	}
-	return c.runStatement(ctx, &parsed, false)
+	decoder = wire.NewDecoder(arguments)
+	statementID, flags := uint32(decoder.ReadUint(4)), byte(decoder.ReadUint(1))
+	return c.runWithCursor(statementID, flags, parsed.text, func() error { return c.runStatement(ctx, &parsed, false) })
+}
+
+func (c *connection) fetchPrepared(arguments []byte) error {
+	decoder := wire.NewDecoder(arguments)
+	if _, err := c.prepared.find(&decoder); err != nil {
+		return err
+	}
+	return c.fetchRows(arguments, c.getStatusFlags())
 }
 
 func (p *preparedStatements) add(prepared *preparedStatement) uint32 {

@@ -182,6 +182,14 @@ func (c *proxiedConnection) RunInternalCommand(ctx context.Context, payload []by
 	return err
 }
 
+func (c *proxiedConnection) RunWithCursor(statementID uint32, flags byte, text string, execute func() error) error {
+	return c.runWithCursor(statementID, flags, text, execute)
+}
+
+func (c *proxiedConnection) FetchRows(arguments []byte, status uint16) error {
+	return c.fetchRows(arguments, status)
+}
+
 func (c *proxiedConnection) ResetDiagnostics(counts proxy.RowCounts) {
 	c.session.engine.ClearWarnings()
 	counters := c.session.engine.Counters()

@@ -32,7 +32,7 @@ var protocolTests = []clientTest{
 	{"prepared_settings", testPreparedSettings}, {"function_transaction", testFunctionStartsTransaction},
 	{"prepared_binding", testPreparedBinding}, {"definers", testDefiners}, {"write_privileges", testWritePrivileges},
 	{"view_accounts", testViewAccounts}, {"temporary_load", testLoadIntoTemporaryTable}, {"definition_privileges", testDefinitionPrivileges},
-	{"merged_table_privileges", testMergedTablePrivileges},
+	{"merged_table_privileges", testMergedTablePrivileges}, {"cursors", testCursors},
 	{"shared_plan_privileges", testSharedPlanPrivileges},
 	{"revoke_all", testRevokeAllLevels}, {"system_objects", testSystemUserObjects}, {"orphans", testOrphanedDefiners},
 	{"trigger_definer", testTriggerDefinerPrivileges}, {"routine_grants", testRoutineGrants}, {"wider_accounts", testGrantsOfWiderAccounts},

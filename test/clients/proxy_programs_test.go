@@ -151,3 +151,8 @@ func TestPoolsFollowCutoversAndRollback(t *testing.T) {
 		t.Logf("%s: %.0f tx/s, longest commit gap %s", command, float64(commitCount)/end.Sub(start).Seconds(), history.FindLongestGap(start, end))
 	}
 }
+
+func TestCursorsOutlastSwitchesFromMySQL(t *testing.T) {
+	t.Parallel()
+	checkCursorsOutlastSwitches(t, mysqltest.Start(t).Endpoint, "cutover", "rollback", "cutover")
+}

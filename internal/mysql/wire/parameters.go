@@ -36,7 +36,7 @@ func (p *Parameters) ResetLongData() (size int) {
 }
 
 // Decode decodes the arguments of COM_STMT_EXECUTE that follow the statement id into values in text form. The values
-// do not alias arguments. A request for a cursor is ignored; clients then read the complete result.
+// do not alias arguments. The cursor flags are skipped.
 func (p *Parameters) Decode(arguments []byte) ([]Value, error) {
 	decoder := NewDecoder(arguments)
 	decoder.ReadBytes(5) // cursor flags and iteration count

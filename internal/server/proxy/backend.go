@@ -23,6 +23,10 @@ type Connection interface {
 	RunCommand(ctx context.Context, payload []byte, output *wire.Writer) error
 	// RunInternalCommand is RunCommand, except that it keeps the session's RowCounts and warnings.
 	RunInternalCommand(ctx context.Context, payload []byte, output *wire.Writer) error
+	// RunWithCursor calls execute, and opens a cursor on what that writes to GetWriter if the flags of COM_STMT_EXECUTE request one.
+	RunWithCursor(statementID uint32, flags byte, text string, execute func() error) error
+	// FetchRows serves COM_STMT_FETCH. status has the session's flags.
+	FetchRows(arguments []byte, status uint16) error
 	// ResetDiagnostics sets the session's RowCounts, and clears its warnings.
 	ResetDiagnostics(counts RowCounts)
 	// SetLastStatementID makes the next COM_STMT_PREPARE assign the ID after id.

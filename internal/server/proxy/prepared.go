@@ -181,12 +181,16 @@ func (s *Session) runStatementCommand(ctx context.Context, payload []byte) error
 	decoder := wire.NewDecoder(payload[1:])
 	command, id := payload[0], uint32(decoder.ReadUint(4))
 	statement, found := s.statements.byID[id], &effects{}
+	var cursorFlags byte
 	switch {
 	case statement == nil:
 		return s.runOnCluster(ctx, payload) // The cluster does not know the ID either.
 	case command == mysql.COM_STMT_CLOSE:
 		return s.closeStatement(ctx, id, payload)
+	case command == mysql.COM_STMT_FETCH:
+		return s.connection.FetchRows(payload[1:], s.getStatusFlags())
 	case command == mysql.COM_STMT_EXECUTE:
+		cursorFlags = byte(decoder.ReadUint(1))
 		found, payload = &statement.effects, statement.completeExecution(payload)
 	}
 	err := s.beginCommand(ctx, found)
@@ -201,7 +205,7 @@ func (s *Session) runStatementCommand(ctx context.Context, payload []byte) error
 			_ = s.getBackend(s.side).exchange(ctx, payload[:statementHeaderSize], discardPacket)
 		} else {
 			start := time.Now()
-			if err = s.relayCommand(ctx, payload, found); err == nil {
+			if err = s.relayStatementCommand(ctx, id, cursorFlags, payload, found); err == nil {
 				s.sampleStatement(found, statement, payload, start)
 			}
 		}
@@ -214,6 +218,13 @@ func (s *Session) runStatementCommand(ctx context.Context, payload []byte) error
 		statement.longDataErr = err
 	}
 	return nil
+}
+
+func (s *Session) relayStatementCommand(ctx context.Context, id uint32, cursorFlags byte, payload []byte, found *effects) error {
+	if cursorFlags == 0 { // The closure below is allocated.
+		return s.relayCommand(ctx, payload, found)
+	}
+	return s.connection.RunWithCursor(id, cursorFlags, found.text, func() error { return s.relayCommand(ctx, payload, found) })
 }
 
 func (s *Session) closeStatement(ctx context.Context, id uint32, payload []byte) error {
@@ -229,7 +240,7 @@ func (s *Session) closeStatement(ctx context.Context, id uint32, payload []byte)
 	return s.runOnCluster(ctx, payload)
 }
 
-// completeExecution returns a COM_STMT_EXECUTE that has parameter types and requests no cursor, which could not move.
+// completeExecution returns a COM_STMT_EXECUTE that has parameter types and requests no cursor. The client's connection keeps that, so it need not move.
 func (p *preparedStatement) completeExecution(payload []byte) []byte {
 	if len(payload) >= executeHeaderSize {
 		payload[statementHeaderSize] = 0

@@ -225,7 +225,7 @@ func (s *Session) dispatchCommand(ctx context.Context, payload []byte) error {
 		found.isKill = true
 	case mysql.COM_STMT_PREPARE:
 		return s.prepareStatement(ctx, payload)
-	case mysql.COM_STMT_EXECUTE, mysql.COM_STMT_SEND_LONG_DATA, mysql.COM_STMT_RESET, mysql.COM_STMT_CLOSE:
+	case mysql.COM_STMT_EXECUTE, mysql.COM_STMT_SEND_LONG_DATA, mysql.COM_STMT_FETCH, mysql.COM_STMT_RESET, mysql.COM_STMT_CLOSE:
 		return s.runStatementCommand(ctx, payload)
 	case mysql.COM_PING, mysql.COM_RESET_CONNECTION, mysql.COM_SET_OPTION, mysql.COM_FIELD_LIST, mysql.COM_STATISTICS:
 	case mysql.COM_REGISTER_SLAVE, mysql.COM_BINLOG_DUMP, mysql.COM_BINLOG_DUMP_GTID:

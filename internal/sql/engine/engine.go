@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plancache"
 	"github.com/transload/transload/internal/sql/planner"
@@ -82,6 +83,9 @@ func New(config Config) *Engine {
 	e.handles.trees = map[ast.Command]retainedTree{}
 	return e
 }
+
+// NewSpillBuffer returns a buffer that shares the disk limit of sorting and grouping.
+func (e *Engine) NewSpillBuffer() *executor.SpillBuffer { return executor.NewSpillBuffer(&e.memory) }
 
 // GetMaxPacketSize returns the global max_allowed_packet, unless the memory budget is too small for it: from its text to its commit,
 // a statement takes about ten times its size.

@@ -5,9 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/store/storage"
 )
@@ -61,17 +58,10 @@ func (s *externalSort) add(ctx *expression.Context, key []byte, row expression.R
 	return s.sorter.Set(s.record[:len(key)+sequenceSize], s.record[len(key)+sequenceSize:])
 }
 
-// reserveRun charges the disk space of the next run, and the memory with which the runs will be merged. The spills of a node
-// stop at the size of the remaining free space, so they never take more than half of it from the database.
+// reserveRun charges the disk space of the next run, and the memory with which the runs will be merged.
 func (s *externalSort) reserveRun(ctx *expression.Context) error {
-	pool := ctx.Memory.Pool
-	usage, err := vfs.Default.GetDiskUsage(pool.SpillDirectory)
-	if err != nil {
+	if err := chargeDiskSpace(ctx.Memory.Pool, &s.chargedByteCount, s.byteCount-s.chargedByteCount+int64(s.bufferSize)); err != nil {
 		return err
-	}
-	charge := s.byteCount - s.chargedByteCount + int64(s.bufferSize)
-	if s.chargedByteCount += charge; uint64(pool.AddSpilledBytes(charge)) > usage.AvailBytes {
-		return sqlerror.New(sqlerror.TableFull, "The temporary table is full: sorting and grouping may use half of the free disk space, and %d bytes remain", usage.AvailBytes)
 	}
 	s.mergeMemory.Release(ctx)
 	runCount := int(min(s.chargedByteCount/int64(max(s.bufferSize, s.maxRecordSize))+1, maxMergedRuns))
