@@ -73,3 +73,13 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "A standby or a migration is more than a minute behind its source."}
+      - alert: TransloadCertificateExpiring
+        expr: transload_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A certificate of the node expires within 14 days."}
+      - alert: TransloadCertificateReloadFailing
+        expr: transload_certificate_reload_failing == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The node's certificate files are invalid; repair them before it restarts. Its log gives the error."}

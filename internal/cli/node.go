@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 
 	"github.com/spf13/cobra"
@@ -69,7 +68,8 @@ func (f *nodeFlags) resolvePeers() (err error) {
 	}
 	switch {
 	case f.tlsDirectory != "":
-		return f.loadCertificates()
+		config.TLS, err = transport.OpenPeerCertificates(f.tlsDirectory)
+		return err
 	case f.peerSecretPath != "":
 		config.Secret, err = secret.Read(f.peerSecretPath)
 		return err
@@ -78,12 +78,4 @@ func (f *nodeFlags) resolvePeers() (err error) {
 	}
 	config.Secret = f.config.Password
 	return nil
-}
-
-// loadCertificates also offers the node's certificate to SQL clients, unless they have one of their own.
-func (f *nodeFlags) loadCertificates() (err error) {
-	if f.config.Consensus.TLS, err = transport.LoadTLSConfig(f.tlsDirectory); err == nil && f.config.ClientTLS == nil {
-		f.config.ClientTLS = &tls.Config{Certificates: f.config.Consensus.TLS.Certificates}
-	}
-	return err
 }

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
@@ -19,6 +18,7 @@ import (
 	"github.com/transload/transload/internal/node"
 	"github.com/transload/transload/internal/server"
 	"github.com/transload/transload/internal/server/binlogserver"
+	"github.com/transload/transload/internal/transport"
 )
 
 const defaultSQLPort = 4000
@@ -100,11 +100,9 @@ func (f *serverFlags) resolve(logOutput io.Writer) (err error) {
 		}
 	}
 	if f.certificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
-		config.ClientTLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
-		return err
+		config.SQLCertificate, err = transport.OpenServerCertificate(f.certificatePath, f.keyPath)
 	}
-	return nil
+	return err
 }
 
 func (f *serverFlags) run(command *cobra.Command) error {

@@ -28,7 +28,7 @@ func TestPeerWithAnotherSecretIsRefused(t *testing.T) {
 func TestClusterRunsOverMutualTLS(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, transport.GenerateCertificates(directory, []string{"127.0.0.1"}))
-	config, err := transport.LoadTLSConfig(filepath.Join(directory, "127.0.0.1"))
+	config, err := transport.OpenPeerCertificates(filepath.Join(directory, "127.0.0.1"))
 	require.NoError(t, err)
 	cluster := startTestCluster(t, 3, func(node *testNode) { node.config.TLS = config })
 	cluster.requireReadsUseProbeLinks()

@@ -2,7 +2,6 @@
 package node
 
 import (
-	"crypto/tls"
 	"log/slog"
 	"path/filepath"
 	"time"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/base/objectstore"
 	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/transport"
 )
 
 // Config configures Run.
@@ -22,8 +22,8 @@ type Config struct {
 	HTTPListenAddress string
 	// Consensus lacks Directory, LogCacheBytes and Logger, which Run sets.
 	Consensus consensus.Config
-	// ClientTLS is offered to SQL clients. It may be nil.
-	ClientTLS *tls.Config
+	// SQLCertificate is offered to SQL clients. If it is nil, they get that of Consensus.TLS, or else a self-signed one.
+	SQLCertificate *transport.CertificateFiles
 	// Password becomes root's when the cluster is new. If it is empty then, one is generated.
 	Password     string
 	PagePassword string

@@ -42,7 +42,7 @@ type Options struct {
 	ListenAddress string
 	// DialAddresses maps a peer address to the address to dial in its place.
 	DialAddresses map[string]string
-	TLS           *tls.Config
+	TLS           *CertificateFiles
 	Secret        string
 	// Authorize returns the reason to refuse an authenticated stream, or nil.
 	Authorize func(Hello) error
@@ -145,7 +145,7 @@ func (t *Transport) Serve() {
 func (t *Transport) serveConnection(connection net.Conn, handshakes <-chan struct{}) {
 	stream := connection
 	if t.options.TLS != nil {
-		stream = tls.Server(connection, t.options.TLS)
+		stream = tls.Server(connection, t.options.TLS.GetConfig())
 	}
 	var hello Hello
 	var handler Handler
@@ -190,7 +190,7 @@ func (t *Transport) Dial(ctx context.Context, address string, hello Hello) (net.
 	connection = eventloop.NewSocket(connection)
 	stream := connection
 	if t.options.TLS != nil {
-		config := t.options.TLS.Clone()
+		config := t.options.TLS.GetConfig().Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
 		stream = tls.Client(connection, config)
 	}

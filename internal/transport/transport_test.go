@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -17,7 +16,7 @@ import (
 	"github.com/transload/transload/internal/base/ports"
 )
 
-func startTransport(t *testing.T, secret string, config *tls.Config) (started *Transport, address string) {
+func startTransport(t *testing.T, secret string, config *CertificateFiles) (started *Transport, address string) {
 	port, err := ports.ReserveOne()
 	require.NoError(t, err)
 	t.Cleanup(port.Release)
@@ -41,9 +40,9 @@ func callDouble(ctx context.Context, client *Transport, address string, value in
 	}, address, "double", value)
 }
 
-func generateConfig(t *testing.T, directory, host string) *tls.Config {
+func generateConfig(t *testing.T, directory, host string) *CertificateFiles {
 	require.NoError(t, GenerateCertificates(directory, []string{host}))
-	config, err := LoadTLSConfig(filepath.Join(directory, host))
+	config, err := OpenPeerCertificates(filepath.Join(directory, host))
 	require.NoError(t, err)
 	return config
 }
@@ -73,7 +72,7 @@ func TestTLSNeedsTheSameAuthorityAndTheRightHost(t *testing.T) {
 	require.ErrorContains(t, err, "certificate")
 
 	foreignConfig := generateConfig(t, t.TempDir(), "127.0.0.1")
-	foreignConfig.RootCAs = config.RootCAs
+	foreignConfig.GetConfig().RootCAs = config.GetConfig().RootCAs
 	foreign, _ := startTransport(t, "", foreignConfig)
 	_, err = callDouble(t.Context(), foreign, address, 1)
 	require.ErrorContains(t, err, "tls:")
@@ -87,7 +86,7 @@ func TestTLSNeedsTheSameAuthorityAndTheRightHost(t *testing.T) {
 
 func TestGeneratedCertificatesAreValidAfterAClockReset(t *testing.T) {
 	config := generateConfig(t, t.TempDir(), "127.0.0.1")
-	config.Time = func() time.Time { return time.Unix(0, 0) }
+	config.GetConfig().Time = func() time.Time { return time.Unix(0, 0) }
 	member, address := startTransport(t, "", config)
 	_, err := callDouble(t.Context(), member, address, 1)
 	require.NoError(t, err)
@@ -108,7 +107,7 @@ func TestGenerateCertificatesRefusesBadInputAndOverwritesNothing(t *testing.T) {
 }
 
 func TestCheckAddress(t *testing.T) {
-	plain, secured := &Transport{}, &Transport{options: Options{TLS: &tls.Config{}}}
+	plain, secured := &Transport{}, &Transport{options: Options{TLS: &CertificateFiles{}}}
 	for _, address := range []string{"127.0.0.1:1", "[::1]:1", "localhost:1"} {
 		require.NoError(t, plain.CheckAddress(address))
 	}
