@@ -144,7 +144,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	}
 	c.recordExecution(parsed, &execution{
 		statementOutcome: outcome, client: &c.process.identity, database: c.process.database, endedAt: c.process.changedAt, duration: duration,
-		sentRowCount: c.encoder.RowCount, affectedRowCount: result.AffectedRows,
+		sentRowCount: c.encoder.RowCount, affectedRowCount: result.AffectedRows, cost: c.session.takeCost(),
 	})
 	if err != nil {
 		c.session.engine.TrackStatement(nil, c.inTransaction(), false)

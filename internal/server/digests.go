@@ -1,9 +1,11 @@
 package server
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/transload/transload/internal/sql/plancache"
 	"github.com/transload/transload/internal/sql/systemtable"
@@ -20,9 +22,33 @@ type digestShards [digestShardCount]struct {
 	summary systemtable.DigestSummary
 }
 
+// A sample is replaced by a slower execution, or by any after maxSampleAge. Both limits are MySQL's defaults.
+const maxSampleSize, maxSampleAge = 1024, time.Minute
+
+// sampledKeywords excludes the statements that can hold the password of an account or a source.
+var sampledKeywords = []string{"SELECT", "INSERT", "UPDATE", "DELETE", "REPLACE", "WITH", "("}
+
+type digestEntry struct {
+	sample atomic.Pointer[systemtable.DigestSample]
+	shards digestShards
+}
+
+func (e *digestEntry) updateSample(parsed *statement, finished *execution) {
+	previous := e.sample.Load()
+	if previous != nil && finished.duration <= previous.Duration && finished.endedAt.Sub(previous.SeenAt) < maxSampleAge ||
+		!slices.ContainsFunc(sampledKeywords, parsed.keyword.Is) {
+		return
+	}
+	text := parsed.text
+	if len(text) > maxSampleSize {
+		text = text[:maxSampleSize-len("...")] + "..."
+	}
+	e.sample.CompareAndSwap(previous, &systemtable.DigestSample{Text: strings.Clone(strings.ToValidUTF8(text, "?")), SeenAt: finished.endedAt, Duration: finished.duration})
+}
+
 // digestTable sums the statements of a node's clients. Concurrent insertions may each exceed maxDigestCount by one.
 type digestTable struct {
-	// entries maps a digestKey to *digestShards.
+	// entries maps a digestKey to *digestEntry.
 	entries    sync.Map
 	entryCount atomic.Int64
 }
@@ -37,7 +63,7 @@ func (s *statement) getDigestText() string {
 	return plancache.FormatDigestText(s.text, s.mode)
 }
 
-func (t *digestTable) getShards(key digestKey) *digestShards {
+func (t *digestTable) getEntry(key digestKey) *digestEntry {
 	entry, exists := t.entries.Load(key)
 	if !exists && t.entryCount.Load() >= maxDigestCount {
 		key = digestKey{}
@@ -45,22 +71,25 @@ func (t *digestTable) getShards(key digestKey) *digestShards {
 	}
 	if !exists {
 		// A substring would retain the whole text of its statement.
-		if entry, exists = t.entries.LoadOrStore(digestKey{strings.Clone(key.database), strings.Clone(key.text)}, new(digestShards)); !exists {
+		if entry, exists = t.entries.LoadOrStore(digestKey{strings.Clone(key.database), strings.Clone(key.text)}, new(digestEntry)); !exists {
 			t.entryCount.Add(1)
 		}
 	}
-	return entry.(*digestShards)
+	return entry.(*digestEntry)
 }
 
-func (t *digestTable) recordExecution(digestText string, finished *execution) {
+func (t *digestTable) recordExecution(digestText string, finished *execution) *digestEntry {
 	addend := systemtable.DigestSummary{
 		ExecutionCount: 1, ErrorCount: uint64(min(finished.errorNumber, 1)), AffectedRowCount: finished.affectedRowCount, SentRowCount: finished.sentRowCount,
 		TotalDuration: finished.duration, MinDuration: finished.duration, MaxDuration: finished.duration, FirstSeenAt: finished.endedAt, LastSeenAt: finished.endedAt,
+		ExaminedRowCount: finished.cost.ExaminedRowCount, LockWaitDuration: finished.cost.LockWaitDuration,
 	}
-	shard := &t.getShards(digestKey{finished.database, digestText})[finished.client.ConnectionID%digestShardCount]
+	entry := t.getEntry(digestKey{finished.database, digestText})
+	shard := &entry.shards[finished.client.ConnectionID%digestShardCount]
 	shard.mutex.Lock()
 	addSummary(&shard.summary, &addend)
 	shard.mutex.Unlock()
+	return entry
 }
 
 func addSummary(total, addend *systemtable.DigestSummary) {
@@ -81,12 +110,17 @@ func addSummary(total, addend *systemtable.DigestSummary) {
 	total.ErrorCount += addend.ErrorCount
 	total.AffectedRowCount += addend.AffectedRowCount
 	total.SentRowCount += addend.SentRowCount
+	total.ExaminedRowCount += addend.ExaminedRowCount
+	total.LockWaitDuration += addend.LockWaitDuration
 	total.TotalDuration += addend.TotalDuration
 }
 
 func (t *digestTable) listSummaries() (summaries []systemtable.DigestSummary) {
 	for key, entry := range t.entries.Range {
-		total, shards := systemtable.DigestSummary{Database: key.(digestKey).database, Text: key.(digestKey).text}, entry.(*digestShards)
+		total, shards := systemtable.DigestSummary{Database: key.(digestKey).database, Text: key.(digestKey).text}, &entry.(*digestEntry).shards
+		if sample := entry.(*digestEntry).sample.Load(); sample != nil {
+			total.Sample = *sample
+		}
 		for i := range shards {
 			shards[i].mutex.Lock()
 			addSummary(&total, &shards[i].summary)

@@ -118,7 +118,7 @@ func (f *forwardedSession) serveRequest() error {
 	f.session.hasCommitted, f.session.trackedGTIDs = false, ""
 	f.session.hasEndedTransaction = false
 	reply, err := f.execute(&received)
-	reply.hasEndedTransaction = f.session.hasEndedTransaction
+	reply.hasEndedTransaction, reply.cost = f.session.hasEndedTransaction, engine.TakeCost()
 	if failpoint.Enabled && f.session.hasCommitted {
 		failpoint.Trigger("after-forwarded-commit")
 	}

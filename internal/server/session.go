@@ -64,6 +64,8 @@ type session struct {
 	hasCommitted bool
 	// trackedGTIDs is the GTID set for the response to that statement, or empty.
 	trackedGTIDs string
+	// remoteCost is the leader's part of that statement's cost.
+	remoteCost engine.StatementCost
 	// hasLostRemoteLocks is true once a statement has succeeded although the session on the leader ended with locks.
 	hasLostRemoteLocks bool
 	commitIDs

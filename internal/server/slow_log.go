@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/engine"
 )
 
 // slowLogQueueLength bounds the entries that wait for the disk. A statement drops its entry instead of waiting.
@@ -22,6 +23,15 @@ type execution struct {
 	endedAt                        time.Time
 	duration                       time.Duration
 	sentRowCount, affectedRowCount uint64
+	cost                           engine.StatementCost
+}
+
+// takeCost returns the cost since the last call, here and on the leader.
+func (s *session) takeCost() engine.StatementCost {
+	cost := s.engine.TakeCost()
+	cost.Add(s.remoteCost)
+	s.remoteCost = engine.StatementCost{}
+	return cost
 }
 
 // recordExecution adds a statement to the digest table and, if it was slow, to the logs.
@@ -31,7 +41,7 @@ func (c *connection) recordExecution(parsed *statement, finished *execution) {
 	}
 	server := c.server
 	if digestText := parsed.getDigestText(); digestText != "" {
-		server.digests.recordExecution(digestText, finished)
+		server.digests.recordExecution(digestText, finished).updateSample(parsed, finished)
 	}
 	if finished.duration < cmp.Or(c.session.engine.GetSlowQueryThreshold(), server.config.SlowQueryThreshold) {
 		return
@@ -55,9 +65,11 @@ var lineBreakReplacer = strings.NewReplacer("\n", " ", "\r", " ")
 
 func formatSlowLogEntry(finished *execution, redactedText string) []byte {
 	client := finished.client
-	entry := fmt.Appendf(nil, "# Time: %s\n# User@Host: %[2]s[%[2]s] @  [%s]  Id: %d\n# Query_time: %.6f  Rows_sent: %d  Rows_affected: %d  Errno: %d\n",
+	entry := fmt.Appendf(nil, "# Time: %s\n# User@Host: %[2]s[%[2]s] @  [%s]  Id: %d\n"+
+		"# Query_time: %.6f  Lock_time: %.6f  Rows_sent: %d  Rows_examined: %d  Rows_affected: %d  Errno: %d\n",
 		finished.endedAt.UTC().Format("2006-01-02T15:04:05.000000Z"), lineBreakReplacer.Replace(client.User), client.Host, client.ConnectionID,
-		finished.duration.Seconds(), finished.sentRowCount, finished.affectedRowCount, finished.errorNumber)
+		finished.duration.Seconds(), finished.cost.LockWaitDuration.Seconds(), finished.sentRowCount, finished.cost.ExaminedRowCount,
+		finished.affectedRowCount, finished.errorNumber)
 	if finished.database != "" {
 		entry = fmt.Appendf(entry, "use %s;\n", lineBreakReplacer.Replace(catalog.QuoteIdentifier(finished.database)))
 	}

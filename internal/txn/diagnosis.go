@@ -180,8 +180,15 @@ func (m *Manager) ListLockWaits() (waits []LockWait, _ error) {
 func (w *waiter) countWait() {
 	if counters := &w.scope.session.manager.lockCounters; w.lock.getKind().IsDataLock() {
 		counters.RowWaitCount.Add(1)
-		counters.RowWaitMicroseconds.Add(uint64(time.Since(w.startedAt).Microseconds()))
+		duration := time.Since(w.startedAt)
+		counters.RowWaitMicroseconds.Add(uint64(duration.Microseconds()))
+		w.scope.session.lockWaitNanoseconds.Add(int64(duration))
 	}
+}
+
+// TakeLockWaitDuration returns how long s has waited for row and gap locks since the last call.
+func (s *Session) TakeLockWaitDuration() time.Duration {
+	return time.Duration(s.lockWaitNanoseconds.Swap(0))
 }
 
 // reportDeadlock requires that each waiter of path waits for the next, and the last for the first.

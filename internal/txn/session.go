@@ -46,6 +46,8 @@ type Session struct {
 	// transaction is the open transaction that DescribeTransaction reports, or nil.
 	transaction      atomic.Pointer[Transaction]
 	transactionCount uint32
+	// lockWaitNanoseconds is the next result of TakeLockWaitDuration.
+	lockWaitNanoseconds atomic.Int64
 }
 
 // CommitHook returns the records to commit together with a transaction of a session in epoch, or refuses that transaction.

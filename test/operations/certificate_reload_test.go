@@ -3,8 +3,6 @@ package operations
 import (
 	"crypto/tls"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -38,16 +36,10 @@ func installFile(t *testing.T, directory, name string, sourceDirectories ...stri
 func waitForMetric(t *testing.T, cluster *clustertest.Cluster, name string, expected float64) {
 	t.Helper()
 	clustertest.WaitUntil(t, func() error {
-		response, err := http.Get("http://" + cluster.GetHTTPAddress(0) + "/metrics")
-		if err != nil {
-			return err
+		if _, metrics := fetchURL(t, "http://"+cluster.GetHTTPAddress(0)+"/metrics"); !strings.Contains(metrics, fmt.Sprintf("\n%s %g\n", name, expected)) {
+			return fmt.Errorf("metric %s is not %g", name, expected)
 		}
-		defer response.Body.Close()
-		metrics, err := io.ReadAll(response.Body)
-		if err == nil && !strings.Contains(string(metrics), fmt.Sprintf("\n%s %g\n", name, expected)) {
-			err = fmt.Errorf("metric %s is not %g", name, expected)
-		}
-		return err
+		return nil
 	})
 }
 

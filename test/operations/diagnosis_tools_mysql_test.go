@@ -28,7 +28,7 @@ func TestMySQLMonitoringToolsReadANode(t *testing.T) {
 		require.NotContains(t, waitForFileText(t, logPath, "`last # Time: 1`;\n"), "secret")
 		output, err := exec.CommandContext(t.Context(), "pt-query-digest", "--no-version-check", "--filter", "$event->{arg} =~ /FROM t/", logPath).CombinedOutput()
 		require.NoError(t, err, string(output))
-		for _, expected := range []string{`Overall: 2 total, 1 unique`, `Rows sent +100 +3 +1 +2 `, `Databases +d\n`, `Users +root\n`, `SELECT \* FROM t WHERE id > \?`} {
+		for _, expected := range []string{`Overall: 2 total, 1 unique`, `Rows sent +100 +3 +1 +2 `, `Rows examine +100 +3 +1 +2 `, `Lock time `, `Databases +d\n`, `Users +root\n`, `SELECT \* FROM t WHERE id > \?`} {
 			require.Regexp(t, expected, string(output))
 		}
 	})

@@ -211,12 +211,14 @@ func (s *scanRun) emitBatches(ctx *expression.Context, r *readAhead) (isExhauste
 	for {
 		b := <-r.filled
 		<-b.ready
+		ctx.ExaminedRowCount += uint64(len(b.ends))
 		err := s.emitMatches(ctx, b)
 		for i := b.evaluatedCount; i < len(b.ends) && err == nil; i++ {
 			err = emitEntry(b.getEntry(i))
 		}
 		switch err = cmp.Or(err, b.err, admission.Yield(ctx), s.state.charge(batchCost)); {
 		case err == nil && b.isBeforeLargeEntry:
+			ctx.ExaminedRowCount++
 			return false, emitEntry(r.iterator.Key(), r.iterator.StoredValue())
 		case err != nil || b.isLast:
 			return true, err

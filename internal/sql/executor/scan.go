@@ -201,6 +201,7 @@ func (s *scanRun) readSpans(ctx *expression.Context, spans []keyrange.Span) (err
 func (s *scanRun) readByPrimaryKey(ctx *expression.Context, primaryKey []byte) (err error) {
 	var encoded []byte
 	if encoded, err = s.state.Transaction.Get(ctx, s.Source.Table, primaryKey, s.options); encoded != nil && err == nil {
+		ctx.ExaminedRowCount++
 		var isMatch bool
 		if isMatch, err = s.visitRow(ctx, primaryKey, encoded); !isMatch && err == nil && (s.state.Writes || len(s.spans) > 1) { // MySQL keeps the one row of a query locked.
 			s.state.Transaction.UnlockRow(primaryKey)
@@ -254,6 +255,7 @@ func (s *scanRun) readEntries(ctx *expression.Context, cursor *txn.Cursor) (hasS
 	isMatch, canRepeat, evaluationCost := false, false, 0
 	for err == nil && cursor.Next(ctx) {
 		if canRepeat && bytes.HasPrefix(cursor.IndexKey(), s.groupPrefix) {
+			ctx.ExaminedRowCount++
 			if evaluationCost, err = evaluationCost-1, s.state.charge(1); isMatch && err == nil {
 				err = s.emit()
 			}
@@ -287,6 +289,7 @@ func (s *scanRun) getEntryCost() int {
 }
 
 func (s *scanRun) visitEntry(ctx *expression.Context, cursor *txn.Cursor) (isMatch bool, err error) {
+	ctx.ExaminedRowCount++
 	var encoded []byte
 	switch err = ctx.Err(); {
 	case err != nil || !s.needsCells():

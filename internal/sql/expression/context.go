@@ -51,6 +51,8 @@ type State struct {
 	// Parameters are the values of the running statement's placeholders and stored-program variables.
 	Parameters []sqlvalue.Datum
 	Memory     MemoryAccount
+	// ExaminedRowCount counts the rows and index entries that scans have read from tables.
+	ExaminedRowCount uint64
 	Execution
 
 	// spareRegisters is the cleared memory from which AllocateRegisters takes.

@@ -45,6 +45,16 @@ type DigestSummary struct {
 	ExecutionCount, ErrorCount, AffectedRowCount, SentRowCount uint64
 	TotalDuration, MinDuration, MaxDuration                    time.Duration
 	FirstSeenAt, LastSeenAt                                    time.Time
+	ExaminedRowCount                                           uint64
+	LockWaitDuration                                           time.Duration
+	Sample                                                     DigestSample
+}
+
+// DigestSample is one execution with its literals. It is the zero value for a digest without a sample.
+type DigestSample struct {
+	Text     string
+	SeenAt   time.Time
+	Duration time.Duration
 }
 
 // IndexLocation names an index.
@@ -77,7 +87,8 @@ func registerDiagnosisTables() {
 	systemTables["performance_schema"]["data_lock_waits"] = defineLockTable("ENGINE,REQUESTING_ENGINE_TRANSACTION_ID#,REQUESTING_THREAD_ID#,"+
 		"BLOCKING_ENGINE_TRANSACTION_ID#,BLOCKING_THREAD_ID#", listLockWaitRows)
 	systemTables["performance_schema"]["events_statements_summary_by_digest"] = systemTableDefinition{"SCHEMA_NAME,DIGEST,DIGEST_TEXT,COUNT_STAR#," +
-		"SUM_TIMER_WAIT#,MIN_TIMER_WAIT#,AVG_TIMER_WAIT#,MAX_TIMER_WAIT#,SUM_ERRORS#,SUM_ROWS_AFFECTED#,SUM_ROWS_SENT#,FIRST_SEEN@,LAST_SEEN@", listDigestRows}
+		"SUM_TIMER_WAIT#,MIN_TIMER_WAIT#,AVG_TIMER_WAIT#,MAX_TIMER_WAIT#,SUM_ERRORS#,SUM_ROWS_AFFECTED#,SUM_ROWS_SENT#,FIRST_SEEN@,LAST_SEEN@," +
+		"SUM_LOCK_TIME#,SUM_ROWS_EXAMINED#,QUERY_SAMPLE_TEXT,QUERY_SAMPLE_SEEN@,QUERY_SAMPLE_TIMER_WAIT#", listDigestRows}
 }
 
 // LockWaitsViewName is not in systemTables, where it would hide a stored database named sys.
@@ -168,12 +179,21 @@ func listDigestRows(ctx *expression.Context, s *source) (rows []expression.Row, 
 		return nil, err
 	}
 	toPicoseconds := func(duration time.Duration) uint64 { return uint64(duration) * 1000 }
+	access, err := s.GetAccess()
+	if err != nil {
+		return nil, err
+	}
+	hidesSamples := access != nil && !access.HasGlobal(accounts.Select)
 	for _, d := range s.Monitor.ListDigestSummaries() {
+		if hidesSamples {
+			d.Sample = DigestSample{}
+		}
 		digest := generic.IfElse[sqlvalue.Datum](d.Text == "", nil, fmt.Sprintf("%x", sha256.Sum256([]byte(d.Text))))
 		rows = append(rows, expression.Row{
 			convertEmptyToNull(d.Database), digest, convertEmptyToNull(d.Text), d.ExecutionCount, toPicoseconds(d.TotalDuration),
 			toPicoseconds(d.MinDuration), toPicoseconds(d.TotalDuration / time.Duration(d.ExecutionCount)), toPicoseconds(d.MaxDuration),
 			d.ErrorCount, d.AffectedRowCount, d.SentRowCount, convertInstant(ctx, d.FirstSeenAt), convertInstant(ctx, d.LastSeenAt),
+			toPicoseconds(d.LockWaitDuration), d.ExaminedRowCount, convertEmptyToNull(d.Sample.Text), convertInstant(ctx, d.Sample.SeenAt), toPicoseconds(d.Sample.Duration),
 		})
 	}
 	return rows, nil
