@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"encoding/json"
 	"net/http"
 	"os"
 	"regexp"
@@ -43,6 +44,15 @@ func TestHealthChecksAndMetricsFollowTheCluster(t *testing.T) {
 		if name != "transload_reverse_stream_running" { // It needs real MySQL as the source.
 			require.Regexp(t, "\n"+name+"[ {]", metrics)
 		}
+	}
+	dashboard, err := os.ReadFile("../../deploy/grafana-dashboard.json")
+	require.NoError(t, err)
+	require.True(t, json.Valid(dashboard))
+	for _, name := range regexp.MustCompile(`transload_\w+`).FindAllString(string(dashboard), -1) {
+		require.Regexp(t, "\n"+name+"[ {]", metrics)
+	}
+	for _, name := range []string{"raft_log_sync_duration_seconds_count", "storage_memtable_bytes"} {
+		require.Regexp(t, "\ntransload_"+name+" [1-9]", metrics)
 	}
 
 	cluster.RunCLI("migrate", "cutover")

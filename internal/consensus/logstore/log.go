@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -40,6 +41,8 @@ type Options struct {
 	// CacheSize bounds the memory of the most recent entries.
 	CacheSize int64
 	Annotate  AnnotateFunc
+	// ObserveSync, unless nil, receives the duration of each batch's sync.
+	ObserveSync func(time.Duration)
 }
 
 // HardState is Raft's persistent state.
@@ -146,8 +149,12 @@ func (l *Log) writeAndPublish(header batchHeader, entries []*raftpb.Entry) error
 	if _, err := l.active.file.WriteAt(l.buffer, offset); err != nil {
 		return err
 	}
+	syncStart := time.Now()
 	if err := l.active.file.SyncData(); err != nil {
 		return err
+	}
+	if l.options.ObserveSync != nil {
+		l.options.ObserveSync(time.Since(syncStart))
 	}
 	if cap(l.buffer) > maximumRetainedBufferSize {
 		l.buffer = nil

@@ -51,6 +51,10 @@ func (s metricSink) addGauge(name, help string, value float64, labels prometheus
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("transload_"+name, help, nil, labels), prometheus.GaugeValue, value)
 }
 
+func (s metricSink) addCounter(name, help string, value float64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("transload_"+name, help, nil, nil), prometheus.CounterValue, value)
+}
+
 func (s metricSink) addMigration(status migration.Status) {
 	s.addGauge("migration_phase", "The phase of the migration, as a label.", 1, prometheus.Labels{"phase": string(status.Phase)})
 	s.addGauge("migration_stopped", "Whether the migration has stopped on an error.", convertBool(status.Failure != ""), nil)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -203,6 +204,11 @@ type Statistics struct {
 	// ReadAmplification is the number of sorted runs that a read may consult.
 	ReadAmplification      int
 	RunningCompactionCount int64
+	// CompactionDebtBytes estimates the bytes that compactions have yet to rewrite.
+	CompactionDebtBytes                                      uint64
+	CompactionDuration                                       time.Duration
+	MemtableBytes                                            uint64
+	BlockCacheBytes, BlockCacheHitCount, BlockCacheMissCount int64
 }
 
 // GetStatistics returns the current Statistics.
@@ -214,6 +220,12 @@ func (d *DB) GetStatistics() Statistics {
 		ObsoleteBytes:          int64(metrics.Table.ZombieSize + metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate),
 		ReadAmplification:      metrics.ReadAmp(),
 		RunningCompactionCount: metrics.Compact.NumInProgress,
+		CompactionDebtBytes:    metrics.Compact.EstimatedDebt,
+		CompactionDuration:     metrics.Compact.Duration,
+		MemtableBytes:          metrics.MemTable.Size,
+		BlockCacheBytes:        metrics.BlockCache.Size,
+		BlockCacheHitCount:     metrics.BlockCache.Hits,
+		BlockCacheMissCount:    metrics.BlockCache.Misses,
 	}
 	for _, level := range metrics.Levels {
 		statistics.WrittenBytes += level.TableBytesFlushed + level.TableBytesCompacted + level.BlobBytesFlushed + level.BlobBytesCompacted
