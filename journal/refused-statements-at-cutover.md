@@ -19,8 +19,11 @@ A minute after the statements had run, the status still said "0 findings", becau
 The digest table also has what administrators and monitoring tools ran, such as the `SET sql_log_bin` of a restored dump. So from that table, `SET` statements
 and queries of system tables only warn. So do errors other than 1235 and 1064, which can depend on the session.
 
-The digest table lacks the session's `sql_mode`. If the source has the cluster's error in the global mode, the empty mode and then `ANSI_QUOTES` are tried.
+The digest table lacks the session's `sql_mode`. If the source also fails in the global mode, the empty mode and then the syntax options of `ANSI` are tried.
 An error that the source shares in all three is no finding.
+
+The first version blocked the cutover of `proxy_drops_ignore_space.py`, whose `CAST (id AS CHAR)` works. It tried another mode only after the same error number
+on both sides, and a sample lacked the `IGNORE_SPACE` that a login can set. Both were corrected.
 
 ## Cost and limits
 

@@ -44,7 +44,7 @@ func TestRecordedStatementsBlockCutover(t *testing.T) {
 	require.Contains(t, requireBlockedCutover(t, cluster), "XA START ?")
 
 	clustertest.Execute(t, source, "TRUNCATE performance_schema.events_statements_summary_by_digest",
-		"SET sql_log_bin = 0", "SET sql_mode = 'ANSI_QUOTES'", `SELECT "id" FROM "items"`)
+		"SET sql_log_bin = 0", "SET sql_mode = 'ANSI_QUOTES'", `SELECT "id" FROM "items"`, "SET sql_mode = 'IGNORE_SPACE'", "SELECT CAST (id AS CHAR) FROM items")
 	require.NotContains(t, cluster.RunCLI("migrate", "check", "--source", server.FormatURL()), "statement SELECT")
 	cluster.RunCLI("migrate", "verify")
 	cluster.RunCLI("migrate", "cutover")

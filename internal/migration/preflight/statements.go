@@ -1,6 +1,7 @@
 package preflight
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -104,17 +105,23 @@ func PlanRecordedStatements(ctx context.Context, conn *source.Conn, schema *cata
 	return rejected, plannedCount, context.Cause(ctx)
 }
 
-// findRejection returns the cluster's error for text in the first sql_mode in which the source does not have the same error, or nil.
-func findRejection(ctx context.Context, schema *catalog.Catalog, options Options, database, globalMode, text string) error {
+// findRejection returns the cluster's first error for text that the source does not share, or nil. It tries the next sql_mode
+// while both sides fail, and returns nil if the cluster accepts text in that one.
+func findRejection(ctx context.Context, schema *catalog.Catalog, options Options, database, globalMode, text string) (rejection error) {
 	for _, sqlMode := range append([]string{globalMode}, fallbackSQLModes...) {
 		err := options.Statements.CheckStatement(ctx, schema, database, sqlMode, text)
 		if !rehearsal.IsRejection(err, text) {
 			return nil
-		}
-		if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) ||
-			!sqlerror.HasNumber(err, source.GetErrorNumber(source.PrepareInSQLMode(ctx, options.Source, database, sqlMode, text))) {
+		} else if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
 			return err
 		}
+		sourceErr := source.PrepareInSQLMode(ctx, options.Source, database, sqlMode, text)
+		if !sqlerror.HasNumber(err, source.GetErrorNumber(sourceErr)) {
+			rejection = cmp.Or(rejection, err)
+		}
+		if sourceErr == nil {
+			break
+		}
 	}
-	return nil
+	return rejection
 }

@@ -128,6 +128,7 @@ func (r *Validator) runRound(ctx context.Context, options Options) error {
 	for _, current := range queue {
 		variables := maps.Clone(defaults)
 		maps.Copy(variables, current.Variables)
+		variables["sql_mode"] = current.GetSQLMode(defaults["sql_mode"])
 		current.Variables = variables
 		result, err := sides.trySample(ctx, current.Sample)
 		if ctx.Err() != nil || err != nil && sides.views == nil {
@@ -203,11 +204,7 @@ func (r *Validator) ListRejections(ctx context.Context, planner *engine.Engine, 
 	queue := slices.DeleteFunc(slices.Clone(r.queue), func(queued queuedSample) bool { return r.statements[queued.Digest].rejection.Kind != "" })
 	r.mutex.Unlock()
 	for _, queued := range queue {
-		sqlMode, isChanged := queued.Variables["sql_mode"]
-		if !isChanged {
-			sqlMode = globalSQLMode
-		}
-		err := planner.CheckStatement(ctx, schema, queued.Database, sqlMode, getPlannedText(queued.Sample))
+		err := planner.CheckStatement(ctx, schema, queued.Database, queued.GetSQLMode(globalSQLMode), getPlannedText(queued.Sample))
 		if result := classifyError(queued.Sample, err); result.kind != "" {
 			findings = append(findings, newFinding(queued.Sample, result))
 		}

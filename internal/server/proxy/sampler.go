@@ -2,10 +2,13 @@ package proxy
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 	"unicode/utf8"
+
+	"github.com/go-mysql-org/go-mysql/mysql"
 
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -40,6 +43,18 @@ type Sample struct {
 	NoBackslashEscapes bool          `json:"no_backslash_escapes"`
 	HasRole            bool          `json:"has_role"`
 	Duration           time.Duration `json:"duration"`
+	// IgnoresSpace is true if the client has logged in with CLIENT_IGNORE_SPACE.
+	IgnoresSpace bool `json:"ignores_space"`
+}
+
+// GetSQLMode returns the sql_mode of the sample's session. globalMode is that of the source.
+func (s *Sample) GetSQLMode(globalMode string) string {
+	if sqlMode, isChanged := s.Variables["sql_mode"]; isChanged {
+		return sqlMode
+	} else if s.IgnoresSpace {
+		return strings.TrimPrefix(globalMode+",IGNORE_SPACE", ",")
+	}
+	return globalMode
 }
 
 // sampler collects the statements of a node for one rehearsal. A statement costs a lookup and an addition, unless it is sampled.
@@ -115,6 +130,7 @@ func (s *Session) sampleStatement(found *effects, statement *preparedStatement, 
 	sample := Sample{
 		Digest: found.digest, Database: s.database, Account: s.login.Account, Variables: map[string]string{},
 		NoBackslashEscapes: s.getMode().NoBackslashEscapes, HasRole: s.tracked.hasRole, Duration: time.Since(start),
+		IgnoresSpace: s.login.Capabilities.Has(mysql.CLIENT_IGNORE_SPACE),
 	}
 	for _, name := range SampledVariables {
 		if value, isChanged := s.source.changedVariables[name]; isChanged {
