@@ -99,9 +99,16 @@ func (c cursorClient) requireOK() {
 	require.NoError(c.t, err)
 }
 
+// requireError skips the column count and definition, which MySQL sends before it executes a query.
 func (c cursorClient) requireError(expected int) {
-	_, err := c.ReadOKPacket()
-	require.ErrorContains(c.t, err, fmt.Sprint("ERROR ", expected))
+	payload, err := c.ReadPacket()
+	if err == nil && len(payload) == 1 {
+		c.readPayload()
+		payload, err = c.ReadPacket()
+	}
+	require.NoError(c.t, err)
+	require.Equal(c.t, mysql.ERR_HEADER, payload[0])
+	require.ErrorContains(c.t, c.HandleErrorPacket(payload), fmt.Sprint("ERROR ", expected))
 }
 
 func (c cursorClient) requireFetchError(expected int, statementID uint32) {

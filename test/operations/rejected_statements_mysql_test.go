@@ -34,10 +34,7 @@ func requireBlockedCutover(t *testing.T, cluster *clustertest.Cluster) (output s
 func TestRecordedStatementsBlockCutover(t *testing.T) {
 	t.Parallel()
 	server, cluster := mysqltest.Start(t), clustertest.Start(t, 1)
-	source, err := server.Connect(t, "").Conn(t.Context())
-	require.NoError(t, err)
-	defer source.Close()
-	clustertest.Execute(t, source, itemsSetup...)
+	source := openClientSession(t, server.Endpoint, itemsSetup...)
 	cluster.RunCLI("migrate", "start", "--source", server.FormatURL())
 	cluster.RunCLI("migrate", "wait")
 	clustertest.Execute(t, source, rejectedRead, "XA START 'a'", "XA END 'a'", "XA ROLLBACK 'a'")
@@ -53,10 +50,7 @@ func TestRecordedStatementsBlockCutover(t *testing.T) {
 func TestSampledStatementsBlockCutover(t *testing.T) {
 	t.Parallel()
 	server, cluster := mysqltest.Start(t, "--performance-schema-consumer-statements-digest=OFF"), clustertest.Start(t, 1)
-	source, err := server.Connect(t, "").Conn(t.Context())
-	require.NoError(t, err)
-	defer source.Close()
-	clustertest.Execute(t, source, itemsSetup...)
+	openClientSession(t, server.Endpoint, itemsSetup...)
 	cluster.RunCLI("migrate", "start", "--source", server.FormatURL())
 	cluster.RunCLI("migrate", "wait")
 	cluster.RunCLI("migrate", "proxy", "--enable")
