@@ -139,8 +139,17 @@ func TestSpilledResultsEqualThoseInMemory(t *testing.T) {
 		return err
 	}
 	for text, isOrdered := range map[string]bool{
-		"SELECT * FROM v WHERE id < 20000 ORDER BY s DESC, d":                    true,
-		"SELECT id FROM v ORDER BY k LIMIT 30000, 2000":                          true,
+		"SELECT * FROM v WHERE id < 20000 ORDER BY s DESC, d":                                                                                                     true,
+		"SELECT id FROM v ORDER BY k LIMIT 30000, 2000":                                                                                                           true,
+		"SELECT n.i, w.* FROM n LEFT JOIN (SELECT * FROM v LIMIT 20000) w ON w.k = NULLIF(n.i, 7)":                                                                true,
+		"WITH w AS (SELECT id, s FROM v LIMIT 30000) SELECT a.id, b.id FROM w a LEFT JOIN w b ON b.id < a.id - 39 LIMIT 20":                                       true,
+		"SELECT i, NULLIF(CONCAT('E', i * 41), 'E82') IN (SELECT s FROM v), (i, NULLIF(i % 40, 3)) IN (SELECT k, NULLIF(u, id - 40) FROM v) FROM n WHERE i < 200": true,
+		"SELECT i, i * 10000 > ALL (SELECT id FROM v) FROM n WHERE i < 7":                                                                                         true,
+		"SELECT k, s FROM v INTERSECT ALL SELECT k + id % 2, UPPER(s) FROM v":                                                                                     true,
+		"SELECT k DIV 2, 'a' FROM v EXCEPT ALL SELECT k, IF(u < 9, 'A', s) FROM v":                                                                                true,
+		"SELECT *, RANK() OVER (PARTITION BY u ORDER BY s), LAG(j, 3000) OVER (ORDER BY k), NTILE(7) OVER () FROM v WHERE id < 9000":                              true,
+		"SELECT id, SUM(d) OVER (ORDER BY k DESC RANGE BETWEEN 900 PRECEDING AND 5 FOLLOWING), CUME_DIST() OVER (ORDER BY u) FROM v WHERE id < 20000":             true,
+		"SELECT i, ROW_NUMBER() OVER (ORDER BY -i), MD5(MAX(REPEAT(i, 2000)) OVER (ORDER BY i % 7 ROWS 2 PRECEDING)) FROM n":                                      true,
 		"SELECT DISTINCT k, u % 2 FROM v":                                        true,
 		"SELECT k FROM v UNION SELECT id FROM v":                                 true,
 		"SELECT k, COUNT(*), SUM(d), MIN(s), GROUP_CONCAT(id) FROM v GROUP BY k": false,

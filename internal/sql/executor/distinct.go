@@ -62,18 +62,19 @@ func (d *Distinct) Run(ctx *expression.Context, emit func() error) error {
 	}
 	seen.keys = nil
 	seen.memory.Release(ctx)
-	return d.emitSpilledRows(ctx, byKey, emit)
+	return emitInSequence(ctx, d.Saved, emit, func(addRow func(expression.Row) error) error { return byKey.visitFirstRows(ctx, addRow) })
 }
 
-func (d *Distinct) emitSpilledRows(ctx *expression.Context, byKey *externalSort, emit func() error) error {
-	byPosition := rowSorter{saved: d.Saved, limit: noSortLimit}
-	defer byPosition.close(ctx)
-	err := byKey.visitFirstRows(ctx, func(row expression.Row) error {
-		ctx.RestoreRegisters(d.Saved, row)
-		return byPosition.add(ctx, binary.BigEndian.AppendUint64(nil, row[len(d.Saved)].(uint64)))
+// emitInSequence sorts and emits the rows of visitRows. Each has the columns saved, and then its sequence number.
+func emitInSequence(ctx *expression.Context, saved expression.ColumnSet, emit func() error, visitRows func(addRow func(expression.Row) error) error) error {
+	bySequence := rowSorter{saved: saved, limit: noSortLimit}
+	defer bySequence.close(ctx)
+	err := visitRows(func(row expression.Row) error {
+		ctx.RestoreRegisters(saved, row)
+		return bySequence.add(ctx, binary.BigEndian.AppendUint64(nil, row[len(saved)].(uint64)))
 	})
 	if err != nil {
 		return err
 	}
-	return byPosition.emitRows(ctx, emit)
+	return bySequence.emitRows(ctx, emit)
 }

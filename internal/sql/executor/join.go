@@ -77,6 +77,9 @@ type hashTable struct {
 	// Row i has its values at i*len(Saved), and is followed in its chain by row successors[i], or by none if that is 0.
 	values     expression.Row
 	successors []int32
+	// spilled, unless nil, holds all rows instead. hasCleanup says that the end of the execution closes it.
+	spilled    expression.SpilledHashTable
+	hasCleanup bool
 
 	outerValues expression.Row
 	isComplete  bool
@@ -95,6 +98,12 @@ func (h *HashLookup) Run(ctx *expression.Context, emit func() error) error {
 		}
 	}
 	hasNull, err := h.encodeKey(ctx, table, true)
+	if saved := h.Saved; table.spilled != nil && !hasNull {
+		return table.spilled.VisitMatches(ctx, table.key, func(row expression.Row) error {
+			ctx.RestoreRegisters(saved, row)
+			return emit()
+		})
+	}
 	index, exists := table.chainIndexes[string(table.key)]
 	if err != nil || hasNull || !exists {
 		return err
@@ -131,11 +140,15 @@ func (h *HashLookup) encodeKey(ctx *expression.Context, table *hashTable, isProb
 }
 
 func (h *HashLookup) fill(ctx *expression.Context, table *hashTable) error {
-	table.memory.Release(ctx)
-	*table = hashTable{chainIndexes: map[string]int32{}, outerValues: ctx.AppendRegisters(nil, h.Outer)}
+	table.release(ctx)
+	*table = hashTable{chainIndexes: map[string]int32{}, outerValues: ctx.AppendRegisters(nil, h.Outer), hasCleanup: table.hasCleanup}
 	err := h.Input.Run(ctx, func() error {
 		if hasNull, err := h.encodeKey(ctx, table, false); hasNull {
 			return err
+		}
+		if table.spilled != nil {
+			table.values = ctx.AppendRegisters(table.values[:0], h.Saved)
+			return table.spilled.AddRow(ctx, table.key, table.values)
 		}
 		row, start := int32(len(table.successors)), len(table.values)
 		table.values, table.successors = ctx.AppendRegisters(table.values, h.Saved), append(table.successors, 0)
@@ -145,8 +158,41 @@ func (h *HashLookup) fill(ctx *expression.Context, table *hashTable) error {
 		} else {
 			table.chainIndexes[string(table.key)], table.chains = int32(len(table.chains)), append(table.chains, rowChain{row, row})
 		}
-		return table.memory.Grow(ctx, len(table.key)+expression.EstimateRowSize(table.values[start:]))
+		mustSpill, err := table.memory.GrowOrSpillLate(ctx, len(table.key)+expression.EstimateRowSize(table.values[start:]))
+		if mustSpill {
+			return table.spillRows(ctx, len(h.Saved))
+		}
+		return err
 	})
+	if err == nil && table.spilled != nil {
+		err = table.spilled.FinishWriting(ctx)
+	}
 	table.isComplete = err == nil
 	return err
+}
+
+func (t *hashTable) spillRows(ctx *expression.Context, columnCount int) (err error) {
+	t.memory.Release(ctx)
+	if t.spilled, err = NewSpilledHashTable(ctx); err != nil {
+		return err
+	}
+	if !t.hasCleanup {
+		t.hasCleanup = true
+		ctx.AddCleanup(func() { t.release(ctx) })
+	}
+	for key, index := range t.chainIndexes {
+		for row, hasRow := t.chains[index].first, true; hasRow; row, hasRow = t.successors[row], t.successors[row] != 0 {
+			if err := cmp.Or(t.spilled.AddRow(ctx, []byte(key), t.values[int(row)*columnCount:][:columnCount]), ctx.CheckProgress()); err != nil {
+				return err
+			}
+		}
+	}
+	t.chainIndexes, t.chains, t.values, t.successors = nil, nil, nil, nil
+	return nil
+}
+
+func (t *hashTable) release(ctx *expression.Context) {
+	if t.memory.Release(ctx); t.spilled != nil {
+		t.spilled.Close(ctx)
+	}
 }

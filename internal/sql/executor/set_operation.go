@@ -18,41 +18,107 @@ func (c *Concatenation) Run(ctx *expression.Context, emit func() error) error {
 	return c.Right.Run(ctx, emit)
 }
 
-// Intersection is INTERSECT ALL or EXCEPT ALL of two inputs that set the registers of Keys.
+// Intersection is INTERSECT ALL or EXCEPT ALL of two inputs that set the registers of Keys, which are Saved. It keeps the order of Left.
 type Intersection struct {
 	Left, Right Operator
 	Keys        Keys
+	Saved       expression.ColumnSet
 	IsExcept    bool
+}
+
+// intersectionRun is one evaluation of an Intersection.
+type intersectionRun struct {
+	*Intersection
+	key []byte
+	// counts has the unmatched rows of Right for each key.
+	counts map[string]int64
+	memory expression.Reservation
+	// byKey replaces counts once the memory is exhausted. For each key it has counts of Right, as rows of one column, and then
+	// the rows of Left, each followed by its sequence number.
+	byKey *externalSort
 }
 
 // Run implements Operator.
 func (i *Intersection) Run(ctx *expression.Context, emit func() error) error {
-	var memory expression.Reservation
-	defer memory.Release(ctx)
-	var key []byte
-	counts := map[string]int{}
-	err := i.Right.Run(ctx, func() (err error) {
-		if key, err = i.Keys.appendKey(ctx, key[:0], ctx.CopiesInstants()); err != nil {
-			return err
-		}
-		if counts[string(key)]++; counts[string(key)] > 1 {
-			return nil
-		}
-		return memory.Grow(ctx, len(key)+expression.EntryOverhead)
-	})
-	if err != nil {
+	r := &intersectionRun{Intersection: i, counts: map[string]int64{}}
+	defer func() {
+		r.memory.Release(ctx)
+		r.byKey.close(ctx)
+	}()
+	if err := r.visitKeys(ctx, i.Right, func() error { return r.countKey(ctx) }); err != nil {
 		return err
 	}
-	return i.Left.Run(ctx, func() (err error) {
-		key, err = i.Keys.appendKey(ctx, key[:0], ctx.CopiesInstants())
-		isMatched := counts[string(key)] > 0
+	if r.byKey != nil {
+		return r.mergeInputs(ctx, emit)
+	}
+	return r.visitKeys(ctx, i.Left, func() error {
+		isMatched := r.counts[string(r.key)] > 0
 		if isMatched {
-			counts[string(key)]--
+			r.counts[string(r.key)]--
 		}
-		if err != nil || isMatched == i.IsExcept {
-			return err
+		if isMatched == i.IsExcept {
+			return nil
 		}
 		return emit()
+	})
+}
+
+// visitKeys sets key for each row of input, and calls visit.
+func (r *intersectionRun) visitKeys(ctx *expression.Context, input Operator, visit func() error) error {
+	return input.Run(ctx, func() (err error) {
+		if r.key, err = r.Keys.appendKey(ctx, r.key[:0], ctx.CopiesInstants()); err != nil {
+			return err
+		}
+		return visit()
+	})
+}
+
+func (r *intersectionRun) countKey(ctx *expression.Context) error {
+	if r.byKey != nil {
+		return r.byKey.add(ctx, r.key, expression.Row{int64(1)})
+	}
+	if r.counts[string(r.key)]++; r.counts[string(r.key)] > 1 {
+		return nil
+	}
+	mustSpill, err := r.memory.GrowOrSpillLate(ctx, len(r.key)+expression.EntryOverhead)
+	if !mustSpill {
+		return err
+	}
+	r.memory.Release(ctx)
+	if r.byKey, err = newExternalSort(ctx); err != nil {
+		return err
+	}
+	for key, count := range r.counts {
+		if err := r.byKey.add(ctx, []byte(key), expression.Row{count}); err != nil {
+			return err
+		}
+	}
+	r.counts = nil
+	return nil
+}
+
+func (r *intersectionRun) mergeInputs(ctx *expression.Context, emit func() error) error {
+	var row expression.Row
+	if err := r.visitKeys(ctx, r.Left, func() error {
+		row = append(ctx.AppendRegisters(row[:0], r.Saved), r.byKey.rowCount)
+		return r.byKey.add(ctx, r.key, row)
+	}); err != nil {
+		return err
+	}
+	return emitInSequence(ctx, r.Saved, emit, func(addRow func(expression.Row) error) error {
+		var keys keyRuns
+		var count int64
+		return r.byKey.visitRows(ctx, func(key []byte, row expression.Row) error {
+			if keys.startsRun(key) {
+				count = 0
+			}
+			if len(row) == 1 {
+				count += row[0].(int64)
+			} else if count--; (count >= 0) != r.IsExcept {
+				return addRow(row)
+			}
+			return nil
+		})
 	})
 }
 

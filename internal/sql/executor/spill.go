@@ -25,10 +25,11 @@ type externalSort struct {
 	codec      rowCodec
 	record     []byte
 	rowCount   uint64
-	// byteCount is the size of all records, of which chargedByteCount is charged to the pool.
-	byteCount, chargedByteCount int64
-	maxRecordSize               int
-	memory, mergeMemory         expression.Reservation
+	// byteCount is the size of all records.
+	byteCount           int64
+	disk                diskReservation
+	maxRecordSize       int
+	memory, mergeMemory expression.Reservation
 }
 
 func newExternalSort(ctx *expression.Context) (*externalSort, error) {
@@ -50,7 +51,7 @@ func (s *externalSort) add(ctx *expression.Context, key []byte, row expression.R
 		return err
 	}
 	s.byteCount, s.maxRecordSize = s.byteCount+int64(len(s.record)), max(s.maxRecordSize, len(s.record))
-	if s.byteCount > s.chargedByteCount {
+	if s.byteCount > s.disk.byteCount {
 		if err := s.reserveRun(ctx); err != nil {
 			return err
 		}
@@ -58,13 +59,34 @@ func (s *externalSort) add(ctx *expression.Context, key []byte, row expression.R
 	return s.sorter.Set(s.record[:len(key)+sequenceSize], s.record[len(key)+sequenceSize:])
 }
 
+// diskReservation is the disk space that one operator has charged to the pool. The spills of a node stop at the size of the remaining
+// free space, so they never take more than half of it from the database.
+type diskReservation struct{ byteCount int64 }
+
+func (d *diskReservation) growTo(pool *expression.MemoryPool, byteCount int64) error {
+	usage, err := vfs.Default.GetDiskUsage(pool.SpillDirectory)
+	if err != nil {
+		return err
+	}
+	total := pool.AddSpilledBytes(byteCount - d.byteCount)
+	if d.byteCount = byteCount; uint64(total) > usage.AvailBytes {
+		return sqlerror.New(sqlerror.TableFull, "The temporary table is full: cursors, sorting and grouping may use half of the free disk space, and %d bytes remain", usage.AvailBytes)
+	}
+	return nil
+}
+
+func (d *diskReservation) release(pool *expression.MemoryPool) {
+	pool.AddSpilledBytes(-d.byteCount)
+	d.byteCount = 0
+}
+
 // reserveRun charges the disk space of the next run, and the memory with which the runs will be merged.
 func (s *externalSort) reserveRun(ctx *expression.Context) error {
-	if err := chargeDiskSpace(ctx.Memory.Pool, &s.chargedByteCount, s.byteCount-s.chargedByteCount+int64(s.bufferSize)); err != nil {
+	if err := s.disk.growTo(ctx.Memory.Pool, s.byteCount+int64(s.bufferSize)); err != nil {
 		return err
 	}
 	s.mergeMemory.Release(ctx)
-	runCount := int(min(s.chargedByteCount/int64(max(s.bufferSize, s.maxRecordSize))+1, maxMergedRuns))
+	runCount := int(min(s.disk.byteCount/int64(max(s.bufferSize, s.maxRecordSize))+1, maxMergedRuns))
 	return s.mergeMemory.Grow(ctx, runCount*(mergeBlockSize+s.maxRecordSize))
 }
 
@@ -74,16 +96,24 @@ type mergeWriter func(key, value []byte) error
 func (write mergeWriter) Set(key, value []byte) error { return write(key, value) }
 func (mergeWriter) Delete([]byte) error               { return errors.New("unexpected deletion in an external sort") }
 
-// visitRows ends the input, and passes each row with a key that is valid during the call. It returns an error of visit unwrapped.
-func (s *externalSort) visitRows(ctx *expression.Context, visit func(key []byte, row expression.Row) error) (visitError error) {
+// visitRecords ends the input, and passes each key and encoded row, which are valid during the call. It returns an error of visit unwrapped.
+func (s *externalSort) visitRecords(ctx *expression.Context, visit func(key, encodedRow []byte) error) (visitError error) {
 	err := storage.MergeSorters(ctx, mergeWriter(func(key, value []byte) error {
-		row, err := s.codec.decodeRow(ctx, value)
-		if err == nil {
-			visitError = cmp.Or(visit(key[:len(key)-sequenceSize], row), ctx.CheckProgress())
-		}
-		return cmp.Or(err, visitError)
+		visitError = cmp.Or(visit(key[:len(key)-sequenceSize], value), ctx.CheckProgress())
+		return visitError
 	}), s.sorter)
 	return cmp.Or(visitError, err)
+}
+
+// visitRows is visitRecords with decoded rows, which stay valid.
+func (s *externalSort) visitRows(ctx *expression.Context, visit func(key []byte, row expression.Row) error) error {
+	return s.visitRecords(ctx, func(key, encodedRow []byte) error {
+		row, err := s.codec.decodeRow(ctx, encodedRow)
+		if err != nil {
+			return err
+		}
+		return visit(key, row)
+	})
 }
 
 // visitFirstRows is visitRows for only the first row of each key.
@@ -103,7 +133,7 @@ func (s *externalSort) close(ctx *expression.Context) {
 		s.memory.Release(ctx)
 		s.mergeMemory.Release(ctx)
 		s.codec.memory.Release(ctx)
-		ctx.Memory.Pool.AddSpilledBytes(-s.chargedByteCount)
+		s.disk.release(ctx.Memory.Pool)
 		_ = s.sorter.Close() // The node removes leftover files when it starts.
 	}
 }

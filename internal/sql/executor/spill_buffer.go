@@ -5,9 +5,6 @@ import (
 	"io"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/expression"
 )
 
@@ -20,10 +17,11 @@ const (
 
 // SpillBuffer keeps written bytes in memory up to maxUnspilledSize, and the rest in an unlinked temporary file.
 type SpillBuffer struct {
-	pool                       *expression.MemoryPool
-	prefix                     []byte
-	file                       *os.File
-	fileSize, chargedByteCount int64
+	pool     *expression.MemoryPool
+	prefix   []byte
+	file     *os.File
+	fileSize int64
+	disk     diskReservation
 }
 
 // NewSpillBuffer returns an empty buffer whose file counts among the spills of pool.
@@ -42,8 +40,8 @@ func (b *SpillBuffer) Write(data []byte) (writtenSize int, err error) {
 			return 0, err
 		}
 	}
-	if excess := b.fileSize + int64(len(data)) - b.chargedByteCount; excess > 0 {
-		if err := chargeDiskSpace(b.pool, &b.chargedByteCount, excess+spillChargeSize); err != nil {
+	if size := b.fileSize + int64(len(data)); size > b.disk.byteCount {
+		if err := b.disk.growTo(b.pool, size+spillChargeSize); err != nil {
 			return 0, err
 		}
 	}
@@ -64,19 +62,6 @@ func (b *SpillBuffer) NewReader() io.Reader {
 func (b *SpillBuffer) Close() {
 	if b.file != nil {
 		_ = b.file.Close() // Its content is discarded.
-		b.pool.AddSpilledBytes(-b.chargedByteCount)
+		b.disk.release(b.pool)
 	}
-}
-
-// chargeDiskSpace adds byteCount to pool and to *chargedByteCount, which the caller releases even after an error. The spills
-// of a node stop at the size of the remaining free space, so they never take more than half of it from the database.
-func chargeDiskSpace(pool *expression.MemoryPool, chargedByteCount *int64, byteCount int64) error {
-	usage, err := vfs.Default.GetDiskUsage(pool.SpillDirectory)
-	if err != nil {
-		return err
-	}
-	if *chargedByteCount += byteCount; uint64(pool.AddSpilledBytes(byteCount)) > usage.AvailBytes {
-		return sqlerror.New(sqlerror.TableFull, "The temporary table is full: cursors, sorting and grouping may use half of the free disk space, and %d bytes remain", usage.AvailBytes)
-	}
-	return nil
 }

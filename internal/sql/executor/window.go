@@ -35,8 +35,6 @@ type windowRow struct {
 	orderValue sqlvalue.Datum
 	arguments  []sqlvalue.Value
 	isCounted  bool
-	// The row's peers are those from peerStart up to peerEnd in its partition.
-	peerStart, peerEnd int
 }
 
 // windowRun is one evaluation of a Window.
@@ -45,17 +43,26 @@ type windowRun struct {
 	// rows has unused rows beyond its length.
 	rows   []*windowRow
 	memory expression.Reservation
+	// partitionKeys belongs to the call for which rows are being prepared.
+	partitionKeys Keys
+	// external sorts all rows for that call once the memory is exhausted.
+	external *externalSort
+	inputRow windowRow
+	flatRow  expression.Row
 }
 
 // Run implements Operator.
 func (w *Window) Run(ctx *expression.Context, emit func() error) error {
 	run := &windowRun{Window: w}
-	defer run.memory.Release(ctx)
+	defer func() {
+		run.memory.Release(ctx)
+		run.external.close(ctx)
+	}()
 	var partitions keyRuns
 	var key []byte
 	var current expression.Row
 	err := w.Input.Run(ctx, func() (err error) {
-		if key, err = w.AdjacentKeys.appendKey(ctx, key[:0], false); err == nil && partitions.startsRun(key) && len(run.rows) > 0 {
+		if key, err = w.AdjacentKeys.appendKey(ctx, key[:0], false); err == nil && partitions.startsRun(key) && (len(run.rows) > 0 || run.external != nil) {
 			current = ctx.AppendRegisters(current[:0], w.Saved)
 			err = run.flush(ctx, emit)
 			ctx.RestoreRegisters(w.Saved, current)
@@ -72,32 +79,56 @@ func (w *Window) Run(ctx *expression.Context, emit func() error) error {
 }
 
 func (r *windowRun) addCurrentRow(ctx *expression.Context) error {
+	if r.external != nil {
+		r.inputRow.values = ctx.AppendRegisters(r.inputRow.values[:0], r.Saved)
+		return r.addSpilledRow(ctx, &r.Calls[0], &r.inputRow, false)
+	}
 	last := len(r.rows)
 	if r.rows = slices.Grow(r.rows, 1)[:last+1]; r.rows[last] == nil {
 		r.rows[last] = &windowRow{values: make(expression.Row, 0, len(r.Saved)+len(r.Calls))}
 	}
 	row := r.rows[last]
 	row.values = ctx.AppendRegisters(row.values[:0], r.Saved)
-	return r.memory.Grow(ctx, windowRowSize+expression.EstimateRowSize(row.values)+expression.ValueOverhead*len(r.Calls))
+	mustSpill, err := r.memory.GrowOrSpillLate(ctx, windowRowSize+expression.EstimateRowSize(row.values)+expression.ValueOverhead*len(r.Calls))
+	if mustSpill {
+		return r.spillRows(ctx, r.startCall(0), 0)
+	}
+	return err
+}
+
+// startCall precedes prepareRow for the call at index, which it returns.
+func (r *windowRun) startCall(index int) *plan.WindowCall {
+	if len(r.AdjacentKeys) == 0 {
+		r.partitionKeys = NewKeys(r.Calls[index].PartitionBy)
+	}
+	return &r.Calls[index]
 }
 
 // flush computes and emits the buffered rows, which are whole partitions.
 func (r *windowRun) flush(ctx *expression.Context, emit func() error) (err error) {
 	for i := 0; i < len(r.Calls) && err == nil; i++ {
-		err = r.computeCall(ctx, &r.Calls[i])
+		if r.external == nil {
+			err = r.computeCall(ctx, r.startCall(i))
+		}
+		if r.external != nil && err == nil {
+			err = r.computeSpilledCall(ctx, i, emit)
+		}
 	}
 	for i := 0; i < len(r.rows) && err == nil; i++ {
-		values := r.rows[i].values
-		ctx.RestoreRegisters(r.Saved, values)
-		for j := range r.Calls {
-			ctx.Registers[r.Calls[j].Column.ID] = values[len(r.Saved)+j]
-		}
-		clear(values)
-		err = emit()
+		err = r.emitRow(ctx, r.rows[i], emit)
 	}
 	r.rows = r.rows[:0]
 	r.memory.Release(ctx)
 	return err
+}
+
+func (r *windowRun) emitRow(ctx *expression.Context, row *windowRow, emit func() error) error {
+	ctx.RestoreRegisters(r.Saved, row.values)
+	for i := range r.Calls {
+		ctx.Registers[r.Calls[i].Column.ID] = row.values[len(r.Saved)+i]
+	}
+	clear(row.values)
+	return emit()
 }
 
 func (r *windowRow) encodeKey(ctx *expression.Context, partitionKeys, orderKeys Keys, ordersByInstant bool) (err error) {
@@ -121,48 +152,55 @@ func (r *windowRow) evaluateOperands(ctx *expression.Context, call *plan.WindowC
 	return size + cap(r.key), err
 }
 
-// computeCall sorts the rows for call, and appends its result to each.
-func (r *windowRun) computeCall(ctx *expression.Context, call *plan.WindowCall) error {
-	var partitionKeys Keys
-	if len(r.AdjacentKeys) == 0 {
-		partitionKeys = NewKeys(call.PartitionBy)
+// prepareRow computes the key and the operands of row, and returns their size.
+func (r *windowRun) prepareRow(ctx *expression.Context, call *plan.WindowCall, row *windowRow) (size int, err error) {
+	ctx.RestoreRegisters(r.Saved, row.values)
+	if err := row.encodeKey(ctx, r.partitionKeys, call.OrderBy, true); err != nil {
+		return 0, err
 	}
+	return row.evaluateOperands(ctx, call)
+}
+
+// hasPeersByLocalTime reports whether the sorted rows need other keys, because adjacent rows with one local time are peers.
+func hasPeersByLocalTime(ctx *expression.Context, partitionKeys Keys, call *plan.WindowCall) bool {
+	return partitionKeys.dependOnInstants(ctx) || Keys(call.OrderBy).dependOnInstants(ctx)
+}
+
+// computeCall sorts the rows for call, and appends its result to each. If the memory is exhausted, it spills the rows instead.
+func (r *windowRun) computeCall(ctx *expression.Context, call *plan.WindowCall) error {
 	var inputMemory expression.Reservation
 	defer inputMemory.Release(ctx)
 	for index, row := range r.rows {
 		row.index = index
-		ctx.RestoreRegisters(r.Saved, row.values)
-		if err := row.encodeKey(ctx, partitionKeys, call.OrderBy, true); err != nil {
+		size, err := r.prepareRow(ctx, call, row)
+		if err != nil {
 			return err
 		}
-		size, err := row.evaluateOperands(ctx, call)
-		if err = cmp.Or(err, inputMemory.Grow(ctx, size)); err != nil {
+		if mustSpill, err := inputMemory.GrowOrSpillLate(ctx, size); err != nil {
 			return err
+		} else if mustSpill {
+			inputMemory.Release(ctx)
+			return r.spillRows(ctx, call, index+1)
 		}
 	}
 	slices.SortFunc(r.rows, func(a, b *windowRow) int { return cmp.Or(bytes.Compare(a.key, b.key), a.index-b.index) })
-	if partitionKeys.dependOnInstants(ctx) || Keys(call.OrderBy).dependOnInstants(ctx) { // Adjacent rows with one local time are peers.
+	if hasPeersByLocalTime(ctx, r.partitionKeys, call) {
 		for _, row := range r.rows {
 			ctx.RestoreRegisters(r.Saved, row.values)
-			ctx.FailWith(row.encodeKey(ctx, partitionKeys, call.OrderBy, false))
+			ctx.FailWith(row.encodeKey(ctx, r.partitionKeys, call.OrderBy, false))
 		}
 	}
-	for rows := r.rows; len(rows) > 0 && !ctx.HasFailed(); {
+	err := ctx.TakeError()
+	for rows := r.rows; len(rows) > 0 && err == nil; {
 		size := 1
 		for size < len(rows) && bytes.HasPrefix(rows[size].key, rows[0].key[:rows[0].partitionSize]) {
 			size++
 		}
-		current := partition{ctx: ctx, State: ctx.State, Aggregate: call.Function, call: call, rows: rows[:size]}
-		current.findPeers()
-		for i := 0; i < size && !ctx.HasFailed(); i++ {
-			result := current.compute(i)
-			if t := call.Function.Type; call.Function.RoundsResult {
-				result = ctx.ConvertStored(sqlvalue.Value{Type: t, Datum: result})
-			}
-			rows[i].values = append(rows[i].values, result)
-			ctx.FailWith(cmp.Or(ctx.CheckProgress(), r.memory.Grow(ctx, expression.EstimateContentSize(result))))
-		}
-		rows = rows[size:]
+		current := newPartition(ctx, call, rows[:size])
+		rows, err = rows[size:], current.computeResults(func(row *windowRow, result sqlvalue.Datum) error {
+			row.values = append(row.values, result)
+			return r.memory.Grow(ctx, expression.EstimateContentSize(result))
+		})
 	}
-	return ctx.TakeError()
+	return err
 }

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"bytes"
+	"cmp"
 	"sort"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -17,7 +18,14 @@ type partition struct {
 	*expression.Aggregate
 	ctx  *expression.Context
 	call *plan.WindowCall
-	rows []*windowRow
+	// rows has the first of rowCount rows, and overflow the others.
+	rows     []*windowRow
+	overflow *partitionBuffer
+	rowCount int
+	// The peers of the current row are those from peerStart up to peerEnd.
+	peerStart, peerEnd int
+	// rangeStart and rangeEnd are the last boundaries found by value.
+	rangeStart, rangeEnd int
 	// peerGroupCount counts the groups of peers so far.
 	peerGroupCount uint64
 	// accumulator holds the rows from frameStart up to frameEnd.
@@ -25,15 +33,53 @@ type partition struct {
 	frameStart, frameEnd int
 }
 
-func (p *partition) findPeers() {
-	for start, end := 0, 0; start < len(p.rows); start = end {
-		for end < len(p.rows) && bytes.Equal(p.rows[end].key, p.rows[start].key) {
-			end++
-		}
-		for _, row := range p.rows[start:end] {
-			row.peerStart, row.peerEnd = start, end
+func newPartition(ctx *expression.Context, call *plan.WindowCall, rows []*windowRow) partition {
+	return partition{ctx: ctx, State: ctx.State, Aggregate: call.Function, call: call, rows: rows, rowCount: len(rows)}
+}
+
+func (p *partition) getRow(index int) *windowRow {
+	if index < len(p.rows) {
+		return p.rows[index]
+	}
+	return p.readSpilledRow(index)
+}
+
+// readSpilledRow records a failure in the state, and then returns a row of NULL arguments.
+func (p *partition) readSpilledRow(index int) *windowRow {
+	err := p.TakeError()
+	var row *windowRow
+	if err == nil {
+		row, err = p.overflow.readRow(p.ctx, index)
+	}
+	if p.FailWith(err); err != nil {
+		row = &windowRow{}
+		for _, argument := range p.Arguments {
+			row.arguments = append(row.arguments, sqlvalue.Value{Type: argument.Type()})
 		}
 	}
+	return row
+}
+
+// computeResults passes each row with its result to addResult.
+func (p *partition) computeResults(addResult func(*windowRow, sqlvalue.Datum) error) (err error) {
+	for index := 0; index < p.rowCount && err == nil; index++ {
+		row := p.getRow(index)
+		if index == p.peerEnd {
+			p.peerStart, p.peerEnd = index, index+1
+			for p.peerEnd < p.rowCount && bytes.Equal(p.getRow(p.peerEnd).key, row.key) && !p.HasFailed() {
+				p.peerEnd++
+				p.FailWith(p.ctx.CheckProgress())
+			}
+		}
+		result := p.compute(index)
+		if p.RoundsResult {
+			result = p.ConvertStored(sqlvalue.Value{Type: p.Type, Datum: result})
+		}
+		if err = p.TakeError(); err == nil {
+			err = cmp.Or(addResult(row, result), p.ctx.CheckProgress())
+		}
+	}
+	return err
 }
 
 // getCount returns an argument that must be an integer of at least minimum.
@@ -46,21 +92,21 @@ func (p *partition) getCount(v sqlvalue.Value, minimum uint64) int {
 }
 
 func (p *partition) compute(index int) sqlvalue.Datum {
-	row, size := p.rows[index], len(p.rows)
+	row, size := p.getRow(index), p.rowCount
 	switch p.Name {
 	case "row_number":
 		return uint64(index + 1)
 	case "rank":
-		return uint64(row.peerStart + 1)
+		return uint64(p.peerStart + 1)
 	case "dense_rank":
-		if row.peerStart == index {
+		if p.peerStart == index {
 			p.peerGroupCount++
 		}
 		return p.peerGroupCount
 	case "percent_rank":
-		return float64(row.peerStart) / float64(max(size-1, 1))
+		return float64(p.peerStart) / float64(max(size-1, 1))
 	case "cume_dist":
-		return float64(row.peerEnd) / float64(size)
+		return float64(p.peerEnd) / float64(size)
 	case "ntile":
 		// The first size%count buckets have one more row.
 		count := p.getCount(row.arguments[0], 1)
@@ -98,14 +144,14 @@ func (p *partition) getValueAt(index, start, end int) sqlvalue.Datum {
 	if index < start || index >= end {
 		return nil
 	}
-	return p.Coerce(p.rows[index].arguments[0], p.Type)
+	return p.Coerce(p.getRow(index).arguments[0], p.Type)
 }
 
 // accumulate moves the previous frame if the accumulator allows it, and otherwise starts again.
 func (p *partition) accumulate(start, end int) sqlvalue.Datum {
 	if remover, canRemove := p.accumulator.(builtin.Remover); canRemove && start <= p.frameEnd {
 		for ; p.frameStart < start; p.frameStart++ {
-			if row := p.rows[p.frameStart]; row.isCounted {
+			if row := p.getRow(p.frameStart); row.isCounted {
 				remover.Remove(&p.Context, row.arguments)
 			}
 		}
@@ -114,7 +160,7 @@ func (p *partition) accumulate(start, end int) sqlvalue.Datum {
 		p.accumulator, p.frameStart, p.frameEnd = p.Function.NewAccumulator(), start, start
 	}
 	for ; p.frameEnd < end; p.frameEnd++ {
-		if row := p.rows[p.frameEnd]; row.isCounted {
+		if row := p.getRow(p.frameEnd); row.isCounted {
 			p.accumulator.Add(&p.Context, row.arguments)
 		}
 	}
@@ -123,7 +169,7 @@ func (p *partition) accumulate(start, end int) sqlvalue.Datum {
 
 // findFrame returns the half-open range of the rows in the frame of the row at index.
 func (p *partition) findFrame(index int) (start, end int) {
-	if end = len(p.rows); p.call.Frame.End != nil {
+	if end = p.rowCount; p.call.Frame.End != nil {
 		end = p.findBoundary(index, p.call.Frame.End, true)
 	}
 	if p.call.Frame.Start != nil {
@@ -138,9 +184,9 @@ func (p *partition) findBoundary(index int, offset *expression.FrameBound, isEnd
 		if index += offset.Sign * offset.RowCount; isEnd {
 			index++
 		}
-		return min(max(index, 0), len(p.rows))
+		return min(max(index, 0), p.rowCount)
 	}
-	row := p.rows[index]
+	row := p.getRow(index)
 	var current sqlvalue.Datum
 	if offset.Sign != 0 {
 		current = row.orderValue
@@ -148,9 +194,9 @@ func (p *partition) findBoundary(index int, offset *expression.FrameBound, isEnd
 	switch {
 	case current != nil:
 	case isEnd:
-		return row.peerEnd
+		return p.peerEnd
 	default:
-		return row.peerStart
+		return p.peerStart
 	}
 	limit, err := offset.ComputeLimit(p.ctx, current)
 	if p.FailWith(err); limit == nil {
@@ -161,12 +207,29 @@ func (p *partition) findBoundary(index int, offset *expression.FrameBound, isEnd
 	if p.call.OrderBy[0].IsDescending {
 		direction = -1
 	}
-	return sort.Search(len(p.rows), func(i int) bool {
+	previous := &p.rangeStart
+	if isEnd {
+		previous = &p.rangeEnd
+	}
+	*previous = searchFrom(*previous, p.rowCount, func(i int) bool {
 		order := -1 // NULL sorts first.
-		if value := p.rows[i].orderValue; value != nil {
+		if value := p.getRow(i).orderValue; value != nil {
 			order, err = offset.Comparator.Compare(p.ctx, value, limit)
 			p.FailWith(err)
 		}
 		return order*direction > 0 || order == 0 && !isEnd
 	})
+	return *previous
+}
+
+// searchFrom is sort.Search that tests only indexes near start if the result is at or shortly after start.
+func searchFrom(start, count int, isReached func(index int) bool) int {
+	if start > 0 && isReached(start-1) {
+		return sort.Search(start, isReached)
+	}
+	length := 1
+	for start+length <= count && !isReached(start+length-1) {
+		start, length = start+length, 2*length
+	}
+	return start + sort.Search(min(length-1, count-start), func(offset int) bool { return isReached(start + offset) })
 }

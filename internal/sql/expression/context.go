@@ -70,6 +70,8 @@ type Execution struct {
 	// Registers holds the current value of each column, by id.
 	Registers []sqlvalue.Datum
 	caches    map[any]any
+	// cleanups close the temporary files of cached results.
+	cleanups []func()
 	// usedMemory is the use of the MemoryAccount at the start.
 	usedMemory int64
 	// generators is set while a nested execution runs.
@@ -96,12 +98,18 @@ func (s *State) AllocateRegisters(count int) {
 // EndExecution releases the registers, caches and memory of the current execution.
 func (s *State) EndExecution(outer Execution) {
 	const maxSpareRegisters = 256
+	for _, cleanup := range s.cleanups {
+		cleanup()
+	}
 	if cap(s.Registers) <= maxSpareRegisters && cap(s.Registers) > cap(s.spareRegisters) {
 		clear(s.Registers)
 		s.spareRegisters = s.Registers[:0]
 	}
 	s.Memory.used, s.Execution, s.Generators = s.usedMemory, outer, outer.generators
 }
+
+// AddCleanup makes EndExecution call cleanup.
+func (e *Execution) AddCleanup(cleanup func()) { e.cleanups = append(e.cleanups, cleanup) }
 
 // GetCached returns the result of compute, which it calls once for key in an execution. compute reserves the memory of its result.
 func GetCached[K, T any](ctx *Context, key *K, compute func() (T, error)) (T, error) {

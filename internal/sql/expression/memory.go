@@ -30,7 +30,7 @@ const (
 // MemoryPool bounds the rows, values and plans that all statements of a node hold.
 type MemoryPool struct {
 	Limit int64
-	// SpillDirectory takes the temporary files of sorting and grouping. If it is empty, nothing spills.
+	// SpillDirectory takes the temporary files of operators. If it is empty, nothing spills.
 	SpillDirectory string
 
 	used, spilled atomic.Int64
@@ -111,6 +111,27 @@ func (r *Reservation) GrowOrSpill(ctx *Context, byteCount int) (mustSpill bool, 
 		return false, r.Grow(ctx, byteCount)
 	}
 	return int64(r.byteCount+byteCount) > pool.GetSpillThreshold() || r.Grow(ctx, byteCount) != nil, nil
+}
+
+// GrowOrSpillLate is GrowOrSpill for an operator with random access, which is several times slower on disk. It stays in memory
+// until its statement holds half of the pool.
+func (r *Reservation) GrowOrSpillLate(ctx *Context, byteCount int) (mustSpill bool, err error) {
+	if ctx.Memory.used+int64(byteCount) <= ctx.Memory.Pool.Limit/2 && r.Grow(ctx, byteCount) == nil {
+		return false, nil
+	}
+	return r.GrowOrSpill(ctx, byteCount)
+}
+
+// SpilledHashTable maps keys to rows in temporary files. Its methods return an error of visit unwrapped.
+type SpilledHashTable interface {
+	// AddRow retains neither key nor row.
+	AddRow(ctx *Context, key []byte, row Row) error
+	// FinishWriting follows the last AddRow, and precedes the first visit.
+	FinishWriting(ctx *Context) error
+	// VisitMatches passes at least the rows of key, in the order in which they were added.
+	VisitMatches(ctx *Context, key []byte, visit func(Row) error) error
+	VisitRows(ctx *Context, visit func(Row) error) error
+	Close(ctx *Context)
 }
 
 // HoldValue charges a computed value if it is large.

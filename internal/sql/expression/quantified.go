@@ -1,7 +1,9 @@
 package expression
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -13,7 +15,9 @@ type Quantified struct {
 	Query      *Subquery
 	// Lookup may be set by the planner.
 	Lookup *MemberLookup
-	rows   rowComparator
+	// NewOverflow is set by the planner. It creates the table for the members that do not fit in memory.
+	NewOverflow func(*Context) (SpilledHashTable, error)
+	rows        rowComparator
 	// dateChecks compare each constant string of Value with its column of dates. Only their constants are evaluated.
 	dateChecks []Expression
 }
@@ -84,7 +88,7 @@ func (q *Quantified) Eval(ctx *Context) (sqlvalue.Datum, error) {
 		return nil, err
 	}
 	if q.Comparison != Equal {
-		return q.rows.search(ctx, q.Comparison, value, set.values)
+		return set.searchAll(ctx, q.Comparison, value)
 	}
 	return set.contains(ctx, value)
 }
@@ -92,7 +96,11 @@ func (q *Quantified) Eval(ctx *Context) (sqlvalue.Datum, error) {
 func (q *Quantified) getSet(ctx *Context) (*valueSet, error) {
 	return GetCached(ctx, q, func() (*valueSet, error) {
 		set := &valueSet{rows: q.rows, buckets: map[string][]sqlvalue.Datum{}}
-		return set, q.Query.Operator.Run(ctx, func() error { return set.add(ctx, q.Query.getCurrentValue(ctx)) })
+		err := q.Query.Operator.Run(ctx, func() error { return set.add(ctx, q.Query.getCurrentValue(ctx), q.NewOverflow) })
+		if err == nil && set.overflow != nil {
+			err = set.overflow.FinishWriting(ctx)
+		}
+		return set, err
 	})
 }
 
@@ -114,7 +122,17 @@ func (m *memberList) Eval(ctx *Context) (sqlvalue.Datum, error) {
 	if err != nil {
 		return nil, err
 	}
-	return set.values, nil
+	if set.overflow == nil {
+		return set.values, nil
+	}
+	return GetCached(ctx, m, func() (sqlvalue.Datum, error) {
+		values := slices.Clone(set.values)
+		err := set.overflow.VisitRows(ctx, func(row Row) error {
+			values = append(values, set.toMember(row))
+			return ctx.Memory.Reserve(EstimateRowSize(row))
+		})
+		return values, err
+	})
 }
 
 // take reports whether the execution may make another lookup.
@@ -144,10 +162,13 @@ type valueSet struct {
 	values, valuesWithNull []sqlvalue.Datum
 	buckets                map[string][]sqlvalue.Datum
 	key                    []byte
+	memory                 Reservation
+	// overflow, unless nil, holds further members without a NULL, which are not in values.
+	overflow SpilledHashTable
 }
 
 // add charges value to the statement, unless it repeats a member.
-func (s *valueSet) add(ctx *Context, value sqlvalue.Datum) error {
+func (s *valueSet) add(ctx *Context, value sqlvalue.Datum, newOverflow func(*Context) (SpilledHashTable, error)) error {
 	key, hasNull, err := s.rows.appendKey(ctx, s.key[:0], value, false)
 	if s.key = key; err != nil {
 		return err
@@ -159,12 +180,83 @@ func (s *valueSet) add(ctx *Context, value sqlvalue.Datum) error {
 	if len(s.rows) == 1 && len(bucket) > 0 && bucket[0] == value {
 		return nil
 	}
+	if s.overflow != nil && !hasNull {
+		if len(s.rows) == 1 {
+			return s.overflow.AddRow(ctx, key, Row{value})
+		}
+		return s.overflow.AddRow(ctx, key, value.(Row))
+	}
 	if s.values = append(s.values, value); hasNull {
 		s.valuesWithNull = append(bucket, value)
 	} else {
 		s.buckets[string(key)] = append(bucket, value)
 	}
-	return ctx.Memory.Reserve(2*EntryOverhead + len(key) + EstimateContentSize(value))
+	size := 2*EntryOverhead + len(key) + EstimateContentSize(value)
+	if hasNull {
+		return s.memory.Grow(ctx, size)
+	}
+	if mustSpill, err := s.memory.GrowOrSpillLate(ctx, size); !mustSpill {
+		return err
+	}
+	return s.spillMembers(ctx, newOverflow)
+}
+
+// spillMembers moves the members without a NULL into overflow.
+func (s *valueSet) spillMembers(ctx *Context, newOverflow func(*Context) (SpilledHashTable, error)) (err error) {
+	values := s.values
+	s.memory.Release(ctx)
+	s.values, s.valuesWithNull, s.buckets = nil, nil, nil
+	if s.overflow, err = newOverflow(ctx); err == nil {
+		ctx.AddCleanup(func() { s.overflow.Close(ctx) })
+	}
+	for i := 0; i < len(values) && err == nil; i++ {
+		err, values[i] = s.add(ctx, values[i], nil), nil
+	}
+	return err
+}
+
+func (s *valueSet) toMember(row Row) sqlvalue.Datum {
+	if len(s.rows) == 1 {
+		return row[0]
+	}
+	return row
+}
+
+// searchAll is rowComparator.search for all members.
+func (s *valueSet) searchAll(ctx *Context, operator Comparison, value sqlvalue.Datum) (sqlvalue.Datum, error) {
+	result, err := s.rows.search(ctx, operator, value, s.values)
+	if s.overflow == nil || result == sqlvalue.NewBoolean(true) || err != nil {
+		return result, err
+	}
+	return s.searchOverflow(ctx, operator, value, nil, result)
+}
+
+// searchOverflow continues a search whose result so far is false or NULL, with the spilled members of key, or with all if key is nil.
+func (s *valueSet) searchOverflow(ctx *Context, operator Comparison, value sqlvalue.Datum, key []byte, result sqlvalue.Datum) (_ sqlvalue.Datum, err error) {
+	compareRow := func(row Row) error {
+		holds, err := s.rows.evaluate(ctx, operator, value, s.toMember(row))
+		if holds != sqlvalue.NewBoolean(false) {
+			result = holds
+		}
+		if err == nil && s.rows.endsSearch(value, holds) {
+			return errStopped
+		}
+		return err
+	}
+	if key == nil {
+		err = s.overflow.VisitRows(ctx, compareRow)
+	} else {
+		err = s.overflow.VisitMatches(ctx, key, compareRow)
+	}
+	if errors.Is(err, errStopped) {
+		err = nil
+	}
+	return result, err
+}
+
+// endsSearch reports whether no further candidate matters after one whose comparison with value gave holds.
+func (r rowComparator) endsSearch(value, holds sqlvalue.Datum) bool {
+	return holds == sqlvalue.NewBoolean(true) || len(r) == 1 && value == nil
 }
 
 func (s *valueSet) contains(ctx *Context, value sqlvalue.Datum) (sqlvalue.Datum, error) {
@@ -173,12 +265,16 @@ func (s *valueSet) contains(ctx *Context, value sqlvalue.Datum) (sqlvalue.Datum,
 		return nil, err
 	}
 	if hasNull {
-		return s.rows.search(ctx, Equal, value, s.values)
+		return s.searchAll(ctx, Equal, value)
 	}
 	if result, err := s.rows.search(ctx, Equal, value, s.buckets[string(key)]); result == sqlvalue.NewBoolean(true) || err != nil {
 		return result, err
 	}
-	return s.rows.search(ctx, Equal, value, s.valuesWithNull)
+	result, err := s.rows.search(ctx, Equal, value, s.valuesWithNull)
+	if s.overflow == nil || err != nil {
+		return result, err
+	}
+	return s.searchOverflow(ctx, Equal, value, key, result)
 }
 
 // search reports whether the operator holds for value and any candidate. It is NULL if that is unknown.
@@ -186,7 +282,7 @@ func (r rowComparator) search(ctx *Context, operator Comparison, value sqlvalue.
 	result := sqlvalue.NewBoolean(false)
 	for _, candidate := range candidates {
 		holds, err := r.evaluate(ctx, operator, value, candidate)
-		if holds == sqlvalue.NewBoolean(true) || err != nil || len(r) == 1 && value == nil {
+		if err != nil || r.endsSearch(value, holds) {
 			return holds, err
 		}
 		if holds == nil {

@@ -24,7 +24,7 @@ func (b *Builder) buildSetOperation(node *plan.SetOperation, required expression
 		operator = &executor.Distinct{Input: operator, Keys: keys, Saved: all}
 	}
 	if node.Operator != plan.Union {
-		operator = &executor.Intersection{Left: operator, Right: right, Keys: keys, IsExcept: node.Operator == plan.Except}
+		operator = &executor.Intersection{Left: operator, Right: right, Keys: keys, Saved: all, IsExcept: node.Operator == plan.Except}
 	}
 	return operator
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
@@ -68,6 +69,7 @@ func (b *Builder) rewriteSubquery(query *expression.Subquery) plan.Node {
 
 func (b *Builder) buildQuantified(bound *expression.Quantified) plan.Expression {
 	planned, query := *bound, b.rewriteSubquery(bound.Query)
+	planned.NewOverflow = executor.NewSpilledHashTable
 	planned.Value, planned.Query = b.compile(bound.Value), b.buildSubquery(bound.Query, query, request{required: expression.NewColumnSet(bound.Query.Columns...)})
 	if bound.Comparison == expression.Equal && (bound.Query.IsInvariant() && !bound.Query.MayHaveEffects || b.isSeededSample(query)) && len(bound.Query.Columns) == 1 {
 		planned.Lookup = b.buildMemberLookup(query, bound.Query.Columns[0], b.NewColumn(bound.Value.Type()))
