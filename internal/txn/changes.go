@@ -24,11 +24,11 @@ type changeStore interface {
 	removeLastRecord() changeRecord
 	// visitRows is the logentry.RowSource of the log.
 	visitRows(visit func([]logentry.RowChange) error) error
-	getError() error
 }
 
 type changeReader interface {
 	findChange(key []byte) (value []byte, isChanged bool)
+	getError() error
 	close()
 }
 

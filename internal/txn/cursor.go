@@ -135,7 +135,7 @@ func (c *Cursor) Next(ctx context.Context) bool {
 		}
 		found, err = c.skipHiddenEntries(ctx, c.iterator.Next())
 	}
-	err = c.transaction.handleError(cmp.Or(c.transaction.changes.getError(), err))
+	err = c.transaction.handleError(cmp.Or(c.getChangesError(), err))
 	c.err, c.isDone = err, !found || err != nil
 	return !c.isDone
 }
@@ -202,8 +202,8 @@ func (c *Cursor) readRow() (row []byte, err error) {
 		row = c.iterator.Value()
 		return row, c.iterator.Err()
 	}
-	if row, isChanged := findChange(c.changes, c.primaryKey); isChanged || c.transaction.changes.getError() != nil {
-		return row, c.transaction.changes.getError()
+	if row, isChanged := findChange(c.changes, c.primaryKey); isChanged || c.getChangesError() != nil {
+		return row, c.getChangesError()
 	}
 	c.prefetchRows()
 	var found bool
@@ -260,4 +260,12 @@ func (c *Cursor) closeIterator() (err error) {
 		c.locking.closeReader()
 	}
 	return err
+}
+
+// getChangesError returns the failure of the transaction's changes, or of the temporary table that the cursor reads.
+func (c *Cursor) getChangesError() error {
+	if err := c.transaction.changes.getError(); err != nil || c.changes == nil {
+		return err
+	}
+	return c.changes.getError()
 }

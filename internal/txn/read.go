@@ -53,7 +53,7 @@ type ReadOptions struct {
 
 // getLockMode returns the mode that a read really uses.
 func (t *Transaction) getLockMode(options ReadOptions) LockMode {
-	if options.Lock == LockNone && t.hasImplicitLocks() {
+	if options.Lock == LockNone && t.LocksPlainReads() {
 		return LockShared
 	}
 	return options.Lock

@@ -129,7 +129,7 @@ func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isReta
 		return nil
 	}
 	lockCount := session.countReadLocks()
-	if isRetained = isRetained && !t.hasImplicitLocks() && (!t.options.Autocommit || session.shared != nil); isRetained {
+	if isRetained = isRetained && !t.LocksPlainReads() && (!t.options.Autocommit || session.shared != nil); isRetained {
 		session.addReadLocks(names)
 	}
 	marks := t.listWriteMarks(names)

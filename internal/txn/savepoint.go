@@ -37,7 +37,7 @@ func (t *Transaction) UndoClientStatement() {
 }
 
 // Mark returns the current position.
-func (t *Transaction) Mark() Mark { return Mark{t.changes.count, len(t.temporaryChanges)} }
+func (t *Transaction) Mark() Mark { return Mark{t.changes.count, t.countTemporaryChanges()} }
 
 // RollbackTo undoes the changes after mark. As in InnoDB, their locks stay.
 func (t *Transaction) RollbackTo(mark Mark) {

@@ -26,7 +26,7 @@ type SharedSnapshot struct {
 // ShareSnapshot returns what the transaction's next plain read depends on, or nil if that read must run here.
 func (t *Transaction) ShareSnapshot() *SharedSnapshot {
 	switch {
-	case t.err != nil || t.hasImplicitLocks() || t.options.Session.HasLocks():
+	case t.err != nil || t.LocksPlainReads() || t.options.Session.HasLocks():
 		return nil
 	case t.options.Isolation == ReadCommitted && t.scope == nil && !t.options.LocalReads:
 		// After a lock, a new snapshot would have to wait for the lock's earlier holders.

@@ -111,7 +111,7 @@ func (t *Transaction) closeSnapshot() {
 // Catalog returns the catalog for a statement whose text takes no lock. It confirms the catalog with a snapshot, which becomes
 // that of the transaction only if the statement reads a row from it before DiscardUnreadSnapshot.
 func (t *Transaction) Catalog(ctx context.Context) (*catalog.Catalog, error) {
-	if t.hasImplicitLocks() {
+	if t.LocksPlainReads() {
 		return t.CatalogForWrite()
 	}
 	hadSnapshot := t.HasSnapshot()

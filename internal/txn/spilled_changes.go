@@ -167,6 +167,8 @@ func (s *spilledSnapshot) findChange(key []byte) ([]byte, bool) {
 	return s.store.readChange(s.snapshot, key)
 }
 
+func (s *spilledSnapshot) getError() error { return s.store.err }
+
 func (s *spilledSnapshot) closeIterator() {
 	if s.iterator != nil {
 		s.store.recordError(s.iterator.Close())

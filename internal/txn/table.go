@@ -44,7 +44,8 @@ func (t *Transaction) AddCreatedTable(table *catalog.Table, submit commit.Submit
 	t.createdTable, t.submitWithTable = table, submit
 }
 
-func (t *Transaction) hasImplicitLocks() bool {
+// LocksPlainReads reports whether reads without a locking clause take shared locks.
+func (t *Transaction) LocksPlainReads() bool {
 	return t.options.Isolation == Serializable && !t.options.Autocommit && !t.options.ReadOnly
 }
 

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"cmp"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -72,7 +74,7 @@ func (t *Transaction) getTemporaryRow(definition *catalog.Table, primaryKey []by
 		return nil, err
 	}
 	row, _ := table.entries.findChange(primaryKey)
-	return row, nil
+	return row, t.handleError(table.entries.getError())
 }
 
 func (t *Transaction) scanTemporaryTable(definition *catalog.Table, index *catalog.Index, options ScanOptions) (*Cursor, error) {
@@ -93,9 +95,33 @@ func (t *Transaction) writeTemporaryRow(definition *catalog.Table, oldKey []byte
 	}
 	written, err := table.write(oldKey, after)
 	if err == nil {
-		t.temporaryChanges = append(t.temporaryChanges, written)
+		t.recordTemporaryChange(written)
 	}
-	return written.newKey, err
+	return written.newKey, t.handleError(cmp.Or(table.entries.getError(), err))
+}
+
+func (t *Transaction) countTemporaryChanges() int {
+	if len(t.temporaryChanges) == 0 {
+		return 0
+	}
+	return t.temporaryChanges[len(t.temporaryChanges)-1].endCount
+}
+
+func (t *Transaction) recordTemporaryChange(change temporaryChange) {
+	if table := change.table; table.spill == nil {
+		table.heldChangeCount++
+	} else {
+		table.logChange(&change)
+		change = temporaryChange{table: table, isLogged: true}
+	}
+	if change.startCount = t.countTemporaryChanges(); change.startCount > 0 {
+		if last := &t.temporaryChanges[len(t.temporaryChanges)-1]; last.isLogged && last.table == change.table && !last.isPermanent {
+			last.endCount++
+			return
+		}
+	}
+	change.endCount = change.startCount + 1
+	t.temporaryChanges = append(t.temporaryChanges, change)
 }
 
 func (t *Transaction) updateTemporaryCounter(definition *catalog.Table, advance func(last uint64) (uint64, error)) (uint64, error) {
@@ -110,15 +136,18 @@ func (t *Transaction) updateTemporaryCounter(definition *catalog.Table, advance 
 
 // endTemporaryStatement exempts the statement's changes of MEMORY and MyISAM tables from a later rollback.
 func (t *Transaction) endTemporaryStatement() {
-	for i := t.statement.start.temporaryCount; i < len(t.temporaryChanges); i++ {
+	for i := len(t.temporaryChanges) - 1; i >= 0 && t.temporaryChanges[i].endCount > t.statement.start.temporaryCount; i-- {
 		t.temporaryChanges[i].isPermanent = t.temporaryChanges[i].table.definition.Engine != "InnoDB"
 	}
 }
 
 // undoTemporaryChanges undoes all but the first count changes.
 func (t *Transaction) undoTemporaryChanges(count int) {
-	for last := len(t.temporaryChanges) - 1; last >= count; last-- {
-		t.temporaryChanges[last].undo()
+	for last := len(t.temporaryChanges) - 1; last >= 0 && t.temporaryChanges[last].endCount > count; last-- {
+		change := &t.temporaryChanges[last]
+		if change.undoTo(max(count, change.startCount)); count > change.startCount {
+			return
+		}
 		t.temporaryChanges[last] = temporaryChange{}
 		t.temporaryChanges = t.temporaryChanges[:last]
 	}

@@ -2,10 +2,10 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -14,7 +14,7 @@ import (
 // temporaryEntryOverhead is charged to each row and index entry, on top of its bytes.
 const temporaryEntryOverhead = 96
 
-// TemporaryTable holds the rows and index entries of a temporary table in memory. Only its session uses it, so it has no locks and
+// TemporaryTable holds the rows and index entries of a temporary table. Only its session uses it, so it has no locks and
 // no snapshots, and nothing of it reaches the log.
 type TemporaryTable struct {
 	// AutoIncrement is the largest AUTO_INCREMENT value used.
@@ -22,22 +22,27 @@ type TemporaryTable struct {
 
 	manager    *Manager
 	definition *catalog.Table
-	entries    memoryChanges
+	entries    changeStore
 	lastRowID  uint64
 	// size includes the replaced rows that a rollback may restore. It is a part of manager.temporarySize until isDropped.
 	size      int64
 	isDropped bool
+	// spill is nil while the table is in memory.
+	spill *temporarySpill
+	// heldChangeCount counts the changes whose images a transaction holds in memory.
+	heldChangeCount int
 }
 
 // NewTemporaryTable returns an empty table, which must be closed or given to Session.SetTemporaryTables.
 func (m *Manager) NewTemporaryTable(definition *catalog.Table) *TemporaryTable {
-	return &TemporaryTable{manager: m, definition: definition, entries: memoryChanges{tree: newChangeTree()}}
+	return &TemporaryTable{manager: m, definition: definition, entries: &memoryChanges{tree: newChangeTree()}}
 }
 
-// Close releases the table's memory. Further calls do nothing.
+// Close releases the table's memory and files. Further calls do nothing.
 func (t *TemporaryTable) Close() {
 	t.addSize(-t.size)
-	t.isDropped, t.entries = true, memoryChanges{tree: newChangeTree()}
+	t.entries.close()
+	t.isDropped, t.entries = true, &memoryChanges{tree: newChangeTree()}
 }
 
 // Rename replaces the definition with one that differs only in names.
@@ -63,32 +68,48 @@ func (t *TemporaryTable) getSize(key, encoded []byte) int64 {
 	return int64(size)
 }
 
+// openReader returns the current entries. The caller must close it before the next change.
+func (t *TemporaryTable) openReader() frozenChanges {
+	if memory, isInMemory := t.entries.(*memoryChanges); isInMemory {
+		return memory
+	}
+	return t.entries.freeze()
+}
+
 // VisitRows calls visit with each encoded row, in the order of the primary key.
 func (t *TemporaryTable) VisitRows(visit func(encoded []byte) error) (err error) {
 	lower, upper := rowcodec.IndexBounds(t.definition.Primary.ID)
-	rows := t.entries.openCursor(lower, upper, false)
+	reader := t.openReader()
+	defer reader.close()
+	rows := reader.openCursor(lower, upper, false)
 	for _, found := rows.Seek(nil); found && err == nil; _, found = rows.Next() {
-		encoded, _ := rows.Read()
-		err = visit(encoded)
+		if encoded, isMissing := rows.Read(); !isMissing {
+			err = visit(encoded)
+		}
 	}
-	return err
+	return cmp.Or(t.entries.getError(), err)
 }
 
 // Insert adds a row outside any transaction, or returns a *DuplicateKeyError.
 func (t *TemporaryTable) Insert(row rowcodec.Row) error {
 	_, err := t.write(nil, row)
-	return err
+	return ConvertError(cmp.Or(t.entries.getError(), err))
 }
 
 // temporaryChange is one insert, update or delete. The fields of an absent image are nil.
 type temporaryChange struct {
 	table                         *TemporaryTable
 	oldKey, before, newKey, after []byte
+	// isLogged means that it instead stands for consecutive changes in the undo log of a table on disk.
+	isLogged bool
+	// The transaction had startCount changes of temporary tables before it, and endCount after it.
+	startCount, endCount int
 	// isPermanent is set at the end of the statement if the table's engine has no transactions.
 	isPermanent bool
 }
 
-// write replaces the row at oldKey with after. oldKey is nil for an insert, and after for a delete.
+// write replaces the row at oldKey with after. oldKey is nil for an insert, and after for a delete. An error of entries
+// takes precedence over its result.
 func (t *TemporaryTable) write(oldKey []byte, after rowcodec.Row) (written temporaryChange, err error) {
 	written = temporaryChange{table: t, oldKey: bytes.Clone(oldKey)}
 	if oldKey != nil {
@@ -110,9 +131,8 @@ func (t *TemporaryTable) write(oldKey []byte, after rowcodec.Row) (written tempo
 			return written, err
 		}
 		written.after = rowcodec.AppendRow(nil, table, after)
-		if size := t.getSize(written.newKey, written.after); t.addSize(size) > t.manager.temporaryLimit {
-			t.addSize(-size)
-			return written, sqlerror.New(sqlerror.TableFull, "The table '%s' is full: the temporary tables of all sessions may take %d bytes", table.Name, t.manager.temporaryLimit)
+		if err := t.reserveSpace(t.getSize(written.newKey, written.after)); err != nil {
+			return written, err
 		}
 		if column := table.FindAutoIncrementColumn(); column >= 0 {
 			t.AutoIncrement = max(t.AutoIncrement, commit.GetAutoIncrementValue(&table.Columns[column].Type, after[column]))
@@ -130,15 +150,10 @@ func (t *TemporaryTable) checkUniqueness(oldKey, newKey []byte, row rowcodec.Row
 			if !index.Unique || rowcodec.HasNullPart(table, index, row) {
 				continue
 			}
-			prefix := rowcodec.AppendRowPrefix(nil, table, index, row)
-			entries := t.entries.openCursor(prefix, rowcodec.AppendPrefixEnd(nil, prefix), false)
-			key, found := entries.Seek(nil)
-			if !found {
-				continue
-			}
-			value, _ := entries.Read()
-			if otherKey, err = rowcodec.PrimaryKeyFromIndexEntry(nil, table, key, value); err != nil {
+			if otherKey, err = t.findPrimaryKey(rowcodec.AppendRowPrefix(nil, table, index, row)); err != nil {
 				return err
+			} else if otherKey == nil {
+				continue
 			}
 		}
 		if other, exists := t.entries.findChange(otherKey); exists && !bytes.Equal(otherKey, oldKey) {
@@ -148,7 +163,23 @@ func (t *TemporaryTable) checkUniqueness(oldKey, newKey []byte, row rowcodec.Row
 	return nil
 }
 
+// findPrimaryKey returns that of the first index entry with prefix, or nil.
+func (t *TemporaryTable) findPrimaryKey(prefix []byte) ([]byte, error) {
+	reader := t.openReader()
+	defer reader.close()
+	entries := reader.openCursor(prefix, rowcodec.AppendPrefixEnd(nil, prefix), false)
+	key, found := entries.Seek(nil)
+	if !found {
+		return nil, nil
+	}
+	value, _ := entries.Read()
+	return rowcodec.PrimaryKeyFromIndexEntry(nil, t.definition, key, value)
+}
+
 func (t *TemporaryTable) replaceRow(oldKey, before, newKey, after []byte) {
+	if t.spill != nil {
+		t.spill.dataSize += t.getSize(newKey, after) - t.getSize(oldKey, before)
+	}
 	for _, index := range t.definition.Indexes {
 		// The hash index serves only the change stream.
 		if target := (tableIndex{t.definition, index}); index.Kind != catalog.IndexRowHash {
@@ -169,20 +200,35 @@ func (t *TemporaryTable) replaceRow(oldKey, before, newKey, after []byte) {
 	}
 }
 
-// keep releases the memory of the replaced row.
-func (c *temporaryChange) keep() {
-	if !c.table.isDropped {
-		c.table.addSize(-c.table.getSize(c.oldKey, c.before))
+// release ends the change, and frees the memory of the image that the table no longer has.
+func (c *temporaryChange) release(key, image []byte) {
+	switch t := c.table; {
+	case t.isDropped:
+	case c.isLogged: // No earlier change of the table can be undone either.
+		t.spill.undoLog = spilledLog{path: t.spill.undoLog.path}
+	case t.spill != nil:
+		t.heldChangeCount--
+		t.releaseMovedRows()
+	default:
+		t.heldChangeCount--
+		t.addSize(-t.getSize(key, image))
 	}
 }
 
-func (c *temporaryChange) undo() {
-	if c.isPermanent {
+func (c *temporaryChange) keep() { c.release(c.oldKey, c.before) }
+
+// undoTo lowers endCount to count.
+func (c *temporaryChange) undoTo(count int) {
+	switch {
+	case c.isPermanent || c.table.isDropped:
 		c.keep()
-	} else if !c.table.isDropped {
+	case c.isLogged:
+		c.table.undoLoggedChanges(c.endCount - count)
+	default:
 		c.table.replaceRow(c.newKey, c.after, c.oldKey, c.before)
-		c.table.addSize(-c.table.getSize(c.newKey, c.after))
+		c.release(c.newKey, c.after)
 	}
+	c.endCount = count
 }
 
 // emptyStorage is the storage.Reader beneath a temporary table, and also its storage.Iterator.

@@ -43,3 +43,47 @@ func TestTemporaryTablesShareOneMemoryLimit(t *testing.T) {
 	first.Close()
 	second.MustExecute(insert + "; " + insert)
 }
+
+func TestTemporaryTableOnDiskEqualsOneInMemory(t *testing.T) {
+	spilling := enginetest.Start(t, func(config *engine.Config) {
+		config.Transactions = txn.NewManager(config.Pipeline, 5<<20)
+	}).Connect(t)
+	inMemory := enginetest.Start(t, func(config *engine.Config) {
+		config.Transactions = txn.NewManager(config.Pipeline, 1<<30)
+	}).Connect(t)
+	createSequence(spilling)
+	createSequence(inMemory)
+	// These 12 MB exceed the 10 MiB for the temporary tables of spilling.
+	const insert = "INSERT INTO t SELECT i, -i, i % 7, REPEAT(MD5(i), 375) FROM n"
+	const summary = `SELECT (SELECT SUM(CRC32(CONCAT_WS(',', id, u, k, s))) FROM t)`
+	for _, step := range []struct {
+		statement   string
+		errorNumber uint16
+	}{
+		{statement: "CREATE TEMPORARY TABLE t (id INT PRIMARY KEY, u INT UNIQUE, k INT, s TEXT, KEY (k))"},
+		{statement: "BEGIN; INSERT INTO t VALUES (0, 0, 3, ''); SAVEPOINT a; " + insert},
+		{statement: "ROLLBACK TO a"},
+		{statement: insert + "; COMMIT"},
+		{statement: "BEGIN; UPDATE t SET id = id + 5000, k = k + 1 WHERE k < 4; SAVEPOINT a; DELETE FROM t WHERE id % 3 = 0"},
+		{"UPDATE t SET u = IF(id > 900, 1, u - 2000)", 1062},
+		{statement: "ROLLBACK TO a"},
+		{statement: "REPLACE INTO t SELECT i, -i - 1, 3, 'r' FROM n WHERE i % 5 = 0"},
+		{statement: "ROLLBACK"},
+		{statement: "ALTER TABLE t ENGINE = MyISAM, DROP PRIMARY KEY"},
+		{statement: "BEGIN; DELETE FROM t WHERE id < 100"},
+		{"UPDATE t SET u = IF(id > 900, 1, u - 2000)", 1062},
+		{statement: "ROLLBACK"},
+		{statement: "TRUNCATE t; " + insert},
+	} {
+		for _, client := range []*enginetest.Client{spilling, inMemory} {
+			if step.errorNumber == 0 {
+				client.MustExecute(step.statement)
+			} else {
+				client.RequireError(step.statement, step.errorNumber)
+			}
+		}
+		for _, query := range []string{summary, "SELECT id, MD5(s) FROM t WHERE k = 3", "SELECT u FROM t ORDER BY u DESC LIMIT 9", "SELECT k FROM t WHERE id = 700"} {
+			require.Equal(t, inMemory.MustExecute(query).String(), spilling.MustExecute(query).String(), "%s after %s", query, step.statement)
+		}
+	}
+}
