@@ -53,12 +53,30 @@ type Limit struct {
 	Count, Offset Expression
 }
 
+// JoinHintKind is the name of an optimizer hint about the join order.
+type JoinHintKind string
+
+// The kinds of JoinHint.
+const (
+	JoinFixedOrder JoinHintKind = "JOIN_FIXED_ORDER"
+	JoinOrder      JoinHintKind = "JOIN_ORDER"
+	JoinPrefix     JoinHintKind = "JOIN_PREFIX"
+	JoinSuffix     JoinHintKind = "JOIN_SUFFIX"
+)
+
+// JoinHint orders the tables of a query block, which it names by their aliases.
+type JoinHint struct {
+	Kind   JoinHintKind
+	Tables []string
+}
+
 // Select is one query block. TABLE t is SELECT * FROM t.
 type Select struct {
 	Clauses
 	Distinct, StraightJoin, BigResult, BuffersResult bool
 	// CountsAllRows is set for SQL_CALC_FOUND_ROWS.
 	CountsAllRows bool
+	JoinHints     []JoinHint
 	Items         []SelectItem
 	// From has the operands of the commas. It is empty for FROM DUAL.
 	From []TableExpression

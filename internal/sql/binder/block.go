@@ -70,6 +70,12 @@ func (s scope) bindSelect(query *ast.Select, use queryUse) *block {
 	}
 	s.block, s.buffersResult = b, s.buffersResult || query.BuffersResult
 	s.enterFrom(query.From)
+	if query.StraightJoin {
+		b.applyJoinHint(ast.JoinHint{Kind: ast.JoinFixedOrder})
+	}
+	for _, hint := range query.JoinHints {
+		b.applyJoinHint(hint)
+	}
 	s.applyLocks(query.Locks)
 	s.bindSelectList(query.Items, use.isExistenceTest && query.Having == nil)
 	b.where = s.bindConditions(query.Where, clauseWhere)

@@ -99,6 +99,7 @@ func (s scope) bindJoin(node *ast.Join) joinOperand {
 		right.markNullSupplied()
 	} else if join.IsStraight = node.Straight || s.block.isStraightJoin; join.IsStraight {
 		innerTables = right.tables
+		requestJoinOrder(left.node, right.node)
 	}
 	if node.Kind == ast.InnerJoin {
 		s.block.innerJoinConditions = append(s.block.innerJoinConditions, join.Conditions...)

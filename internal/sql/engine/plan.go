@@ -152,6 +152,9 @@ func (s *Session) optimizePlan(ctx *expression.Context, built *queryPlan, bound 
 		builder.EnableRowEstimates()
 	}
 	if bound.Write == nil {
+		if !built.query.Locks && !built.query.Writes && !isLockingExpression(built.query) {
+			builder.MarkPlainRead(bound.Query)
+		}
 		if built.root, err = builder.BuildQuery(bound.Query, built.query.Into == nil && !built.query.IsExpression); err != nil {
 			return err
 		}

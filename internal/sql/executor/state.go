@@ -40,6 +40,12 @@ type Session interface {
 
 func getState(ctx *expression.Context) *State { return ctx.Session.(Session).AccessState() }
 
+// LocksPlainReads reports whether the isolation level makes tables without a locking clause take locks.
+func LocksPlainReads(ctx *expression.Context) bool {
+	transaction := getState(ctx).Transaction
+	return transaction != nil && transaction.LocksPlainReads()
+}
+
 func (s *State) getReadOptions(table *plan.TableOptions) txn.ReadOptions {
 	options := txn.ReadOptions{Lock: s.DefaultLock, ForWrite: s.Writes}
 	switch {

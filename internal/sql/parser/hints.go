@@ -13,11 +13,13 @@ var timeoutHintPattern = regexp.MustCompile(`(?is)^\s*/\*\+.*\bMAX_EXECUTION_TIM
 
 var variableHintPattern = regexp.MustCompile(`(?i)\bSET_VAR\s*\(\s*(\w+)\s*=\s*('[^']+'|"[^"]+"|[\w.]+)\s*\)`)
 
-// parseHints reads the comment after the first keyword of a statement or query block.
-func (c *cursor) parseHints() {
+var joinHintPattern = regexp.MustCompile(string(`(?i)\b(` + ast.JoinFixedOrder + `|` + ast.JoinOrder + `|` + ast.JoinPrefix + `|` + ast.JoinSuffix + `)\s*\(([^()]*)\)`))
+
+// parseHints reads the comment after the first keyword of a statement or query block, and returns its text.
+func (c *cursor) parseHints() string {
 	comments := c.text[c.Previous.EndOffset():c.Token.Offset]
 	if !strings.HasPrefix(strings.TrimSpace(comments), "/*+") {
-		return
+		return ""
 	}
 	_, hint, _ := strings.Cut(comments, "/*+")
 	hint, _, _ = strings.Cut(hint, "*/")
@@ -29,6 +31,21 @@ func (c *cursor) parseHints() {
 		milliseconds, _ := strconv.Atoi(match[1])
 		c.query.Timeout = time.Duration(milliseconds) * time.Millisecond
 	}
+	return hint
+}
+
+func parseJoinHints(text string) (hints []ast.JoinHint) {
+	const maxHintCount = 64
+	for _, match := range joinHintPattern.FindAllStringSubmatch(text, maxHintCount) {
+		hint := ast.JoinHint{Kind: ast.JoinHintKind(strings.ToUpper(match[1]))}
+		for name := range strings.SplitSeq(match[2], ",") {
+			if name = strings.TrimSpace(name); name != "" {
+				hint.Tables = append(hint.Tables, strings.Trim(name, "`"))
+			}
+		}
+		hints = append(hints, hint)
+	}
+	return hints
 }
 
 // parseHintValue removes the quotes of a string, and expands the suffix K, M or G of a number.

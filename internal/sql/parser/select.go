@@ -16,8 +16,7 @@ const (
 
 func (c *cursor) parseSelect() *ast.Select {
 	c.Expect("select")
-	c.parseHints()
-	block := &ast.Select{}
+	block := &ast.Select{JoinHints: parseJoinHints(c.parseHints())}
 	c.parseSelectOptions(block)
 	block.Items = c.parseSelectItems()
 	if c.parseInto(); c.Accept("from") {

@@ -46,6 +46,8 @@ type TableOptions struct {
 	IsUpdated bool
 	// ReadOrder, unless 0, is the position of the table among the nested loops of its join. The outermost loop has 1.
 	ReadOrder int
+	// Predecessors has the columns of the tables that STRAIGHT_JOIN or a join hint puts before this one.
+	Predecessors expression.ColumnSet
 	// IsChanging is true if cascades may change the table while its join runs, so that no copy of its rows may be reused.
 	IsChanging bool
 	// SelectsPartitions is true if a filter on the scan depends on the current bounds of the table's partitions.
@@ -127,7 +129,7 @@ type JSONTable struct {
 type Filter struct {
 	Input      Node
 	Conditions []Expression
-	// IncludesHaving is true if one of Conditions comes from HAVING. The planner ignores and may drop it.
+	// IncludesHaving is true if one of Conditions comes from HAVING. The planner reads TableOptions.Predecessors instead, and may drop it.
 	IncludesHaving bool
 }
 
@@ -156,7 +158,7 @@ type Join struct {
 	Kind        JoinKind
 	Left, Right Node
 	Conditions  []Expression
-	// IsStraight is true if MySQL must read Left first. The planner ignores and may drop it.
+	// IsStraight is true if MySQL must read Left first. The planner reads TableOptions.Predecessors instead, and may drop it.
 	IsStraight bool
 }
 

@@ -254,12 +254,15 @@ func (b *Builder) buildSort(sort *plan.Sort, above request) executor.Operator {
 
 // isRestartable reports whether an evaluation of root may be abandoned for another without a trace.
 func isRestartable(root plan.Node) bool {
-	takesLocks := false
+	return !hasLockingClause(root) && !slices.ContainsFunc(plan.ListTreeExpressions(root), expression.MayHaveEffects)
+}
+
+func hasLockingClause(root plan.Node) (takesLocks bool) {
 	plan.VisitAllNodes(root, func(node plan.Node) {
 		scan, isScan := node.(*plan.Scan)
 		takesLocks = takesLocks || isScan && scan.Options.TakesLocks()
 	})
-	return !takesLocks && !slices.ContainsFunc(plan.ListTreeExpressions(root), expression.MayHaveEffects)
+	return takesLocks
 }
 
 // newSpeculation combines two plans of a sort or group, which then cost little more than fallback alone.

@@ -42,6 +42,11 @@ type Builder struct {
 	lookupDepth, lookupCount int
 	// limits has the assumptions about LIMIT, which matter only to a plan that used statistics.
 	limits Assumptions
+	// plainRead is nil, or the argument of MarkPlainRead.
+	plainRead          plan.Node
+	isPlainReadChecked bool
+	// samples is nil until the order of a join is searched.
+	samples *tableSamples
 }
 
 // NewBuilder returns the builder of a statement whose columns come from columns. The parameters in ctx must be set.

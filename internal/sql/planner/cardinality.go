@@ -20,7 +20,7 @@ const sampledValueCount = 16
 // sample is spread over the index, because its first values are often the oldest and most frequent.
 func (s *Statistics) estimateRowsPerKey(table *catalog.Table, index *catalog.Index, partCount int) (float64, error) {
 	return s.getEstimate(estimateKey{indexID: index.ID, partCount: partCount}, func(view *statemachine.View) (float64, error) {
-		starts, err := spreadKeys(view, index)
+		starts, err := spreadKeys(view, index, sampledValueCount)
 		var spans []keyrange.Span
 		if err == nil {
 			spans, err = sampleValues(view, table, index, partCount, starts)
@@ -36,8 +36,8 @@ func (s *Statistics) estimateRowsPerKey(table *catalog.Table, index *catalog.Ind
 	})
 }
 
-// spreadKeys returns sampledValueCount evenly spaced keys between the first and the last key of index.
-func spreadKeys(view *statemachine.View, index *catalog.Index) (keys [][]byte, _ error) {
+// spreadKeys returns count evenly spaced keys between the first and the last key of index.
+func spreadKeys(view *statemachine.View, index *catalog.Index, count uint64) (keys [][]byte, _ error) {
 	lower, upper := rowcodec.IndexBounds(index.ID)
 	var ends [2][]byte
 	for i := range ends {
@@ -59,8 +59,8 @@ func spreadKeys(view *statemachine.View, index *catalog.Index) (keys [][]byte, _
 	toNumber := func(key []byte) uint64 {
 		return binary.BigEndian.Uint64(slices.Concat(key[commonLength:], make([]byte, 8)))
 	}
-	step := (toNumber(ends[1]) - toNumber(ends[0])) / sampledValueCount
-	for i := range uint64(sampledValueCount) {
+	step := (toNumber(ends[1]) - toNumber(ends[0])) / count
+	for i := range count {
 		keys = append(keys, binary.BigEndian.AppendUint64(bytes.Clone(ends[0][:commonLength]), toNumber(ends[0])+step/2+i*step))
 	}
 	return keys, nil

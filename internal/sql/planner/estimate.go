@@ -79,7 +79,7 @@ func (b *Builder) computeEstimate(node plan.Node) (total estimate) {
 		r := b.newRestriction(table)
 		cheapest := r.findCheapest()
 		_, unserved := partition(table.conditions, func(e plan.Expression) bool { return r.serves(cheapest, e) })
-		return estimate{cheapest.rowCount * estimateSelectivity(unserved...), cheapest.getScanCost()}
+		return estimate{cheapest.rowCount * b.estimateFilter(table, unserved), cheapest.getScanCost()}
 	}
 	if b.isJoin(node) {
 		return b.newJoinGraph(node).findOrder(request{}).estimate

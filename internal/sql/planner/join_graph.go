@@ -19,6 +19,8 @@ type joinGraph struct {
 	residual []plan.Expression
 	// columns unites the columns of all inputs.
 	columns expression.ColumnSet
+	// isSearched replaces the greedy order and the fixed selectivities with searchOrder and samples.
+	isSearched bool
 }
 
 type joinInput struct {
@@ -32,6 +34,8 @@ type joinInput struct {
 	// isChanging and readOrder are set if a table of node has the option of that name.
 	isChanging bool
 	readOrder  int
+	// predecessors has the columns of the inputs that hints put before this one.
+	predecessors expression.ColumnSet
 	// lookups caches the result of planLookup for each set of columns that the conditions read.
 	lookups map[string]lookup
 }
@@ -139,6 +143,9 @@ func (g *joinGraph) addInput(node plan.Node, kind plan.JoinKind, conditions []pl
 	plan.VisitNodes(node, func(node plan.Node) {
 		if scan, isScan := node.(*plan.Scan); isScan {
 			input.isChanging, input.readOrder = input.isChanging || scan.Options.IsChanging, max(input.readOrder, scan.Options.ReadOrder)
+			if scan.Options.Predecessors != nil && g.builder.isPlainRead() {
+				input.predecessors = input.predecessors.Union(scan.Options.Predecessors.Difference(input.columns))
+			}
 		}
 	})
 	g.inputs, g.columns = append(g.inputs, input), g.columns.Union(input.columns)

@@ -71,7 +71,7 @@ func (b *Builder) planTableLookup(table filteredTable, conditions []plan.Express
 	if served, unserved := partition(table.conditions, isServed); served == nil && unserved != nil {
 		selectivity *= min(filteredRowCount/r.estimateTableRows(), 1)
 	} else {
-		selectivity *= estimateSelectivity(unserved...)
+		selectivity *= b.estimateFilter(table, unserved)
 	}
 	return lookup{estimate: estimate{min(cheapest.rowCount*selectivity, filteredRowCount), executor.LookupCost + cheapest.getScanCost()},
 		node: plan.AddFilter(table.Scan, r.conditions), usesKeys: cheapest.isRestricted && servedKeys != nil, takesLocks: table.Options.TakesLocks()}
@@ -85,6 +85,13 @@ func (g *joinGraph) selectMethod(step *joinStep, leftRowCount float64) (matchCou
 		nested.cost = executor.LookupCost + nested.cost/max(nested.rowCount, 1)
 	}
 	step.lookup, step.cost, matchCount = nested.node, leftRowCount*nested.cost, nested.rowCount
+	isSampled := false
+	if g.isSearched && !input.outer.Intersects(g.columns) {
+		var selectivity float64
+		if selectivity, isSampled = g.builder.samples.estimateJoin(step.conditions); isSampled {
+			matchCount = whole.rowCount * selectivity
+		}
+	}
 	if input.isChanging {
 		if step.lookup == nil {
 			step.lookup = g.builder.pushConditions(input.node, listExpressions(step.conditions))
@@ -96,7 +103,7 @@ func (g *joinGraph) selectMethod(step *joinStep, leftRowCount float64) (matchCou
 	}
 	keys, testedCount := g.builder.findHashKeys(input.columns, step.conditions), whole.rowCount
 	if keys != nil {
-		if !nested.usesKeys {
+		if !nested.usesKeys && !isSampled {
 			matchCount = max(whole.rowCount/max(leftRowCount, 1), 1)
 		}
 		testedCount = matchCount

@@ -37,8 +37,8 @@ type joinOrder struct {
 
 func (o joinOrder) getCost() float64 { return o.cost }
 
-// findOrder orders the inputs greedily from each promising first one, and returns the cheapest result.
-func (g *joinGraph) findOrder(above request) joinOrder {
+// selectOrder orders the inputs from each promising first one, and returns the cheapest result.
+func (g *joinGraph) selectOrder(above request) joinOrder {
 	orders := g.listOrders()
 	// The orders have the same rows. The lowest estimate comes from the one whose indexes account for the most conditions.
 	rowCount := max(findMinimum(orders, func(o joinOrder) float64 { return o.rowCount }).rowCount, 1)
@@ -81,7 +81,7 @@ func (g *joinGraph) listOrders() []joinOrder {
 	if ordered := g.listOrderedInputs(); ordered != nil && ordered[0].kind == plan.InnerJoin && !ordered[0].needs(g.columns) {
 		return []joinOrder{g.orderFrom(ordered[0], 1)}
 	}
-	var starts []start
+	starts := append(make([]start, 0, len(g.inputs)), start{g, g.inputs[0]})
 	for i, input := range g.inputs {
 		switch converted := g.convertSemiJoin(i); {
 		case converted != nil:
@@ -94,11 +94,15 @@ func (g *joinGraph) listOrders() []joinOrder {
 			starts = append(starts, start{g, input})
 		}
 	}
-	slices.SortStableFunc(starts, func(a, b start) int {
+	slices.SortStableFunc(starts[1:], func(a, b start) int {
 		return cmp.Compare(g.builder.estimate(a.first.node).cost, g.builder.estimate(b.first.node).cost)
 	})
-	orders := []joinOrder{g.orderFrom(g.inputs[0], 1)}
-	for _, start := range starts[:min(len(starts), maxFirstInputs-1)] {
+	starts = preferMatches(starts, func(s start) bool { return !s.first.predecessors.Intersects(g.columns) })
+	if !g.isSearched {
+		starts = starts[:min(len(starts), maxFirstInputs)]
+	}
+	orders := make([]joinOrder, 0, len(starts))
+	for _, start := range starts {
 		orders = append(orders, start.graph.orderFrom(start.first, 1))
 	}
 	return orders
@@ -111,22 +115,30 @@ func (g *joinGraph) orderFrom(first *joinInput, fraction float64) joinOrder {
 	order := joinOrder{graph: g, estimate: estimate{whole.rowCount * fraction, whole.cost * fraction}}
 	initial, _ := partition(g.conditions, func(c joinCondition) bool { return !c.columns.Intersects(missing) })
 	order.steps = []joinStep{{estimate: order.estimate, input: first, conditions: initial}}
+	if g.isSearched {
+		return g.searchOrder(order)
+	}
 	for len(remaining) > 0 {
-		var steps []joinStep
-		for _, input := range remaining {
-			if others := missing.Difference(input.columns); !input.needs(others) {
-				steps = append(steps, g.newStep(input, others, order.rowCount))
-			}
-		}
-		if ordered, _ := partition(steps, func(step joinStep) bool { return step.input.readOrder > 0 }); ordered != nil {
-			steps = []joinStep{findMinimum(ordered, func(step joinStep) float64 { return float64(step.input.readOrder) })}
-		}
+		steps := g.listNextSteps(remaining, missing, order.rowCount)
 		// Each row of the result costs at least a lookup in the next step.
 		best := findMinimum(steps, func(step joinStep) float64 { return step.cost + step.rowCount*executor.LookupCost })
 		order.steps, order.estimate, missing = append(order.steps, best), estimate{best.rowCount, order.cost + best.cost}, missing.Difference(best.input.columns)
 		remaining = slices.DeleteFunc(remaining, func(input *joinInput) bool { return input == best.input })
 	}
 	return order
+}
+
+// listNextSteps returns a step for each of remaining that may come next. It ignores hints that contradict an outer join or each other.
+func (g *joinGraph) listNextSteps(remaining []*joinInput, missing expression.ColumnSet, leftRowCount float64) (steps []joinStep) {
+	for _, input := range remaining {
+		if others := missing.Difference(input.columns); !input.needs(others) {
+			steps = append(steps, g.newStep(input, others, leftRowCount))
+		}
+	}
+	if ordered, _ := partition(steps, func(step joinStep) bool { return step.input.readOrder > 0 }); ordered != nil {
+		return []joinStep{findMinimum(ordered, func(step joinStep) float64 { return float64(step.input.readOrder) })}
+	}
+	return preferMatches(steps, func(step joinStep) bool { return !step.input.predecessors.Intersects(missing) })
 }
 
 // newStep joins input by the conditions that it completes, given the columns that are missing after it.
