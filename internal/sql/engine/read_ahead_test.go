@@ -22,6 +22,8 @@ func TestLongScansAgreeWithLockingScans(t *testing.T) {
 		"SELECT id, k + 1 FROM t WHERE id % 3 = 0 ORDER BY id DESC",
 		"SELECT id, s FROM t FORCE INDEX (k) WHERE k BETWEEN 10 AND 1500 OR k > 3000 ORDER BY k, id",
 		"SELECT COUNT(*) FROM t",
+		"SELECT k % 3, SUM(id / (k % 700)), AVG(s + 1), COUNT(DISTINCT k DIV 2), MD5(JSON_ARRAYAGG(NULLIF(k % 9, 1))) FROM t GROUP BY 1 ORDER BY 1",
+		"SELECT id, MAX(s * 2) FROM t GROUP BY id ORDER BY id LIMIT 7190, 2",
 		"SELECT SUM(k), SUM(id) FROM t FORCE INDEX (k) WHERE k > 5",
 		"SELECT SUM(LENGTH(b)), MAX(s) FROM t WHERE j->'$[0]' > 2",
 		"SELECT SUM(LENGTH(b)) FROM t FORCE INDEX (k) WHERE k > 0",

@@ -17,6 +17,17 @@ type Aggregation struct {
 	plan.Aggregation
 	// RoundsArgument drops the digits that a division computes beyond its type.
 	RoundsArgument bool
+	// Precomputed is nil, or the column in Scan.Precomputed of the only argument. HasPrecomputed is then that of the scan.
+	Precomputed    *plan.Column
+	HasPrecomputed expression.ColumnID
+}
+
+func (a *Aggregation) evaluateArguments(ctx *expression.Context, dst []sqlvalue.Value) (_ []sqlvalue.Value, isCounted bool, _ error) {
+	if a.Precomputed == nil || ctx.Registers[a.HasPrecomputed] == nil {
+		return a.Function.EvaluateArguments(ctx, dst)
+	}
+	datum := ctx.Registers[a.Precomputed.ID]
+	return append(dst, sqlvalue.Value{Type: a.Function.Arguments[0].Type(), Datum: datum}), datum != nil || a.Function.Function.AcceptsNull, nil
 }
 
 // aggregateState is one aggregate of one group.
@@ -71,7 +82,7 @@ func newAggregateState(call *expression.Aggregate) aggregateState {
 func (s *aggregateState) addRow(ctx *expression.Context, aggregation *Aggregation, scratch *aggregateScratch) (err error) {
 	call := aggregation.Function
 	var isCounted bool
-	if scratch.arguments, isCounted, err = call.EvaluateArguments(ctx, scratch.arguments[:0]); !isCounted {
+	if scratch.arguments, isCounted, err = aggregation.evaluateArguments(ctx, scratch.arguments[:0]); !isCounted {
 		return err
 	}
 	if aggregation.RoundsArgument || call.IsDistinct { // MySQL stores the distinct values in their type.

@@ -42,7 +42,7 @@ type batch struct {
 	ends [][2]int
 	// A worker has evaluated the first evaluatedCount entries. It leaves to the statement an entry that fails or warns, and the rest.
 	evaluatedCount int
-	// values holds the decoded columns of each match. For direct output, encodedRows holds its stored form, which ends at rowEnds.
+	// values holds the decoded and precomputed columns of each match. For direct output, encodedRows holds its stored form, which ends at rowEnds.
 	values      []sqlvalue.Datum
 	encodedRows []byte
 	rowEnds     []int
@@ -123,12 +123,18 @@ func (b *batch) evaluate(worker *expression.Worker, reader *rowReader, rows stor
 		key, value := b.getEntry(b.evaluatedCount)
 		worker.HasWarned = false
 		encoded, isMatch, err := reader.readEntry(worker.Context, rows, key, value)
+		for i := 0; isMatch && err == nil && i < len(reader.Precomputed); i++ {
+			worker.Context.Registers[reader.Precomputed[i].Column.ID], err = reader.Precomputed[i].Value.Eval(worker.Context)
+		}
 		if err != nil || worker.HasWarned || len(encoded) > batchSize {
 			return
 		}
 		if isMatch {
 			if b.values, size = worker.Context.AppendRegisters(b.values, reader.Decoded), size+len(encoded); reader.IsDirect {
 				b.encodedRows = append(b.encodedRows, encoded...)
+			}
+			for _, item := range reader.Precomputed {
+				b.values = append(b.values, worker.Context.Registers[item.Column.ID])
 			}
 			b.rowEnds = append(b.rowEnds, len(b.encodedRows))
 		}
@@ -236,8 +242,16 @@ func (s *scanRun) emitBatches(ctx *expression.Context, r *readAhead) (isExhauste
 }
 
 func (s *scanRun) emitMatches(ctx *expression.Context, b *batch) (err error) {
+	if s.Precomputed != nil {
+		ctx.Registers[s.HasPrecomputed] = sqlvalue.NewBoolean(true)
+		defer func() { ctx.Registers[s.HasPrecomputed] = nil }()
+	}
 	for i, start := 0, 0; i < len(b.rowEnds) && err == nil; i++ {
-		if ctx.RestoreRegisters(s.Decoded, b.values[i*len(s.Decoded):]); s.IsDirect {
+		values := b.values[i*(len(s.Decoded)+len(s.Precomputed)):]
+		for j, item := range s.Precomputed {
+			ctx.Registers[item.Column.ID] = values[len(s.Decoded)+j]
+		}
+		if ctx.RestoreRegisters(s.Decoded, values); s.IsDirect {
 			err, start = s.decodeCells(b.encodedRows[start:b.rowEnds[i]]), b.rowEnds[i]
 		}
 		if err == nil {

@@ -34,6 +34,9 @@ type Scan struct {
 	IsDirect bool
 	// DirectColumns are those whose cells are read from State.DirectRow.
 	DirectColumns []expression.ColumnID
+	// Precomputed has values that only workers compute. Their registers are valid while that of HasPrecomputed is not NULL.
+	Precomputed    []plan.Definition
+	HasPrecomputed expression.ColumnID
 }
 
 // RowFilter has conditions, and the columns to decode before them.
