@@ -14,7 +14,6 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/txn"
-	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -41,8 +40,6 @@ type batch struct {
 	// data holds the key and the value of each entry, which end at the offsets in ends.
 	data []byte
 	ends [][2]int
-	// predictedKeys are keys of later batches.
-	predictedKeys [][]byte
 	// A worker has evaluated the first evaluatedCount entries. It leaves to the statement an entry that fails or warns, and the rest.
 	evaluatedCount int
 	// values holds the decoded and precomputed columns of each match. For direct output, encodedRows holds its stored form, which ends at rowEnds.
@@ -75,10 +72,6 @@ func (r *readAhead) runWorker(worker *expression.Worker, reader *rowReader) {
 			if !r.fill(b) {
 				return
 			}
-			if b.predictedKeys != nil {
-				lower, upper := rowcodec.IndexBounds(reader.pass.Index.ID)
-				prefetchBlocks(rows, lower, upper, b.predictedKeys)
-			}
 			b.evaluate(worker, reader, rows)
 			b.ready <- struct{}{}
 		}
@@ -93,11 +86,7 @@ func (r *readAhead) fill(b *batch) bool {
 		return false
 	}
 	b.copyEntries(r.iterator, r.entryCount)
-	if r.isExhausted, b.predictedKeys = b.isLast, nil; !b.isLast {
-		firstKey, _ := b.getEntry(0)
-		lastKey, _ := b.getEntry(len(b.ends) - 1)
-		b.predictedKeys = r.predictor.predictKeys(firstKey, lastKey, len(b.data))
-	}
+	r.isExhausted = b.isLast
 	r.filled <- b
 	return true
 }
@@ -155,7 +144,7 @@ func (b *batch) evaluate(worker *expression.Worker, reader *rowReader, rows stor
 // readAhead reads the rest of a long span of a snapshot in several goroutines. They take turns to copy a batch from the one
 // iterator, and then fetch, decode and filter its rows in parallel. The statement receives the rows in the order of the index.
 type readAhead struct {
-	// mutex guards iterator, isExhausted and predictor, and keeps filled in the order of the index.
+	// mutex guards iterator and isExhausted, and keeps filled in the order of the index.
 	mutex        sync.Mutex
 	iterator     storage.Iterator
 	isExhausted  bool
@@ -163,7 +152,6 @@ type readAhead struct {
 	free, filled chan *batch
 	stopped      chan struct{}
 	view         *statemachine.View
-	predictor    keyPredictor
 }
 
 // canReadAhead reports whether workers can evaluate the current pass, and would have enough to do.
