@@ -96,3 +96,24 @@ func TestSearchedJoinOrders(t *testing.T) {
 		}
 	})
 }
+
+func TestHashedSubqueriesAgreeWithRepeatedScans(t *testing.T) {
+	client := enginetest.Start(t).Connect(t)
+	createSequence(client)
+	client.MustExecute(`CREATE TABLE t (id INT PRIMARY KEY, k INT, s VARCHAR(9), d DECIMAL(9, 2), v INT AS (k + 1));
+		INSERT INTO t (id, k, s, d) SELECT i, NULLIF(i * i % 37, 4), CONCAT(IF(i % 2, 'É', 'e'), i % 11), i % 9 / 4 FROM n`)
+	for _, subquery := range []string{
+		"(SELECT SUM(id * 2) FROM t WHERE k = o.k)",
+		"(SELECT GROUP_CONCAT(id) FROM t WHERE s = o.s AND o.d = d AND id + 0 > o.id)",
+		"(SELECT COUNT(*) FROM t WHERE v = o.k AND s + 0 = 0)",
+		"(SELECT id FROM t WHERE k = o.id LIMIT 1)",
+		"EXISTS (SELECT 1 FROM t a WHERE k = o.id AND d > (SELECT AVG(d) FROM t WHERE s = a.s))",
+	} {
+		query := "SELECT " + subquery + " FROM t o WHERE id < 60"
+		require.Contains(t, client.MustExecute("EXPLAIN FORMAT=TREE "+query).String(), "HashTable if repeated", query)
+		expected := client.MustExecute(query + " FOR SHARE").String()
+		expectedWarningCount := client.MustExecute("SELECT @@warning_count").String()
+		client.RequireRows(query, expected)
+		client.RequireRows("SELECT @@warning_count", expectedWarningCount)
+	}
+}

@@ -63,6 +63,8 @@ func describe(operator Operator) description {
 		return description{joinKindNames[o.Kind] + o.Method + "Join", slices.Concat(o.Guards, o.Conditions), []*Operator{&o.Left, &o.Right}}
 	case *HashLookup:
 		return description{"HashTable", nil, []*Operator{&o.Input}}
+	case *RepeatedScan:
+		return description{"HashTable if repeated", nil, []*Operator{&o.Scan}}
 	case *Concatenation:
 		return description{"UnionAll", nil, []*Operator{&o.Left, &o.Right}}
 	case *Intersection:

@@ -45,6 +45,8 @@ type Builder struct {
 	// plainRead is nil, or the argument of MarkPlainRead.
 	plainRead          plan.Node
 	isPlainReadChecked bool
+	// subqueryDepth counts the nested subqueries that are being built.
+	subqueryDepth int
 	// samples is nil until the order of a join is searched.
 	samples *tableSamples
 }

@@ -56,6 +56,8 @@ func isSimpleEquality(condition plan.Expression) bool {
 }
 
 func (b *Builder) buildSubquery(subquery *expression.Subquery, rewritten plan.Node, above request) *expression.Subquery {
+	b.subqueryDepth++
+	defer func() { b.subqueryDepth-- }()
 	return plan.Modify(subquery, func(s *expression.Subquery) { s.Operator, _ = b.build(rewritten, above) })
 }
 

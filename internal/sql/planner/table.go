@@ -83,7 +83,7 @@ func (b *Builder) buildScan(table filteredTable, above request) (_ executor.Oper
 	if isOrdered {
 		return r.ensureOrder(scan, above), true
 	}
-	return scan, false
+	return r.hashRepeatedScan(scan, conditions), false
 }
 
 // listComputedColumns returns the positions of the virtual columns to compute for columns, without the positions computed.
