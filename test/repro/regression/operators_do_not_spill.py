@@ -1,10 +1,4 @@
-"""SQL-1: a statement gets MySQL's answer. docs/sql.md lists the operators that stay in memory.
-
-Trigger: windows, hash joins, IN subqueries, INTERSECT and EXCEPT over more than a quarter of --memory
-(100 MB with 256 MiB here). Control: a tenth of the rows.
-Expected: the result, as from MySQL, which continues on disk. Actual: error 3170.
-Cause (documented): only sorts, groups, DISTINCT and UNION spill (docs/sql.md "Limits").
-"""
+"""Windows, hash joins, IN subqueries, INTERSECT and EXCEPT continue on disk: 100 MB of rows with --memory=256MiB. Control: a tenth of the rows."""
 import pymysql
 
 from harness import IS_CONTROL, Cluster, expect, run_scenario
