@@ -76,7 +76,7 @@ func (s *tableSamples) visitRows(table *catalog.Table, visit func(rowcodec.Row))
 		if row, err = rowcodec.DecodeRow(row, table, encoded); err == nil {
 			visit(row)
 		}
-		return err == nil && s.builder.ctx.Context.Err() == nil
+		return err == nil && s.builder.ctx.Err() == nil
 	}))
 }
 
