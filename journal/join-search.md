@@ -22,7 +22,8 @@ Filters are evaluated on 1,024 sampled rows. An equality selects one pair in as 
 | Q19 | 4.9 (10.4) | 6.0 (12.8) |
 | Q21 | Over 9 | 6.6 (8.2) |
 
-Q9 and Q19 are the largest increases of CPU time. Whether they are noise is unknown.
+Two more alternated runs, with all changes of this page, gave 5.0 and 9.0 s against 9.7 and 9.4 s for Q9, and 4.4 and 4.8 s against 6.8 and 6.3 s for Q19.
+Q19 has the same operators in both builds, and in a fourth run both exceeded 8 s. So the loss may be noise, but it needs a measurement on an idle machine.
 
 Samples are spread evenly over the key space, so they are biased if the keys are. A cached plan keeps the selectivities of its first parameters for its 2 seconds.
 
