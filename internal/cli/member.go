@@ -17,12 +17,8 @@ func newMemberCommand() *cobra.Command {
 	return newGroupCommand("member", "List and change the members of a cluster",
 		newRemoteCommand(&cobra.Command{Use: "list", Short: "List the members"}, listMembers),
 		newRemoteCommand(&cobra.Command{Use: "check", Short: "Have every member hash its data at one log index, and compare the hashes"}, checkReplicas),
-		newMemberChangeCommand(admin.AddMember.Call, &cobra.Command{
-			Use:     "add PEER_ADDRESS",
-			Short:   "Admit an empty node, which votes once it has caught up",
-			Example: "  transload member add db6:4010 --cluster db1:4000",
-			Args:    cobra.ExactArgs(1),
-		}),
+		newMemberAddCommand(),
+		newPreferZonesCommand(),
 		newMemberChangeCommand(removeMember, &cobra.Command{
 			Use:     "remove ADDRESS",
 			Short:   "Remove the member with a peer or SQL address",
@@ -35,6 +31,41 @@ func newMemberCommand() *cobra.Command {
 			Args:  cobra.MaximumNArgs(1),
 		}),
 	)
+}
+
+func newMemberAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "add PEER_ADDRESS",
+		Short:   "Admit an empty node, which by default votes once it has caught up",
+		Example: "  transload member add db6:4010 --cluster db1:4000",
+		Args:    cobra.ExactArgs(1),
+	}
+	isNonVoter := command.Flags().Bool("non-voter", false, "add a replica that serves clients, and never votes or leads")
+	return newMemberChangeCommand(func(ctx context.Context, client *admin.Client, request admin.MemberRequest) (admin.Empty, error) {
+		if *isNonVoter {
+			return admin.AddNonVoter.Call(ctx, client, request)
+		}
+		return admin.AddMember.Call(ctx, client, request)
+	}, command)
+}
+
+func newPreferZonesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "prefer-zones [ZONE...]",
+		Short:   "Keep the leader in the first of these zones that has a healthy voter",
+		Example: "  transload member prefer-zones east-1 east-2 --cluster db1:4000",
+		Args:    cobra.ArbitraryArgs,
+	}
+	clearsPreference := command.Flags().Bool("none", false, "remove the preference")
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+		if *clearsPreference == (len(session.arguments) > 0) {
+			return errors.New("pass either zones or --none")
+		}
+		if _, err := admin.SetPreferredZones.Call(ctx, session.client, session.arguments); err != nil {
+			return err
+		}
+		return showStatus(ctx, session)
+	})
 }
 
 type memberChange func(context.Context, *admin.Client, admin.MemberRequest) (admin.Empty, error)

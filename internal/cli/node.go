@@ -35,6 +35,7 @@ func addNodeFlags(command *cobra.Command, version string, run func(*serverFlags,
 	flags.StringVar(&config.ListenAddress, "peer-listen", "", "`address` on which to serve other nodes; without it the node is a cluster of one")
 	flags.StringVar(&config.PeerAddress, "peer-advertise", "", "peer `address` that other nodes use (default: --peer-listen)")
 	flags.Var((*nameList)(&config.InitialPeers), "peers", "peer `addresses` of the initial members, or of a cluster to join; used only while --data-dir is empty")
+	flags.StringVar(&config.Zone, "zone", "", "`name` of this node's failure domain, such as an availability zone or a data center")
 	flags.StringToStringVar(&config.DialAddresses, "peer-route", nil, "`PEER=ADDRESS`: reach a peer through another address, such as a tunnel's")
 	flags.StringVar(&f.tlsDirectory, "tls-dir", "", "`directory` from `transload certificates`; required for peers on other machines")
 	flags.StringVar(&f.peerSecretPath, "peer-secret-file", "", "`file` with the secret that authenticates loopback peers without TLS (default: the password)")

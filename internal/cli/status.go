@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -18,13 +20,15 @@ func newStatusCommand() *cobra.Command {
 		Use:     "status",
 		Short:   "Show the nodes and the migration",
 		Example: "  transload status --cluster 127.0.0.1:4000 --json",
-	}, func(ctx context.Context, session *remote) error {
-		status, err := session.client.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		return printResult(session, status, printStatus)
-	})
+	}, showStatus)
+}
+
+func showStatus(ctx context.Context, session *remote) error {
+	status, err := session.client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	return printResult(session, status, printStatus)
 }
 
 func printStatus(output io.Writer, status admin.Status) {
@@ -44,6 +48,12 @@ func printStatus(output io.Writer, status admin.Status) {
 	if reporter.WaitingFor != "" {
 		fmt.Fprintln(output, "It is waiting for:", reporter.WaitingFor)
 	}
+	if len(status.PreferredZones) > 0 {
+		fmt.Fprintf(output, "Preferred leader zones: %s.\n", strings.Join(status.PreferredZones, ", "))
+	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(output, "Warning: %s.\n", warning)
+	}
 	fmt.Fprintln(output)
 	printMembers(output, status.Nodes)
 	fmt.Fprintln(output)
@@ -60,9 +70,20 @@ func printStatus(output io.Writer, status admin.Status) {
 func printMembers(output io.Writer, members []consensus.MemberStatus) {
 	table := newTableWriter(output)
 	defer table.Flush()
-	fmt.Fprintln(table, "SQL ADDRESS\tPEER ADDRESS\tROLE\tLOG INDEX\tAPPLIED INDEX")
+	hasZones := slices.ContainsFunc(members, func(member consensus.MemberStatus) bool { return member.Zone != "" })
+	printRow := func(cells, zoneCell string) {
+		if hasZones {
+			cells += "\t" + zoneCell
+		}
+		fmt.Fprintln(table, cells)
+	}
+	printRow("SQL ADDRESS\tPEER ADDRESS\tROLE\tLOG INDEX\tAPPLIED INDEX", "ZONE")
 	for _, member := range members {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\n", member.SQLAddress, member.PeerAddress, member.Role, member.LastIndex, member.AppliedIndex)
+		role := string(member.Role)
+		if member.NeverVotes {
+			role += " (non-voter)"
+		}
+		printRow(fmt.Sprintf("%s\t%s\t%s\t%d\t%d", member.SQLAddress, member.PeerAddress, role, member.LastIndex, member.AppliedIndex), member.Zone)
 	}
 }
 

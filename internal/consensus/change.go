@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/transport"
 )
 
@@ -29,17 +30,29 @@ type operation string
 const (
 	// operationAdd reserves an address, as a learner whose id no node has.
 	operationAdd operation = "add"
+	// operationAddNonVoter has its own name, so that a leader of an earlier release rejects it.
+	operationAddNonVoter operation = "add non-voting"
 	// operationJoin replaces the member at an address with a learner.
-	operationJoin     operation = "join"
-	operationPromote  operation = "promote"
-	operationUpdate   operation = "update"
-	operationRemove   operation = "remove"
-	operationTransfer operation = "transfer"
+	operationJoin        operation = "join"
+	operationPromote     operation = "promote"
+	operationUpdate      operation = "update"
+	operationRemove      operation = "remove"
+	operationTransfer    operation = "transfer"
+	operationPreferZones operation = "prefer zones"
 )
+
+// formatAction returns the prefix of the operation's errors.
+func (o operation) formatAction() string {
+	if o == operationPreferZones {
+		return string(o)
+	}
+	return string(o) + " member"
+}
 
 type changeRequest struct {
 	Operation operation `json:"operation"`
 	Member    Member    `json:"member"`
+	Zones     []string  `json:"zones,omitempty"`
 }
 
 // changeResponse has either the resulting configuration or a final refusal. A
@@ -52,13 +65,22 @@ type changeResponse struct {
 // AddMember admits an empty node at peerAddress as a learner, which is promoted
 // when it has caught up. It works on any node.
 func (n *Node) AddMember(ctx context.Context, peerAddress string) error {
+	return n.requestAddition(ctx, operationAdd, peerAddress)
+}
+
+// AddNonVoter is AddMember for a learner that is never promoted.
+func (n *Node) AddNonVoter(ctx context.Context, peerAddress string) error {
+	return n.requestAddition(ctx, operationAddNonVoter, peerAddress)
+}
+
+func (n *Node) requestAddition(ctx context.Context, addition operation, peerAddress string) error {
 	if n.config.PeerAddress == "" {
 		return errors.New("this node has no peer address, so it cannot have other members")
 	}
 	if err := n.transport.CheckAddress(peerAddress); err != nil {
 		return err
 	}
-	return n.requestChange(ctx, changeRequest{operationAdd, Member{ID: newMemberID(), PeerAddress: peerAddress}})
+	return n.requestChange(ctx, changeRequest{Operation: addition, Member: Member{ID: newMemberID(), PeerAddress: peerAddress}})
 }
 
 // RemoveMember removes the member with a peer or SQL address, on any node. It is
@@ -68,7 +90,7 @@ func (n *Node) RemoveMember(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	err = n.requestChange(ctx, changeRequest{operationRemove, member})
+	err = n.requestChange(ctx, changeRequest{Operation: operationRemove, Member: member})
 	if errors.Is(context.Cause(n.ctx), ErrRemoved) && member.ID == n.Self().ID {
 		return nil
 	}
@@ -84,7 +106,7 @@ func (n *Node) TransferLeadership(ctx context.Context, address string) (err erro
 			return err
 		}
 	}
-	return n.requestChange(ctx, changeRequest{operationTransfer, member})
+	return n.requestChange(ctx, changeRequest{Operation: operationTransfer, Member: member})
 }
 
 // WasLeadershipTransferred reports whether the previous leader requested the election of the current term.
@@ -112,9 +134,9 @@ func (n *Node) requestChange(ctx context.Context, request changeRequest) error {
 		case errors.Is(err, ErrClosed):
 			return err
 		case err != nil && lastErr == nil:
-			return fmt.Errorf("%s member: %w", request.Operation, ErrNoQuorum)
+			return fmt.Errorf("%s: %w", request.Operation.formatAction(), ErrNoQuorum)
 		case ctx.Err() != nil:
-			return fmt.Errorf("%s member: %w; list the members to see the result: %w", request.Operation, ErrOutcomeUnknown, errors.Join(lastErr, ctx.Err()))
+			return fmt.Errorf("%s: %w; list the members to see the result: %w", request.Operation.formatAction(), ErrOutcomeUnknown, errors.Join(lastErr, ctx.Err()))
 		}
 		var response changeResponse
 		if leader.ID == n.Self().ID {
@@ -123,7 +145,7 @@ func (n *Node) requestChange(ctx context.Context, request changeRequest) error {
 			response, lastErr = transport.Call[changeResponse](ctx, n.dialService, leader.PeerAddress, changeService, request)
 		}
 		if response.Rejection != "" {
-			return fmt.Errorf("%s member: %s", request.Operation, response.Rejection)
+			return fmt.Errorf("%s: %s", request.Operation.formatAction(), response.Rejection)
 		}
 		if lastErr == nil {
 			// The change is done. Waiting only lets the caller see it on this node.
@@ -204,30 +226,21 @@ func (n *Node) commitConfiguration(ctx context.Context, term uint64, next *membe
 func (n *Node) planChange(ctx context.Context, current *view, request changeRequest) (*membership.Configuration, error) {
 	configuration, member := current.configuration, request.Member
 	existing, hasID := configuration.FindByID(member.ID)
-	occupant, hasAddress := configuration.FindByAddress(member.PeerAddress)
 	switch request.Operation {
-	case operationAdd, operationJoin:
-		switch {
-		case hasID:
+	case operationAdd, operationAddNonVoter, operationJoin:
+		if hasID {
 			return configuration, nil
-		case request.Operation == operationAdd && hasAddress && occupant.Learner:
-			return configuration, nil
-		case hasAddress && (request.Operation == operationAdd || occupant.ID == current.id):
-			return nil, fmt.Errorf("%s is already a member", member.PeerAddress)
-		case request.Operation == operationJoin && !hasAddress:
-			return nil, fmt.Errorf("%s has not been added", member.PeerAddress)
-		case hasAddress && n.isRunning(occupant.ID):
-			return nil, fmt.Errorf("another process is running as the member at %s", member.PeerAddress)
-		case !hasAddress && len(configuration.Members) >= membership.MaximumMemberCount:
-			return nil, fmt.Errorf("the cluster has the maximum of %d members", membership.MaximumMemberCount)
 		}
 		if request.Operation == operationJoin {
-			if err := n.checkAddressOwner(ctx, member); err != nil {
-				return nil, err
-			}
+			return n.planJoin(ctx, current, member)
 		}
-		member.Learner = true
-		return configuration.WithMember(member), nil
+		member.NeverVotes = request.Operation == operationAddNonVoter
+		return n.planAddition(configuration, member)
+	case operationPreferZones:
+		if err := n.validateFeature(logentry.FeatureZones); err != nil {
+			return nil, err
+		}
+		return configuration.WithPreferredZones(request.Zones)
 	case operationRemove:
 		if !hasID && slices.Contains(configuration.RemovedIDs, member.ID) {
 			return configuration, nil
@@ -249,13 +262,48 @@ func (n *Node) planChange(ctx context.Context, current *view, request changeRequ
 		existing.Learner = false
 		return configuration.WithMember(existing), nil
 	case operationUpdate:
-		member.Learner, member.Incarnation = existing.Learner, max(member.Incarnation, existing.Incarnation)
+		member.Learner, member.NeverVotes, member.Incarnation = existing.Learner, existing.NeverVotes, max(member.Incarnation, existing.Incarnation)
 		return configuration.WithMember(member), nil
 	case operationRemove:
 		next := configuration.WithoutMember(member.ID)
 		return next, n.checkReachableQuorum(ctx, next)
 	}
 	return nil, fmt.Errorf("unknown operation %q", request.Operation)
+}
+
+func (n *Node) planAddition(configuration *membership.Configuration, member Member) (*membership.Configuration, error) {
+	if err := n.validateFeature(logentry.FeatureNonVoters); err != nil && member.NeverVotes {
+		return nil, err
+	}
+	switch occupant, hasAddress := configuration.FindByAddress(member.PeerAddress); {
+	case hasAddress && occupant.NeverVotes != member.NeverVotes:
+		return nil, fmt.Errorf("%s is already a member; to change whether it votes, remove it first", member.PeerAddress)
+	case hasAddress && occupant.Learner:
+		return configuration, nil
+	case hasAddress:
+		return nil, fmt.Errorf("%s is already a member", member.PeerAddress)
+	case len(configuration.Members) >= membership.MaximumMemberCount:
+		return nil, fmt.Errorf("the cluster has the maximum of %d members", membership.MaximumMemberCount)
+	}
+	member.Learner = true
+	return configuration.WithMember(member), nil
+}
+
+func (n *Node) planJoin(ctx context.Context, current *view, member Member) (*membership.Configuration, error) {
+	occupant, hasAddress := current.configuration.FindByAddress(member.PeerAddress)
+	switch {
+	case !hasAddress:
+		return nil, fmt.Errorf("%s has not been added", member.PeerAddress)
+	case occupant.ID == current.id:
+		return nil, fmt.Errorf("%s is already a member", member.PeerAddress)
+	case n.isRunning(occupant.ID):
+		return nil, fmt.Errorf("another process is running as the member at %s", member.PeerAddress)
+	}
+	if err := errors.Join(validateJoiningVersion(current.configuration, member), n.checkAddressOwner(ctx, member)); err != nil {
+		return nil, err
+	}
+	member.Learner, member.NeverVotes = true, occupant.NeverVotes
+	return current.configuration.WithMember(member), nil
 }
 
 // checkAddressOwner returns nil if the process that answers at the peer address of joining is the one that asks to join.

@@ -16,21 +16,25 @@ func (n *Node) DeriveFiles(ctx context.Context, inputs []logentry.FileReference,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startTime, peers, quorum := time.Now(), n.listReachablePeers(), n.views.load().configuration.Quorum()
-	results := make(chan error)
+	responders := make(chan Member)
 	for i, peer := range peers {
 		sources := append(orderSources(slices.Delete(slices.Clone(peers), i, i+1), 0), bulk.Source{Address: n.config.PeerAddress})
 		go func() {
-			results <- n.files.RequestDerivation(ctx, peer.PeerAddress, bulk.Derivation{Inputs: inputs, Parameters: parameters}, sources)
+			if err := n.files.RequestDerivation(ctx, peer.PeerAddress, bulk.Derivation{Inputs: inputs, Parameters: parameters}, sources); err != nil {
+				n.logger.Debug("file derivation failed", "error", err)
+			}
+			responders <- peer.Member
 		}()
 	}
-	for responseCount := range len(peers) {
-		// This node counts toward the quorum.
-		if responseCount+1 == quorum {
-			timer := time.AfterFunc(time.Since(startTime)/2, cancel)
+	voterCount := 1 // This node counts toward the quorum.
+	var timer *time.Timer
+	for range peers {
+		if voterCount == quorum && timer == nil {
+			timer = time.AfterFunc(time.Since(startTime)/2, cancel)
 			defer timer.Stop()
 		}
-		if err := <-results; err != nil {
-			n.logger.Debug("file derivation failed", "error", err)
+		if responder := <-responders; !responder.Learner {
+			voterCount++
 		}
 	}
 }

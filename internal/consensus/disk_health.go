@@ -61,8 +61,10 @@ func (n *Node) getSlowDiskLatency() time.Duration {
 	if time.Since(n.uploads.getLastFileTime()) < bulkActivityPeriod.scale(n.config.ElectionTimeout) {
 		return n.config.ElectionTimeout
 	}
-	return n.config.ElectionTimeout / 10
+	return n.getIdleSlowDiskLatency()
 }
+
+func (n *Node) getIdleSlowDiskLatency() time.Duration { return n.config.ElectionTimeout / 10 }
 
 // compareDisks returns this node's lowest latency in one window, and the responses of the other voters by id.
 // Those are nil, and the function returns early, if a probe of this node is fast or fails.

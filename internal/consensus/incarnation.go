@@ -148,7 +148,7 @@ func (n *Node) replicateIncarnation(ctx context.Context, leader description) err
 	}
 	self := n.Self()
 	self.Incarnation = n.identity.Incarnation
-	response, err := transport.Call[changeResponse](ctx, n.dialService, leader.Member.PeerAddress, changeService, changeRequest{operationUpdate, self})
+	response, err := transport.Call[changeResponse](ctx, n.dialService, leader.Member.PeerAddress, changeService, changeRequest{Operation: operationUpdate, Member: self})
 	if err == nil && response.Rejection != "" {
 		return errors.New(response.Rejection)
 	}

@@ -33,6 +33,8 @@ type loopState struct {
 	termStartIndex     uint64
 	published          readState
 	incomingLinkCounts map[uint64]int
+	// readyVoterIDs is the last result of leaderHistory.recordHealth.
+	readyVoterIDs []uint64
 	timers
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 // promotionTimeout is how soon a learner must apply what
@@ -19,7 +20,7 @@ type catchUpRound struct {
 }
 
 // monitorMembership does the periodic work that may use the network: it promotes
-// learners, publishes this node's addresses, and finds out why there is no leader.
+// learners, publishes this node's addresses and zone, and finds out why there is no leader.
 func (r *replica) monitorMembership() error {
 	node := r.node
 	rounds := map[uint64]catchUpRound{}
@@ -29,7 +30,7 @@ func (r *replica) monitorMembership() error {
 		if _, hasLeader := current.findLeader(); hasLeader {
 			lastLeaderTime = time.Now()
 			node.setWaitingFor("%s", r.describeBacklog())
-			r.publishAddresses(current)
+			r.publishMemberRecord(current)
 		} else if time.Since(lastLeaderTime) > 2*node.config.ElectionTimeout || current.leaderID != 0 {
 			if err := r.diagnoseMissingLeader(); err != nil {
 				return err
@@ -82,9 +83,11 @@ func (r *replica) diagnoseMissingLeader() error {
 	return nil
 }
 
-func (r *replica) publishAddresses(current *view) {
+func (r *replica) publishMemberRecord(current *view) {
 	self := r.node.Self()
-	if recorded, _ := current.configuration.FindByID(r.id); recorded.SQLAddress != self.SQLAddress || recorded.PeerAddress != self.PeerAddress {
+	recorded, _ := current.configuration.FindByID(r.id)
+	hasNewZone := recorded.Zone != self.Zone && r.node.validateFeature(logentry.FeatureZones) == nil
+	if recorded.SQLAddress != self.SQLAddress || recorded.PeerAddress != self.PeerAddress || hasNewZone {
 		ctx, cancel := context.WithTimeout(r.ctx, peerCallTimeout.scale(r.node.config.ElectionTimeout))
 		defer cancel()
 		_ = r.node.requestChange(ctx, changeRequest{Operation: operationUpdate, Member: self}) // The next round retries.
@@ -107,7 +110,7 @@ func (r *replica) maintainConfiguration(configuration *membership.Configuration,
 	for _, learner := range node.listReachablePeers() {
 		round, isRunning := rounds[learner.ID]
 		switch {
-		case !learner.Learner:
+		case !learner.Learner || learner.NeverVotes:
 			delete(rounds, learner.ID)
 		case isRunning && learner.appliedIndex < round.index:
 		case isRunning && time.Since(round.startTime) < promotionTimeout.scale(node.config.ElectionTimeout):

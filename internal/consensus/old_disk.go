@@ -42,6 +42,10 @@ type pollResult struct {
 
 // evaluatePoll returns an error that says why the answers alone do not suffice for the member id.
 func evaluatePoll(id uint64, configuration *membership.Configuration, result peerStatusSet) (pollResult, error) {
+	// A non-voter has been in no quorum. The only voter polls it like any learner, for the last of the reasons below.
+	if !configuration.IsOnlyVoter(id) {
+		configuration = configuration.WithoutNonVoters()
+	}
 	var polled pollResult
 	var reportedLeaderID uint64
 	responseCount, silentCount := 0, 0

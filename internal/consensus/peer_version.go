@@ -3,7 +3,9 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/transload/transload/internal/consensus/membership"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/transport"
 )
@@ -34,6 +36,24 @@ func (n *Node) GetCommonFormatVersion() byte {
 		}
 	}
 	return byte(max(version, logentry.MinimumFormatVersion))
+}
+
+// validateFeature returns an error unless every member supports feature.
+func (n *Node) validateFeature(feature logentry.Feature) error {
+	if version := n.GetCommonFormatVersion(); version < byte(feature) {
+		return fmt.Errorf("a member has format version %d, and this needs %d; upgrade every node first", version, feature)
+	}
+	return nil
+}
+
+// validateJoiningVersion rejects a node that would drop a setting of configuration as the leader.
+func validateJoiningVersion(configuration *membership.Configuration, joining Member) error {
+	hasNonVoters := slices.ContainsFunc(configuration.Members, func(member Member) bool { return member.NeverVotes })
+	if hasNonVoters && joining.EntryFormatVersion < uint64(logentry.FeatureNonVoters) ||
+		len(configuration.PreferredZones) > 0 && joining.EntryFormatVersion < uint64(logentry.FeatureZones) {
+		return fmt.Errorf("the release of %s does not support this cluster's non-voters or preferred zones; upgrade that node", joining.PeerAddress)
+	}
+	return nil
 }
 
 // hasSupportedVersion reports whether the sender of hello is known to have at least logentry.MinimumFormatVersion.

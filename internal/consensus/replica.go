@@ -103,6 +103,7 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.startWorker(running.flushBeforeIngestions)
 	running.startWorker(running.monitorMembership)
 	running.startWorker(running.monitorLeaderDisk)
+	running.startWorker(running.monitorLeaderZone)
 	running.startWorker(running.monitorUnexpectedPeers)
 	running.startWorker(running.maintainIdentity)
 	running.stop(running.runLoop())

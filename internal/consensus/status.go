@@ -40,7 +40,9 @@ type Status struct {
 	// LogBytes counts the retained log and bulk files.
 	LogBytes int64 `json:"log_bytes"`
 
-	Members []MemberStatus `json:"members"`
+	Members        []MemberStatus `json:"members"`
+	PreferredZones []string       `json:"preferred_zones,omitempty"`
+	Warnings       []string       `json:"warnings,omitempty"`
 	// Snapshot is set while this node receives a snapshot.
 	Snapshot *SnapshotStatus `json:"snapshot,omitempty"`
 }
@@ -82,6 +84,10 @@ func (n *Node) Status() Status {
 	}
 	if progress := n.snapshotReceiver.Progress(); progress.Source != "" {
 		status.Snapshot = new(SnapshotStatus(progress))
+	}
+	if configuration := current.configuration; configuration != nil {
+		status.PreferredZones = configuration.PreferredZones
+		status.Warnings = configuration.ListZoneWarnings(func(voter Member) bool { return voter.ID == current.id || n.IsReachable(voter.ID) })
 	}
 	for _, member := range n.Members() {
 		last, reachable := own, true

@@ -117,8 +117,10 @@ func (r *replica) handleLeaderLoss(from uint64) {
 		return
 	}
 	r.campaignTickCount = 2
+	ownRank := r.configuration.GetZoneRank(r.node.config.Zone)
 	for _, other := range r.node.listReachablePeers() {
-		if !other.Learner && other.ID != from && other.ID < r.id {
+		campaignsEarlier := cmp.Or(cmp.Compare(r.configuration.GetZoneRank(other.Zone), ownRank), cmp.Compare(other.ID, r.id)) < 0
+		if !other.Learner && other.ID != from && campaignsEarlier {
 			r.campaignTickCount += campaignStaggerTickCount
 		}
 	}
@@ -249,7 +251,7 @@ func (r *replica) computeQuorumAppliedIndex() uint64 {
 }
 
 // selectSuccessor returns the replicating voter that has applied most, or raft.None. One with a nearly full disk is the last choice.
-// isEligible, unless nil, limits the candidates.
+// A ready one in a preferred zone is the first. isEligible, unless nil, limits the candidates.
 func (r *replica) selectSuccessor(isEligible func(Member) bool) uint64 {
 	progress := r.rawNode.Status().Progress
 	candidates := slices.DeleteFunc(r.node.listReachablePeers(), func(candidate reachablePeer) bool {
@@ -259,6 +261,7 @@ func (r *replica) selectSuccessor(isEligible func(Member) bool) uint64 {
 		return raft.None
 	}
 	return slices.MaxFunc(candidates, func(a, b reachablePeer) int {
-		return cmp.Or(compareDiskShortage(b, a), cmp.Compare(a.appliedIndex, b.appliedIndex), cmp.Compare(progress[a.ID].Match, progress[b.ID].Match))
+		return cmp.Or(compareDiskShortage(b, a), cmp.Compare(r.getSuccessorRank(b.Member), r.getSuccessorRank(a.Member)),
+			cmp.Compare(a.appliedIndex, b.appliedIndex), cmp.Compare(progress[a.ID].Match, progress[b.ID].Match))
 	}).ID
 }

@@ -147,7 +147,10 @@ func (n *Node) WaitForLeader(ctx context.Context) (leader Member, leadership con
 func (n *Node) Self() Member {
 	current := n.views.load()
 	isVoter := current.configuration != nil && current.role != RoleJoining && current.configuration.IsVoter(current.id)
-	return Member{ID: current.id, PeerAddress: n.config.PeerAddress, SQLAddress: n.config.SQLAddress, Learner: !isVoter, EntryFormatVersion: logentry.NewestFormatVersion}
+	return Member{
+		ID: current.id, PeerAddress: n.config.PeerAddress, SQLAddress: n.config.SQLAddress, Zone: n.config.Zone,
+		Learner: !isVoter, EntryFormatVersion: logentry.NewestFormatVersion,
+	}
 }
 
 // Members returns the current members.

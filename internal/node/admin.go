@@ -40,6 +40,10 @@ func (n *node) newAdminServer(binlog *binlogserver.Server) (*admin.Server, error
 	})
 
 	admin.AddMember.Handle(server, adaptMemberChange(n.consensus.AddMember))
+	admin.AddNonVoter.Handle(server, adaptMemberChange(n.consensus.AddNonVoter))
+	admin.SetPreferredZones.Handle(server, func(ctx context.Context, zones []string) (admin.Empty, error) {
+		return admin.Empty{}, n.consensus.SetPreferredZones(ctx, zones)
+	})
 	admin.RemoveMember.Handle(server, adaptMemberChange(n.removeMember))
 	admin.TransferLeadership.Handle(server, adaptMemberChange(n.transferLeadership))
 	admin.RequestHash.Handle(server, ignoreRequest(n.requestHash))

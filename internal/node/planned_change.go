@@ -2,8 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/server"
+	"github.com/transload/transload/internal/sql/schemachange"
 )
 
 // transferLeadership is refused while it would cut an event short.
@@ -14,6 +19,22 @@ func (n *node) transferLeadership(ctx context.Context, address string) error {
 		return transfer()
 	}
 	return n.sqlServer.Load().PauseMember(ctx, leader, server.PauseEvents, transfer)
+}
+
+// prepareOptionalTransfer implements consensus.Config.PrepareOptionalTransfer.
+func (n *node) prepareOptionalTransfer(ctx context.Context) error {
+	sqlServer := n.sqlServer.Load()
+	switch {
+	case sqlServer == nil:
+		return errors.New("the node is starting")
+	case len(schemachange.ListProgress(n.machine.State())) > 0:
+		return errors.New("a schema change is in progress")
+	}
+	switchingPhases := []migration.Phase{migration.PhaseCuttingOver, migration.PhaseUnfencing, migration.PhaseRollingBack, migration.PhaseRestoringSource}
+	if phase := n.migration.Status().Phase; slices.Contains(switchingPhases, phase) {
+		return fmt.Errorf("the migration is in phase %s", phase)
+	}
+	return sqlServer.PauseLocalEvents(ctx)
 }
 
 // removeMember first lets the member's clients finish their short transactions, because its links close with the removal.

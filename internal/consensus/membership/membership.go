@@ -26,6 +26,10 @@ type Member struct {
 	SQLAddress  string `json:"sql_address"`
 	// Learner is true for a member that receives the log and does not vote.
 	Learner bool `json:"learner"`
+	// NeverVotes is true for a learner that is never promoted. It is constant for an ID, and passes to the next ID at the address.
+	NeverVotes bool `json:"never_votes,omitempty"`
+	// Zone names the member's failure domain. It may be empty.
+	Zone string `json:"zone,omitempty"`
 	// EntryFormatVersion is the newest format of an entry that the member is known to apply, or zero if none was recorded.
 	EntryFormatVersion uint64 `json:"entry_format_version,omitempty"`
 	// Incarnation is that of the member's last start without a witness in which it did not reach every voter, or zero.
@@ -48,6 +52,8 @@ type Configuration struct {
 	// Predecessors are the ids of the clusters whose data this one continues,
 	// after a restore or a forced recovery.
 	Predecessors []string `json:"predecessors,omitempty"`
+	// PreferredZones are the zones in which the leader should be, best first.
+	PreferredZones []string `json:"preferred_zones,omitempty"`
 }
 
 type encodedConfiguration struct {
@@ -145,6 +151,13 @@ func (c *Configuration) HasSameVoters(other *Configuration) bool {
 // ListPeers returns every member except the one with the id.
 func (c *Configuration) ListPeers(id uint64) []Member {
 	return slices.DeleteFunc(slices.Clone(c.Members), func(member Member) bool { return member.ID == id })
+}
+
+// WithoutNonVoters returns a copy of this version without the members that never vote.
+func (c *Configuration) WithoutNonVoters() *Configuration {
+	reduced := *c
+	reduced.Members = slices.DeleteFunc(slices.Clone(c.Members), func(member Member) bool { return member.NeverVotes })
+	return &reduced
 }
 
 // ConfState returns the member set in Raft's form.

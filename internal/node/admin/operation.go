@@ -61,6 +61,9 @@ var (
 	AddMember          = Operation[MemberRequest, Empty]{"member_add", false}
 	RemoveMember       = Operation[MemberRequest, Empty]{"member_remove", false}
 	TransferLeadership = Operation[MemberRequest, Empty]{"member_transfer_leader", true}
+	SetPreferredZones  = Operation[[]string, Empty]{"member_prefer_zones", true}
+	// AddNonVoter is not a field of MemberRequest, which a node of an earlier release would ignore.
+	AddNonVoter = Operation[MemberRequest, Empty]{"member_add_non_voter", false}
 
 	// RequestHash returns the request number that WaitForHash takes.
 	RequestHash = Operation[Empty, uint64]{"hash_request", true}

@@ -18,7 +18,11 @@ type Status struct {
 	// Archive is nil if it is disabled.
 	Archive       *archive.Status         `json:"archive,omitempty"`
 	SchemaChanges []schemachange.Progress `json:"schema_changes,omitempty"`
-	Reporter      Reporter                `json:"reporter"`
+	// PreferredZones are the zones in which the leader should be, best first.
+	PreferredZones []string `json:"preferred_zones,omitempty"`
+	// Warnings describe risks in the distribution of the voters over zones.
+	Warnings []string `json:"warnings,omitempty"`
+	Reporter Reporter `json:"reporter"`
 }
 
 // Reporter describes the node that produced a Status.
