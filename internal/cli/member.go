@@ -19,6 +19,7 @@ func newMemberCommand() *cobra.Command {
 		newRemoteCommand(&cobra.Command{Use: "check", Short: "Have every member hash its data at one log index, and compare the hashes"}, checkReplicas),
 		newMemberAddCommand(),
 		newPreferZonesCommand(),
+		newProceedWithoutCommand(),
 		newMemberChangeCommand(removeMember, &cobra.Command{
 			Use:     "remove ADDRESS",
 			Short:   "Remove the member with a peer or SQL address",

@@ -48,6 +48,7 @@ func printStatus(output io.Writer, status admin.Status) {
 	if reporter.WaitingFor != "" {
 		fmt.Fprintln(output, "It is waiting for:", reporter.WaitingFor)
 	}
+	printAwaitedMembers(output, reporter.AwaitedMembers)
 	if len(status.PreferredZones) > 0 {
 		fmt.Fprintf(output, "Preferred leader zones: %s.\n", strings.Join(status.PreferredZones, ", "))
 	}

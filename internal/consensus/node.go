@@ -78,6 +78,9 @@ type Node struct {
 	wakeFlusher chan struct{}
 	// slowDiskHandover is nil if there was none.
 	slowDiskHandover atomic.Pointer[slowDiskHandover]
+	// verification is nil unless the node is verifying its directory.
+	verification atomic.Pointer[pendingVerification]
+	waiver       atomic.Pointer[waiver]
 	// partialEntryTime is when bytes of a large append last arrived, or nil.
 	partialEntryTime atomic.Pointer[time.Time]
 	// transferTerm is the last term whose election this node knows to be part of a leadership transfer.

@@ -38,6 +38,8 @@ type pollResult struct {
 	// leader is the leader of highestTerm, if hasLeader.
 	leader    description
 	hasLeader bool
+	// awaitedMembers are the silent members whose responses are required.
+	awaitedMembers []AwaitedMember
 }
 
 // evaluatePoll returns an error that says why the answers alone do not suffice for the member id.
@@ -48,7 +50,7 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 	}
 	var polled pollResult
 	var reportedLeaderID uint64
-	responseCount, silentCount := 0, 0
+	responseCount := 0
 	// A learner is a voter already if its promotion was committed without the knowledge of those who answer.
 	// Learners are promoted unaided, so those who answer may also be a minority in which every disk is old.
 	// The only voter would also send entries to a learner that has joined, and may follow another leader by now.
@@ -64,7 +66,7 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 		}
 		described, hasResponded := result.descriptions[member.PeerAddress]
 		if !hasResponded {
-			silentCount++
+			polled.awaitedMembers = append(polled.awaitedMembers, result.describeAwaitedMember(member))
 		}
 		if described.Member.ID != member.ID || described.Role == RoleJoining {
 			continue // If it has answered, its disk is one of the lost minority.
@@ -93,8 +95,8 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 		requiredCount--
 	}
 	switch {
-	case silentCount > 0:
-		return polled, fmt.Errorf("every other voter to answer (%d did not), or a leader that commits without this node", silentCount)
+	case len(polled.awaitedMembers) > 0:
+		return polled, fmt.Errorf("every other voter to answer (%d did not), or a leader that commits without this node", len(polled.awaitedMembers))
 	case responseCount < requiredCount:
 		return polled, fmt.Errorf("%d other voters to answer (%d did)", requiredCount, responseCount)
 	case reportedLeaderID != 0 && !polled.hasLeader:
@@ -106,6 +108,9 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 // verifyDisk polls until it succeeds, and returns the floor for this node's
 // votes, or nil if its own log has reached that.
 func (n *Node) verifyDisk() (*entryID, error) {
+	n.waiver.Store(nil)
+	n.verification.Store(&pendingVerification{nil, n.mayHavePermanentWatermark()})
+	defer n.verification.Store(nil)
 	defer n.startReplay()()
 	for {
 		result := n.queryPeers(n.ctx, n.identity.ID, n.identity.Configuration)
@@ -117,7 +122,8 @@ func (n *Node) verifyDisk() (*entryID, error) {
 			return nil, errNotMember
 		}
 		n.publishIdentity()
-		polled, err := evaluatePoll(n.identity.ID, n.identity.Configuration, result)
+		polled, err := evaluatePoll(n.identity.ID, n.identity.Configuration, result.withEmptyMembers(n.listWaivedMembers()))
+		n.verification.Store(&pendingVerification{polled.awaitedMembers, n.mayHavePermanentWatermark()})
 		// A member that has lost its id has no vote, but can prove that more than a minority of the disks is damaged.
 		if index := result.findKnownCommitIndex(n.identity.Configuration.ClusterID); err == nil && index > max(polled.newestEntry.Index, n.loadLastEntry().Index) {
 			err = fmt.Errorf("a voter with a copy of committed entry %d", index)

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -82,7 +83,8 @@ func (n *Node) findAppendedConfiguration(committed *membership.Configuration) (*
 type peerStatusSet struct {
 	// descriptions is keyed by the peer address that was asked.
 	descriptions map[string]description
-	failures     []string
+	// failures has the error of each address that did not respond.
+	failures map[string]error
 	// asker has this node's id, peer address, Uptime and RestoreAge at the start of the query.
 	asker description
 	// isDiscoveryComplete is true if the members that this node does not know had time to dial it before the query.
@@ -107,7 +109,7 @@ func (n *Node) queryPeers(ctx context.Context, id uint64, configuration *members
 
 func (n *Node) queryAddresses(ctx context.Context, id uint64, addresses []string) peerStatusSet {
 	slices.Sort(addresses)
-	result := peerStatusSet{descriptions: map[string]description{}}
+	result := peerStatusSet{descriptions: map[string]description{}, failures: map[string]error{}}
 	result.asker = description{Member: Member{ID: id, PeerAddress: n.config.PeerAddress}, Uptime: time.Since(n.startTime), RestoreAge: n.getRestoreAge()}
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
@@ -131,7 +133,7 @@ func (n *Node) queryAddresses(ctx context.Context, id uint64, addresses []string
 				result.descriptions[address] = described
 				return
 			}
-			result.failures = append(result.failures, describeFailure(address, err))
+			result.failures[address] = err
 			retries.Go(func() {
 				for poll.Sleep(retryContext, n.config.ElectionTimeout/2) == nil {
 					_, _ = transport.Call[description](retryContext, n.dialService, address, describeService, id) // The next query uses the answer.
@@ -142,21 +144,28 @@ func (n *Node) queryAddresses(ctx context.Context, id uint64, addresses []string
 	queries.Wait()
 	endRetries()
 	retries.Wait()
-	slices.Sort(result.failures)
 	return result
 }
 
-// describeFailure keeps the innermost cause, which has no changing port numbers.
-func describeFailure(address string, err error) string {
+// formatInnermostCause returns the part of err that has no changing port numbers.
+func formatInnermostCause(err error) string {
 	text := err.Error()
-	return address + " (" + strings.TrimSpace(text[strings.LastIndex(text, ": ")+1:]) + ")"
+	return strings.TrimSpace(text[strings.LastIndex(text, ": ")+1:])
+}
+
+func describeFailure(address string, err error) string {
+	return address + " (" + formatInnermostCause(err) + ")"
 }
 
 func (s peerStatusSet) formatFailures() string {
 	if len(s.failures) == 0 {
 		return ""
 	}
-	return "; no answer from " + strings.Join(s.failures, ", ")
+	var failures []string
+	for _, address := range slices.Sorted(maps.Keys(s.failures)) {
+		failures = append(failures, describeFailure(address, s.failures[address]))
+	}
+	return "; no answer from " + strings.Join(failures, ", ")
 }
 
 // selectCluster returns a configuration of the cluster with the most answers that satisfy isEligible, or nil.

@@ -31,7 +31,8 @@ type Status struct {
 	// LeaderID is zero when no leader is known.
 	LeaderID uint64 `json:"leader_id"`
 	// WaitingFor says why the node does not vote or answer, and the remedy.
-	WaitingFor string `json:"waiting_for,omitempty"`
+	WaitingFor     string          `json:"waiting_for,omitempty"`
+	AwaitedMembers []AwaitedMember `json:"awaited_members,omitempty"`
 
 	FirstIndex   uint64 `json:"first_index"`
 	LastIndex    uint64 `json:"last_index"`
@@ -84,6 +85,9 @@ func (n *Node) Status() Status {
 	}
 	if progress := n.snapshotReceiver.Progress(); progress.Source != "" {
 		status.Snapshot = new(SnapshotStatus(progress))
+	}
+	if pending := n.verification.Load(); pending != nil {
+		status.AwaitedMembers = pending.awaitedMembers
 	}
 	if configuration := current.configuration; configuration != nil {
 		status.PreferredZones = configuration.PreferredZones

@@ -44,6 +44,7 @@ func (n *node) newAdminServer(binlog *binlogserver.Server) (*admin.Server, error
 	admin.SetPreferredZones.Handle(server, func(ctx context.Context, zones []string) (admin.Empty, error) {
 		return admin.Empty{}, n.consensus.SetPreferredZones(ctx, zones)
 	})
+	admin.ProceedWithout.Handle(server, n.consensus.ProceedWithout)
 	admin.RemoveMember.Handle(server, adaptMemberChange(n.removeMember))
 	admin.TransferLeadership.Handle(server, adaptMemberChange(n.transferLeadership))
 	admin.RequestHash.Handle(server, ignoreRequest(n.requestHash))

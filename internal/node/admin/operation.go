@@ -64,6 +64,8 @@ var (
 	SetPreferredZones  = Operation[[]string, Empty]{"member_prefer_zones", true}
 	// AddNonVoter is not a field of MemberRequest, which a node of an earlier release would ignore.
 	AddNonVoter = Operation[MemberRequest, Empty]{"member_add_non_voter", false}
+	// ProceedWithout is sent by Client.ProceedWithout.
+	ProceedWithout = Operation[consensus.WaiverRequest, consensus.WaiverResult]{"member_proceed_without", true}
 
 	// RequestHash returns the request number that WaitForHash takes.
 	RequestHash = Operation[Empty, uint64]{"hash_request", true}
@@ -85,7 +87,9 @@ var (
 )
 
 // OperationsWithoutQuorum names the operations that a node runs although it cannot confirm that the caller's password is current.
-var OperationsWithoutQuorum = []string{GetStatus.Name, FoundCluster.Name, ReadBackupBlock.Name, CheckBackupFile.Name, RequestScrub.Name, EndBackup.Name}
+var OperationsWithoutQuorum = []string{
+	GetStatus.Name, FoundCluster.Name, ProceedWithout.Name, ReadBackupBlock.Name, CheckBackupFile.Name, RequestScrub.Name, EndBackup.Name,
+}
 
 // envelope is the result of the statement. Exactly one of Response and Error is set.
 type envelope[Response any] struct {

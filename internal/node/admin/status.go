@@ -43,6 +43,8 @@ type Reporter struct {
 	LogBytes         int64                     `json:"log_bytes"`
 	BinlogBytes      int64                     `json:"binlog_bytes"`
 	BinlogLimitBytes int64                     `json:"binlog_limit_bytes"`
+	// AwaitedMembers are the silent members without which the node cannot verify its data directory.
+	AwaitedMembers []consensus.AwaitedMember `json:"awaited_members,omitempty"`
 	// LastLogTerm and LastLogIndex identify the last entry up to which the node has the log and its bulk files.
 	// The newer of two logs has the higher term, or else index.
 	LastLogTerm  uint64 `json:"last_log_term"`
