@@ -18,7 +18,7 @@ func (n *Node) DeriveFiles(ctx context.Context, inputs []logentry.FileReference,
 	startTime, peers, quorum := time.Now(), n.listReachablePeers(), n.views.load().configuration.Quorum()
 	responders := make(chan Member)
 	for i, peer := range peers {
-		sources := append(orderSources(slices.Delete(slices.Clone(peers), i, i+1), 0), bulk.Source{Address: n.config.PeerAddress})
+		sources := append(orderSources(slices.Delete(slices.Clone(peers), i, i+1), peer.Zone, 0), bulk.Source{Address: n.config.PeerAddress})
 		go func() {
 			if err := n.files.RequestDerivation(ctx, peer.PeerAddress, bulk.Derivation{Inputs: inputs, Parameters: parameters}, sources); err != nil {
 				n.logger.Debug("file derivation failed", "error", err)

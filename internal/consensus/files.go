@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -36,16 +35,17 @@ func (r *replica) downloadFiles(index uint64, missing []logentry.FileReference) 
 	hasWaitedForReports := node.reports.tickCount.Load() > reportTickCount
 	peers := node.listReachablePeers()
 	hasAllReports := hasWaitedForReports || len(peers) == len(node.Members())-1
+	relays := listCatchUpRelays(node.Self(), peers, index)
 	var first *bulk.Download
 	for _, file := range missing[:min(len(missing), prefetchFileCount)] {
-		if download := node.files.StartDownload(file, orderSources(peers, index)); first == nil {
+		if download := node.files.StartDownload(file, slices.Concat(relays, orderSources(peers, node.config.Zone, index))); first == nil {
 			first = download
 		}
 	}
 	err := first.Wait(r.ctx)
-	if errors.Is(err, bulk.ErrNotFound) {
-		// That attempt may have begun earlier, as a prefetch with fewer sources.
-		err = node.files.StartDownload(missing[0], orderSources(peers, index)).Wait(r.ctx)
+	if err != nil && r.ctx.Err() == nil {
+		// That attempt may have begun earlier, as a prefetch with fewer sources. A relay also reports an absent file as another error.
+		err = node.files.StartDownload(missing[0], orderSources(peers, node.config.Zone, index)).Wait(r.ctx)
 	}
 	if err == nil {
 		return
@@ -58,19 +58,6 @@ func (r *replica) downloadFiles(index uint64, missing []logentry.FileReference) 
 	}
 	node.logger.Debug("file download failed", "index", index, "error", err)
 	_ = poll.Sleep(r.ctx, node.config.ElectionTimeout/heartbeatTickCount) // The caller checks the context.
-}
-
-// orderSources prefers the followers that have applied index, in random order.
-func orderSources(peers []reachablePeer, index uint64) []bulk.Source {
-	var preferred, others []bulk.Source
-	for _, ordinal := range rand.Perm(len(peers)) {
-		if source := peers[ordinal]; source.appliedIndex >= index && source.role != RoleLeader {
-			preferred = append(preferred, bulk.Source{Address: source.PeerAddress})
-		} else {
-			others = append(others, bulk.Source{Address: source.PeerAddress})
-		}
-	}
-	return append(preferred, others...)
 }
 
 // obsoleteFilesRequest asks the leader of Term which of its files no entry after

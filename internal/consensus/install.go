@@ -97,8 +97,8 @@ func (r *replica) waitForNextReport(id uint64) bool {
 	return false
 }
 
-// selectSnapshotSource prefers the source of the staged transfer, then one with the disk space for a checkpoint, then a follower,
-// which keeps the reads away from the leader. A zero Member means to wait.
+// selectSnapshotSource prefers the source of the staged transfer, then one with the disk space for a checkpoint, then one in
+// this zone, then a follower, which keeps the reads away from the leader. A zero Member means to wait.
 func (r *replica) selectSnapshotSource(failureCounts map[string]int, lastProgressTime time.Time) Member {
 	node, staged, requiredIndex := r.node, r.node.snapshotReceiver.Progress(), r.requiredSnapshotIndex.Load()
 	peers := node.listReachablePeers()
@@ -116,12 +116,15 @@ func (r *replica) selectSnapshotSource(failureCounts map[string]int, lastProgres
 		return Member{}
 	}
 	computePenalty := func(other reachablePeer) int {
-		penalty := 2 * failureCounts[other.PeerAddress]
+		penalty := 4 * failureCounts[other.PeerAddress]
+		if other.Zone != node.config.Zone {
+			penalty += 2
+		}
 		if other.role == RoleLeader {
 			penalty++
 		}
 		if other.diskLevel >= diskspace.LevelLow {
-			penalty += 2 * maximumSourceFailureCount
+			penalty += 4 * maximumSourceFailureCount
 		}
 		return penalty
 	}

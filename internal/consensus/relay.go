@@ -11,8 +11,8 @@ import (
 	"github.com/transload/transload/internal/consensus/bulk"
 )
 
-// The leader sends a file once, to a follower that relays it to the others. If the file takes much longer than the previous
-// one did, another follower becomes the relay, and each download continues at its offset. See journal/slow-links.md.
+// The leader sends a file to one follower in each zone, which relays it to the others there. If the file takes much longer than
+// the previous one did, other followers become the relays, and each download continues at its offset. See journal/slow-links.md.
 const (
 	// minimumRelaySize is the size below which the extra hop saves too little.
 	minimumRelaySize = 1 << 20
@@ -22,21 +22,22 @@ const (
 	replacedRelayPeriod relativeDuration = 120
 )
 
-// relayAssignment names the relay of one file.
+// relayAssignment names the relays of one file.
 type relayAssignment struct {
-	// relay is zero if every member downloads from the leader.
-	relay Member
+	// relays is keyed by zone. The members of other zones download from the leader.
+	relays map[string]Member
 	// ctx ends when the file gets another assignment.
 	ctx    context.Context
 	cancel context.CancelFunc
 }
 
-// listSources returns the sources from which the member memberID downloads.
-func (a *relayAssignment) listSources(memberID uint64, leaderAddress string) []bulk.Source {
-	if a.relay.ID == 0 || a.relay.ID == memberID {
+// listSources returns the sources from which member downloads.
+func (a *relayAssignment) listSources(member Member, leaderAddress string) []bulk.Source {
+	relay := a.relays[member.Zone]
+	if relay.ID == 0 || relay.ID == member.ID {
 		return []bulk.Source{{Address: leaderAddress}}
 	}
-	return []bulk.Source{{Address: a.relay.PeerAddress, Upstream: leaderAddress}, {Address: leaderAddress}}
+	return []bulk.Source{{Address: relay.PeerAddress, Upstream: leaderAddress}, {Address: leaderAddress}}
 }
 
 // relayTable has what the leader has observed of its relays.
@@ -54,24 +55,37 @@ func newRelayTable() *relayTable {
 	return &relayTable{transferCounts: map[uint64]int{}, replacementTimes: map[uint64]time.Time{}}
 }
 
-// assignRelay selects the follower that was replaced least recently, and then has the fewest transfers in progress. Ties rotate.
-func (n *Node) assignRelay(fileSize int64) *relayAssignment {
-	assignment, peers, table := &relayAssignment{}, n.listReachablePeers(), n.relays
+// assignRelays selects a relay in each zone with several reachable followers.
+func (n *Node) assignRelays(fileSize int64) *relayAssignment {
+	assignment, table := &relayAssignment{relays: map[string]Member{}}, n.relays
 	assignment.ctx, assignment.cancel = context.WithCancel(context.Background())
-	if len(peers) < 2 || fileSize < minimumRelaySize {
+	if fileSize < minimumRelaySize {
 		return assignment
+	}
+	peersByZone := map[string][]reachablePeer{}
+	for _, other := range n.listReachablePeers() {
+		peersByZone[other.Zone] = append(peersByZone[other.Zone], other)
 	}
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	table.rotation++
-	now, offset := time.Now(), table.rotation%len(peers)
-	getReplacementAge := func(id uint64) time.Duration {
-		return min(now.Sub(table.replacementTimes[id]), replacedRelayPeriod.scale(n.config.ElectionTimeout))
+	for zone, peers := range peersByZone {
+		if len(peers) > 1 {
+			assignment.relays[zone] = table.selectRelayLocked(peers, replacedRelayPeriod.scale(n.config.ElectionTimeout))
+		}
 	}
-	assignment.relay = slices.MinFunc(slices.Concat(peers[offset:], peers[:offset]), func(a, b reachablePeer) int {
-		return cmp.Or(cmp.Compare(getReplacementAge(b.ID), getReplacementAge(a.ID)), cmp.Compare(table.transferCounts[a.ID], table.transferCounts[b.ID]))
-	}).Member
 	return assignment
+}
+
+// selectRelayLocked selects the peer that was replaced least recently, and then has the fewest transfers in progress. Ties rotate.
+// A non-voter relays only in place of replaced voters, so that a quorum does not depend on it.
+func (t *relayTable) selectRelayLocked(peers []reachablePeer, maximumReplacementAge time.Duration) Member {
+	now, offset := time.Now(), t.rotation%len(peers)
+	getReplacementAge := func(id uint64) time.Duration { return min(now.Sub(t.replacementTimes[id]), maximumReplacementAge) }
+	return slices.MinFunc(slices.Concat(peers[offset:], peers[:offset]), func(a, b reachablePeer) int {
+		return cmp.Or(cmp.Compare(getReplacementAge(b.ID), getReplacementAge(a.ID)), cmp.Compare(encodeFlag(a.NeverVotes), encodeFlag(b.NeverVotes)),
+			cmp.Compare(t.transferCounts[a.ID], t.transferCounts[b.ID]))
+	}).Member
 }
 
 // addTransfers counts transfers to the member memberID through the member relayID.
@@ -120,9 +134,9 @@ func (n *Node) newFileRoute(fileSize int64) *fileRoute {
 }
 
 func (r *fileRoute) startAssignment(timeout time.Duration) {
-	assignment := r.node.assignRelay(r.fileSize)
+	assignment := r.node.assignRelays(r.fileSize)
 	r.assignment.Store(assignment)
-	if r.timeout, r.expired = timeout, nil; assignment.relay.ID != 0 {
+	if r.timeout, r.expired = timeout, nil; len(assignment.relays) > 0 {
 		r.expired = time.After(timeout)
 	}
 }
@@ -130,14 +144,16 @@ func (r *fileRoute) startAssignment(timeout time.Duration) {
 // replaceRelay doubles the timeout, since all links may have become slow.
 func (r *fileRoute) replaceRelay() {
 	previous := r.assignment.Load()
-	r.node.relays.setReplacementTime(previous.relay.ID, time.Now())
+	for _, relay := range previous.relays {
+		r.node.relays.setReplacementTime(relay.ID, time.Now())
+	}
 	r.startAssignment(2 * r.timeout)
 	previous.cancel()
 }
 
 // recordQuorum makes the file's duration the basis of the next timeouts. The members holderIDs were the fastest, so they may relay again.
 func (r *fileRoute) recordQuorum(holderIDs []uint64) {
-	if r.assignment.Load().relay.ID == 0 {
+	if len(r.assignment.Load().relays) == 0 {
 		return
 	}
 	r.node.relays.recordDuration(r.fileSize, time.Since(r.startTime))

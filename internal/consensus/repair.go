@@ -176,7 +176,7 @@ func (n *Node) ScrubFiles(throttle diskfile.Throttle) error {
 		}
 		if isAbsent {
 			// A member that later finds no copy of the file fetches a snapshot.
-			n.files.StartDownload(file, orderSources(n.listReachablePeers(), math.MaxUint64))
+			n.files.StartDownload(file, orderSources(n.listReachablePeers(), n.config.Zone, math.MaxUint64))
 		}
 	}
 	return nil

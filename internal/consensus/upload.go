@@ -149,9 +149,9 @@ func (n *Node) requestStore(leadership context.Context, member Member, route *fi
 		assignment := route.assignment.Load()
 		ctx, cancel := context.WithCancel(leadership)
 		context.AfterFunc(assignment.ctx, cancel)
-		n.relays.addTransfers(member.ID, assignment.relay.ID, 1)
-		err := n.files.RequestStore(ctx, member.PeerAddress, file, assignment.listSources(member.ID, n.config.PeerAddress))
-		n.relays.addTransfers(member.ID, assignment.relay.ID, -1)
+		n.relays.addTransfers(member.ID, assignment.relays[member.Zone].ID, 1)
+		err := n.files.RequestStore(ctx, member.PeerAddress, file, assignment.listSources(member, n.config.PeerAddress))
+		n.relays.addTransfers(member.ID, assignment.relays[member.Zone].ID, -1)
 		if cancel(); err == nil || assignment.ctx.Err() == nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,8 +31,9 @@ type Condition struct {
 
 // Proxy forwards connections to one target.
 type Proxy struct {
-	listener net.Listener
-	target   string
+	listener   net.Listener
+	target     string
+	byteCounts [2]atomic.Int64
 
 	mutex       sync.Mutex
 	changed     *sync.Cond
@@ -61,6 +63,9 @@ func Start(target string) (*Proxy, error) {
 
 // Address returns the address to dial instead of the target.
 func (p *Proxy) Address() string { return p.listener.Addr().String() }
+
+// GetByteCount returns the bytes that were forwarded in direction.
+func (p *Proxy) GetByteCount(direction Direction) int64 { return p.byteCounts[direction].Load() }
 
 // SetCondition replaces the condition of direction, for existing connections too.
 func (p *Proxy) SetCondition(direction Direction, condition Condition) {
@@ -118,6 +123,7 @@ func (p *Proxy) forward(from, to net.Conn, direction Direction) {
 		// The end of the stream is held back too: a partitioned peer does not learn that the other side closed.
 		condition = p.waitUntilUnblocked(from, direction)
 		time.Sleep(condition.Delay)
+		p.byteCounts[direction].Add(int64(length))
 		if _, err := to.Write(buffer[:length]); err != nil || readError != nil {
 			return
 		}
