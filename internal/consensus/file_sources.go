@@ -21,21 +21,3 @@ func orderSources(peers []reachablePeer, zone string, index uint64) (sources []b
 	}
 	return sources
 }
-
-// listCatchUpRelays returns at most one source, for a zone that is behind as a whole. Its member that has applied most fetches
-// the files of the entry at index from the leader, and relays them to the others. One that is far ahead is an ordinary source.
-func listCatchUpRelays(self Member, peers []reachablePeer, index uint64) []bulk.Source {
-	relay, leaderAddress := reachablePeer{self, report{appliedIndex: index - 1}}, ""
-	for _, other := range peers {
-		switch {
-		case other.Zone != self.Zone && other.role == RoleLeader:
-			leaderAddress = other.PeerAddress
-		case other.Zone == self.Zone && cmp.Or(cmp.Compare(other.appliedIndex, relay.appliedIndex), cmp.Compare(other.ID, relay.ID)) > 0:
-			relay = other
-		}
-	}
-	if leaderAddress == "" || self.Zone == "" || relay.ID == self.ID || relay.appliedIndex > index+prefetchEntryCount {
-		return nil
-	}
-	return []bulk.Source{{Address: relay.PeerAddress, Upstream: leaderAddress}}
-}

@@ -35,16 +35,15 @@ func (r *replica) downloadFiles(index uint64, missing []logentry.FileReference) 
 	hasWaitedForReports := node.reports.tickCount.Load() > reportTickCount
 	peers := node.listReachablePeers()
 	hasAllReports := hasWaitedForReports || len(peers) == len(node.Members())-1
-	relays := listCatchUpRelays(node.Self(), peers, index)
 	var first *bulk.Download
 	for _, file := range missing[:min(len(missing), prefetchFileCount)] {
-		if download := node.files.StartDownload(file, slices.Concat(relays, orderSources(peers, node.config.Zone, index))); first == nil {
+		if download := node.files.StartDownload(file, orderSources(peers, node.config.Zone, index)); first == nil {
 			first = download
 		}
 	}
 	err := first.Wait(r.ctx)
-	if err != nil && r.ctx.Err() == nil {
-		// That attempt may have begun earlier, as a prefetch with fewer sources. A relay also reports an absent file as another error.
+	if errors.Is(err, bulk.ErrNotFound) {
+		// That attempt may have begun earlier, as a prefetch with fewer sources.
 		err = node.files.StartDownload(missing[0], orderSources(peers, node.config.Zone, index)).Wait(r.ctx)
 	}
 	if err == nil {
