@@ -41,14 +41,20 @@ dropped until a report or the configuration shows version 8. After a lower repor
 | New fields in the migration's records, such as `lost_gtid_set`, `cutover_settings` and `digest` | Dropped if it leads and rewrites the record. The manual excludes `migrate` commands during an upgrade. |
 | Witness record kinds 2 and 3 | Local to a machine. It reads them as no witness. |
 
+## Version 11
+
+| Change | Beside an earlier member |
+|---|---|
+| `zone` in `membership.Member` | May be dropped. Each node publishes it again once `FeatureZones` holds. |
+| `preferred_zones` in the configuration | Rejected until `FeatureZones` |
+| `never_votes` in `membership.Member` | Rejected until `FeatureNonVoters`: an earlier leader would drop the field and promote the member |
+
 ## Planned
 
 These are designs, and none is built. Each takes the next version that is unreleased when it lands.
 
 | Need | Format | Until every member supports it |
 |---|---|---|
-| Zones | `zone` in `membership.Member`, and the preferred zones in the configuration. Each node repeats its zone in the handshake, so a dropped field returns. | Setting preferred zones is rejected |
-| Non-voters | `never_votes` in `membership.Member`, beside `learner` | Rejected: an earlier leader would drop the field and promote the member |
 | Equal binlog coordinates | The file name and offset after the applied index go into the replicated metadata, or the leader logs each rotation as an entry. The second keeps event sizes out of the state, and is preferred. A rebuilt node then fetches the start of its current file. | Files rotate by today's rule |
 | Archive setting | A record `archive/setting` (URL, schedule, retention; no credentials), and `archive/progress` (last shipped GTID, last backup). Binlog retention on every member reads the second. | `archive enable` is rejected: an earlier member would purge unshipped files |
 | Archive objects | A manifest with its own version and the cluster's ID. Object names contain the leader's term. An encrypted backup raises the version of the backup manifest. | Independent of the members |
