@@ -45,4 +45,6 @@ Each zone with several followers has its own relay. The leader then uploads one 
 | One node catches up later | 1.66 to 1.95 | 1.01 |
 | Both catch up later | 1.84 to 2.01 | See below |
 
-**What failed.** For the last case, the zone's member that had applied most relayed the missed files. Three runs gave 1.25, 1.64 and 2.01 copies. Probably each node compared its current index with the other's older report, and so selected itself. A fixed relay would avoid that. But a follower cannot tell a slow relay from a slow link between zones, so one slow node could hold back a healthy voter. The commit "Remove the relay for a zone that is behind as a whole" deletes the attempt. An untried option is for each member to prefetch a different share of the files.
+**What failed.** Ordering the sources by zone was not enough: the second case gave 1.01, 1.26 and 1.61. A restarted node can fetch before its neighbor has reported to it. It now waits for that report during its first second.
+
+For the last case, the zone's member that had applied most relayed the missed files. Three runs gave 1.25, 1.64 and 2.01 copies. That was before the wait for reports. Each node also compared its current index with the other's older report, and so could select itself. Both can be fixed. But a follower cannot tell a slow relay from a slow link between zones, so one slow node could hold back a healthy voter. The commit "Remove the relay for a zone that is behind as a whole" deletes the attempt. An untried option is for each member to prefetch a different share of the files.

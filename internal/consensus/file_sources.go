@@ -21,3 +21,14 @@ func orderSources(peers []reachablePeer, zone string, index uint64) (sources []b
 	}
 	return sources
 }
+
+// isAwaitingZoneReports reports whether the replica has just started, and a member of its zone may be running without having reported.
+func (n *Node) isAwaitingZoneReports() bool {
+	if n.config.Zone == "" || n.reports.tickCount.Load() > reportTickCount {
+		return false
+	}
+	current := n.views.load()
+	return slices.ContainsFunc(current.configuration.ListPeers(current.id), func(other Member) bool {
+		return other.Zone == n.config.Zone && !n.IsReachable(other.ID)
+	})
+}

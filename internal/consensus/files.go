@@ -27,6 +27,10 @@ func (n *Node) containsFile(file logentry.FileReference) bool { return n.files.C
 // at index lacks, and starts on those that follow.
 func (r *replica) downloadFiles(index uint64, missing []logentry.FileReference) {
 	node := r.node
+	if node.isAwaitingZoneReports() {
+		_ = poll.Sleep(r.ctx, transferRetryDelay) // The caller checks the context.
+		return
+	}
 	for _, file := range listReferencedFiles(node.log, index+1, min(index+prefetchEntryCount, r.applyTarget.Load())+1) {
 		if len(missing) < prefetchFileCount && !node.containsFile(file) {
 			missing = append(missing, file)

@@ -101,6 +101,9 @@ func (r *replica) waitForNextReport(id uint64) bool {
 // this zone, then a follower, which keeps the reads away from the leader. A zero Member means to wait.
 func (r *replica) selectSnapshotSource(failureCounts map[string]int, lastProgressTime time.Time) Member {
 	node, staged, requiredIndex := r.node, r.node.snapshotReceiver.Progress(), r.requiredSnapshotIndex.Load()
+	if node.isAwaitingZoneReports() {
+		return Member{}
+	}
 	peers := node.listReachablePeers()
 	if staged.Source != "" && staged.Index >= requiredIndex && failureCounts[staged.Source] < maximumSourceFailureCount {
 		if found := slices.IndexFunc(peers, func(other reachablePeer) bool { return other.PeerAddress == staged.Source }); found >= 0 {

@@ -57,6 +57,7 @@ func TestLoadCrossesToEachZoneOnce(t *testing.T) {
 	require.NoError(t, cluster.Nodes[4].Kill(t.Context()))
 	cluster.RunCLI("migrate", "start", "--source", upstream.FormatURL())
 	cluster.RunCLI("migrate", "wait")
+	requireRowCount(t, cluster.Nodes[3], rowCount)
 	cluster.StartNodes()
 	for _, node := range cluster.Nodes {
 		requireRowCount(t, node, rowCount)
