@@ -41,7 +41,7 @@ dropped until a report or the configuration shows version 8. After a lower repor
 | New fields in the migration's records, such as `lost_gtid_set`, `cutover_settings` and `digest` | Dropped if it leads and rewrites the record. The manual excludes `migrate` commands during an upgrade. |
 | Witness record kinds 2 and 3 | Local to a machine. It reads them as no witness. |
 
-## Version 11
+## Zones and non-voters, in version 10
 
 | Change | Beside an earlier member |
 |---|---|

@@ -32,7 +32,7 @@ const (
 	// FeatureCommitIDs: every member stores Transaction.Receipt, and every leader writes it for a request with a CommitID.
 	FeatureCommitIDs Feature = 10
 	// FeatureZones: every leader keeps membership.Member.Zone and membership.Configuration.PreferredZones.
-	FeatureZones Feature = 11
+	FeatureZones Feature = 10
 	// FeatureNonVoters: every leader keeps membership.Member.NeverVotes, and does not promote such a member.
-	FeatureNonVoters Feature = 11
+	FeatureNonVoters Feature = 10
 )
