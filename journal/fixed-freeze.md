@@ -30,6 +30,9 @@ Package `unlogged` reads a proof, and then the value. A later call reads the pro
   The rows alone would miss a grant that was read and then revoked, and `FLUSH PRIVILEGES` after an earlier edit.
 - The proof of a counter is its table's `COUNT_WRITE`, which includes failed and rolled-back rows, and its entry in the catalog.
   Any `ALTER TABLE`, `RENAME TABLE` or `TRUNCATE` voids the proof of all counters. So does any disabled or exhausted instrumentation.
+- `COUNT_WRITE` alone missed an unlogged `DROP TABLE` and `CREATE TABLE ... AUTO_INCREMENT=5000`, and a rolled-back insert while an instrument was briefly off.
+  The freeze therefore also reads the counters of `SHOW OPEN TABLES`, or all counters after `CREATE TABLE` or `FLUSH`, without opening the tables, and keeps the larger value.
+  Voiding the proof instead would cost 10 s for each temporary table. Statement digests cannot show the change of an instrument, because the load of 20,000 tables overflows them.
 - The cutover repeats the reading up to three times before the freeze, until few counters have changed.
 - The proof of the counters overlaps the drain on a second connection. Both connections are opened before the attempt, for a rollback too.
 - Event definitions and `KILL` statements are pipelined.
@@ -54,8 +57,8 @@ The delay was switched on after the comparison of definitions, which precedes th
 - A new leader has no earlier reading, and reads everything in the freeze. The round trips stay fixed, but the source's work does not.
 - The counts of `performance_schema` are not read atomically. A count that is too high by exactly the number of later writes would hide those.
   The cluster could then give out an ID that no remaining row has.
-- The proof misses an unlogged `DROP TABLE` and `CREATE TABLE ... AUTO_INCREMENT=5000` of a table without writes, and a rolled-back insert while an instrument is briefly off.
-  No committed ID is reused. Counting `CREATE TABLE` would cover the first case, but each temporary table would then void the proof.
+- A rolled-back insert is missed if an instrument is briefly off and the table cache also evicts its table, both between the last reading and the fence.
+  No committed ID is reused.
 - A source without an option file still needs one `ALTER SCHEMA` for each database.
 - Each enabled event is disabled with seven round trips. That precedes the fence, but proxied clients already wait.
   Those statements are not pipelined, because an `ALTER EVENT` must not run after its `SET` has failed.

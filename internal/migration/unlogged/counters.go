@@ -27,7 +27,7 @@ type sourceCounter struct {
 }
 
 // Update reads the AUTO_INCREMENT values of the tables of schema that may have changed since the last call, and returns the
-// number of those. conn must have executed source.DisableStatisticsCache.
+// number of tables that it had to open. conn must have executed source.DisableStatisticsCache.
 func (c *Counters) Update(ctx context.Context, conn *source.Conn, selection source.Selection, schema *catalog.Catalog) (readCount int, err error) {
 	tables := slices.DeleteFunc(schema.AllTables(), func(table *catalog.Table) bool {
 		return table.FindAutoIncrementColumn() < 0 || table.IsInvalid() || !selection.IncludesDatabase(table.Database)
@@ -38,24 +38,28 @@ func (c *Counters) Update(ctx context.Context, conn *source.Conn, selection sour
 			return 0, err
 		}
 	}
-	var changed []ddl.Name
+	var changed, uncounted []ddl.Name
 	for _, table := range tables {
 		name := ddl.GetTableName(table)
 		counter := c.byName[name]
 		if counter.table != table || !latest.proof.isUnchangedSince(c.proof, name) {
 			counter, changed = sourceCounter{table: table}, append(changed, name)
+		} else if latest.proof.mayHaveUncountedChange(c.proof, name) {
+			uncounted = append(uncounted, name)
 		}
 		latest.byName[name] = counter
 	}
-	if err := latest.readValues(ctx, conn, changed); err != nil {
+	if err := latest.readValues(ctx, conn, changed, uncounted); err != nil {
 		return 0, err
 	}
 	*c = latest
 	return len(changed), nil
 }
 
-// readValues needs two round trips.
-func (c *Counters) readValues(ctx context.Context, conn *source.Conn, names []ddl.Name) error {
+// readValues needs two round trips. It does not open the tables of uncounted, which takes ten times as long as the reading.
+// Those that have just changed are in InnoDB's dictionary cache, and the others keep their earlier value.
+func (c *Counters) readValues(ctx context.Context, conn *source.Conn, changed, uncounted []ddl.Name) error {
+	names := slices.Concat(changed, uncounted)
 	// MySQL looks up one name in an index, and scans the database's tables for a list.
 	const maxLookupCount = 100
 	tablesPerQuery := 1
@@ -64,7 +68,7 @@ func (c *Counters) readValues(ctx context.Context, conn *source.Conn, names []dd
 	}
 	// information_schema.tables shows the last used value instead of the next one for a table that is not in InnoDB's dictionary cache.
 	if conn.Dialect() == source.MySQL8 {
-		if err := source.OpenTables(ctx, conn, names); err != nil {
+		if err := source.OpenTables(ctx, conn, changed); err != nil {
 			return err
 		}
 	}
@@ -83,9 +87,11 @@ func (c *Counters) readValues(ctx context.Context, conn *source.Conn, names []dd
 	for _, row := range slices.Concat(rowSets...) {
 		name := ddl.Name{Database: row[0], Name: row[1]}
 		if counter, exists := c.byName[name]; exists && row[2] != "" {
-			if counter.nextValue, err = strconv.ParseUint(row[2], 10, 64); err != nil {
+			nextValue, err := strconv.ParseUint(row[2], 10, 64)
+			if err != nil {
 				return fmt.Errorf("AUTO_INCREMENT of %s.%s: %w", row[0], row[1], err)
 			}
+			counter.nextValue = max(counter.nextValue, nextValue)
 			c.byName[name] = counter
 		}
 	}

@@ -62,19 +62,27 @@ type counterProof struct {
 	digest string
 	// writeCounts also counts the rows that failed or were rolled back. It lacks each table of which the source proves nothing.
 	writeCounts map[ddl.Name]string
+	// cachedTables are in the source's table cache, which every write uses, also while an instrument is disabled.
+	cachedTables map[ddl.Name]bool
+	// cacheDigest covers the statements that remove a table from that cache or create one outside it.
+	cacheDigest string
 }
 
 func readCounterProof(ctx context.Context, conn *source.Conn) (counterProof, error) {
 	rowSets, err := conn.QueryAll(ctx, []string{
 		processQuery, formatStatementCountQuery("alter_table", "rename_table", "truncate"), uncountedWritesQuery,
 		"SELECT OBJECT_SCHEMA, OBJECT_NAME, COUNT_WRITE FROM performance_schema.table_io_waits_summary_by_table",
+		"SHOW OPEN TABLES", formatStatementCountQuery("create_table", "flush", "analyze", "optimize", "repair", "create_index", "drop_index", "create_trigger", "drop_trigger"),
 	})
 	if source.IsRejection(err) {
 		return counterProof{}, nil
 	} else if err != nil || len(rowSets[2]) > 0 {
 		return counterProof{}, err
 	}
-	proof := counterProof{computeDigest(rowSets[:2]), make(map[ddl.Name]string, len(rowSets[3]))}
+	proof := counterProof{computeDigest(rowSets[:2]), make(map[ddl.Name]string, len(rowSets[3])), map[ddl.Name]bool{}, computeDigest(rowSets[5:])}
+	for _, row := range rowSets[4] {
+		proof.cachedTables[ddl.Name{Database: row[0], Name: row[1]}] = true
+	}
 	for _, row := range rowSets[3] {
 		proof.writeCounts[ddl.Name{Database: row[0], Name: row[1]}] = row[2]
 	}
@@ -84,4 +92,9 @@ func readCounterProof(ctx context.Context, conn *source.Conn) (counterProof, err
 func (p counterProof) isUnchangedSince(earlier counterProof, name ddl.Name) bool {
 	count, isCounted := p.writeCounts[name]
 	return isCounted && p.digest == earlier.digest && count == earlier.writeCounts[name]
+}
+
+// mayHaveUncountedChange reports whether the table may have been created again, or written while an instrument was disabled.
+func (p counterProof) mayHaveUncountedChange(earlier counterProof, name ddl.Name) bool {
+	return p.cachedTables[name] || p.cacheDigest != earlier.cacheDigest
 }
