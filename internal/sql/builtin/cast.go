@@ -61,6 +61,9 @@ func getCollationOrBinary(t *sqlvalue.Type) catalog.Collation {
 
 func defineTypeProperty(getProperty func(*sqlvalue.Type) string) definition {
 	return definition{1, 1, func(b *binder) *Function {
+		if b.name == "collation" {
+			b.recordCollation(b.types[0].Collation)
+		}
 		resultType := sqlvalue.NewString(catalog.CollationUTF8MB3General, sqlvalue.CoercibilityLiteral, 64)
 		return newLazy(resultType, func(*Call) datum { return getProperty(b.types[0]) })
 	}}

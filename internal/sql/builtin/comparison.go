@@ -31,6 +31,7 @@ var comparisonDefinitions = map[string]definition{
 		collation := catalog.CollationBinary
 		if !slices.ContainsFunc(b.types, (*sqlvalue.Type).IsNumber) {
 			collation = b.mergeCollations(true, b.types...).Collation
+			b.recordCollation(collation)
 		}
 		if slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.Kind.IsTemporal() || t.Class() == sqlvalue.ClassDouble }) {
 			return b.reject("STRCMP of a date, time or floating-point number")
@@ -204,6 +205,7 @@ func bindExtreme(b *binder, isGreatest bool) *Function {
 			comparedType, resultType.HasMixedSources = b.mergeTypes(dateTypes...), true
 		}
 	}
+	b.recordComparedType(comparedType)
 	return newLazy(resultType, func(c *Call) datum {
 		var best datum
 		for i := range c.count() {

@@ -209,6 +209,7 @@ func bindWeightString(b *binder) *Function {
 	if t.Class() != sqlvalue.ClassString || t.Kind.HasLabels() {
 		return b.reject("WEIGHT_STRING of a value that is not a string")
 	}
+	b.recordCollation(t.Collation)
 	return newStrict(sqlvalue.NewString(catalog.CollationBinary, t.Coercibility, 16*t.Length), func(c *Call) datum {
 		return string(t.Collation.Implementation().WeightString(nil, sqlvalue.ViewBytes(c.getBytes(0)), 0))
 	})

@@ -83,6 +83,7 @@ type Function struct {
 	hasNoBackslashEscapes bool
 	// isCondition is set by MarkCondition.
 	isCondition    bool
+	collations     []catalog.Collation
 	constantChecks []step
 	evaluate       func(*Call) datum
 }
@@ -92,6 +93,11 @@ func (f *Function) IsConstant() bool { return f.isConstant }
 
 // MarkCondition says that the function is part of a WHERE, ON or HAVING clause. It must be called before execution.
 func (f *Function) MarkCondition() { f.isCondition = true }
+
+// DependsOnCollation reports whether the function compares, searches or weighs text in collation, or returns its name.
+func (f *Function) DependsOnCollation(collation catalog.Collation) bool {
+	return slices.Contains(f.collations, collation)
+}
 
 // Arguments returns what the function was bound to.
 func (f *Function) Arguments() []Argument { return f.arguments }
@@ -155,7 +161,7 @@ func Bind(settings *sqlvalue.Settings, name string, arguments []Argument) (*Func
 		return nil, err
 	}
 	function.arguments, function.constantChecks, function.number = arguments, b.constantChecks, lastFunctionNumber.Add(1)
-	function.hasNoBackslashEscapes = settings.Mode.NoBackslashEscapes
+	function.hasNoBackslashEscapes, function.collations = settings.Mode.NoBackslashEscapes, b.collations
 	function.isConstant = !function.IsVolatile && !slices.ContainsFunc(arguments, func(argument Argument) bool { return !argument.IsConstant })
 	function.ReadsClock = function.ReadsClock || slices.ContainsFunc(arguments, func(argument Argument) bool { return argument.ReadsClock })
 	return function, nil
@@ -169,6 +175,21 @@ type binder struct {
 	types     []*sqlvalue.Type
 	// constantChecks is filled by checkConstants.
 	constantChecks []step
+	collations     []catalog.Collation
+}
+
+// recordCollation adds collation to those that Function.DependsOnCollation reports.
+func (b *binder) recordCollation(collation catalog.Collation) {
+	if !slices.Contains(b.collations, collation) {
+		b.collations = append(b.collations, collation)
+	}
+}
+
+// recordComparedType records the collation of the type in which operands are compared, if that is a string.
+func (b *binder) recordComparedType(t *sqlvalue.Type) {
+	if t.Class() == sqlvalue.ClassString {
+		b.recordCollation(t.Collation)
+	}
 }
 
 func newBinder(settings *sqlvalue.Settings, name string, arguments []Argument) *binder {

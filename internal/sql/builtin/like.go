@@ -15,6 +15,7 @@ const maxUninterruptedStepCount = 1 << 25
 
 func bindLike(b *binder) *Function {
 	collation := b.mergeCollations(true, b.types[:2]...).Collation
+	b.recordCollation(collation)
 	if len(b.arguments) == 3 && b.arguments[2].ReadsColumns {
 		b.Fail(sqlerror.WrongArguments, "Incorrect arguments to ESCAPE")
 	}

@@ -111,6 +111,7 @@ func keepTextRule(t *sqlvalue.Type, rule sqlvalue.TextRule) *sqlvalue.Type {
 func bindLocate(b *binder, textIndex, searchedIndex int) *Function {
 	rule := b.mergeCollations(false, b.types[textIndex])
 	collation := rule.Collation
+	b.recordCollation(collation)
 	b.checkConvertedConstant(searchedIndex, collation)
 	return newLazy(keepTextRule(sqlvalue.NewInteger(10, false), rule), func(c *Call) datum {
 		if c.get(textIndex).IsNull() || c.get(searchedIndex).IsNull() {
@@ -150,6 +151,7 @@ func (c *Call) getUnconvertedText(name string, index int, collation catalog.Coll
 
 func bindFindInSet(b *binder) *Function {
 	collation := b.requireSearchable(b.mergeCollations(true, b.types...).NewString(0)).Collation
+	b.recordCollation(collation)
 	return newStrict(sqlvalue.NewInteger(2, false), func(c *Call) datum {
 		searched, list := c.getUnconvertedText("FIND_IN_SET", 0, collation), c.getUnconvertedText("FIND_IN_SET", 1, collation)
 		if !c.FitsMemory(stringHeaderSize * strings.Count(list, ",")) {
@@ -189,6 +191,7 @@ func bindField(b *binder) *Function {
 	resultType, isText := sqlvalue.NewInteger(2, false), comparison.Type.Class() == sqlvalue.ClassString
 	isInteger := comparison.Type.Class() == sqlvalue.ClassInteger // MySQL ignores the signedness.
 	if isText {
+		b.recordComparedType(comparison.Type)
 		resultType = keepTextRule(resultType, b.mergeCollations(false, b.types[0]))
 		for i := 1; i < len(b.types); i++ {
 			b.checkConvertedConstant(i, resultType.NumberCollation)

@@ -58,6 +58,23 @@ func ComparesPairwise(ctx *Context, operands ...Expression) bool {
 	})
 }
 
+// DependsOnCollation reports whether e or one of its subexpressions, apart from subqueries, compares text in collation.
+func DependsOnCollation(e Expression, collation catalog.Collation) bool {
+	return Contains(e, func(part Expression) bool {
+		switch part := part.(type) {
+		case *Call:
+			return part.Function.DependsOnCollation(collation)
+		case *rowComparison:
+			return slices.ContainsFunc(part.rows, func(c Comparator) bool {
+				compared := c.exact.GetGeneralComparison().Type
+				return compared.Class() == sqlvalue.ClassString && compared.Collation == collation
+			})
+		default:
+			return false
+		}
+	})
+}
+
 // Compare orders two values that are not NULL.
 func (c *Comparator) Compare(ctx *Context, left, right sqlvalue.Datum) (int, error) {
 	order := c.exact.Compare(&ctx.Environment.Context, sqlvalue.Value{Type: c.left, Datum: left}, sqlvalue.Value{Type: c.right, Datum: right})

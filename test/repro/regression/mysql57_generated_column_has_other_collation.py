@@ -7,8 +7,10 @@ into the source's index, and the next update of the row would crash the source.
 from harness import Cluster, MySQL, expect, run_scenario
 
 REJECTED = ["CONCAT(id, ' ') = '1'", "HEX(id) IN ('a ', 'b')", "CASE CONCAT(id, ' ') WHEN '1' THEN 1 END", "STRCMP(CONCAT(LENGTH(name), ' '), '1')",
-            "CONCAT(id, ' ') BETWEEN '0' AND '1'"]
-ACCEPTED = ["name = 'a'", "id = '1'", "CONCAT(name, id) LIKE 'a%'", "document->>'$.a' = 'a'", "day > '2020-01-01'", "CASE id WHEN 1 THEN '1' ELSE '2' END"]
+            "CONCAT(id, ' ') BETWEEN '0' AND '1'", "(id, (id, HEX(id))) < (1, (1, '1 '))", "LOCATE('a', HEX(id))", "id LIKE '1'",
+            "FIND_IN_SET('a', HEX(id))", "LENGTH(NULLIF(HEX(id), 'a '))"]
+ACCEPTED = ["name = 'a'", "id = '1'", "CONCAT(name, id) LIKE 'a%'", "document->>'$.a' = 'a'", "day > '2020-01-01'", "CASE id WHEN 1 THEN '1' ELSE '2' END",
+            "'a' IN ('b', name)", "'b' BETWEEN 'a' AND name", "(name, id) IN (('a', 1), ('b', 2))", "GREATEST(id, 2)"]
 
 
 def check_scenario() -> None:

@@ -1,7 +1,6 @@
 """A MySQL 5.7 generated column that compares strings in the session's collation is refused, or has the source's value.
 
 Trigger: a row IN, NULL as the second operand, or GREATEST of a number and a string. Control: no trailing spaces.
-Cause: comparesByDefaultCollation requires the first two operands to be strings.
 """
 
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
