@@ -11,6 +11,7 @@ The checks of [writes](check-writes-and-ddl.md) and [expressions](check-sql-expr
 | A hidden default in the load | Fixed for MySQL 8, whose `SHOW COLUMNS` has `DEFAULT_GENERATED`. That costs one query for a table with a time column without a default. MySQL 5.7 shows nothing. | load_keeps_hidden_default.py |
 | `'x'` for `FLOOR(?)`, `CEIL(?)`, `ABS(?)` or `-?` after a `DOUBLE` | Fixed. The history of types ignored an invalid parameter, or converted it before the write became strict. | invalid_text_after_double.txt |
 | An index on `REPLACE` | Strict writes and index builds get error 3907. MySQL 8.0.21 accepts the rows, so only version 80400 rejects them. The releases between were not measured. | replace_index_length.txt |
+| An invalid key that a lenient write stored | MySQL stores each index expression in a hidden column, and computes it for every row that a write reads. So a strict index build, `UPDATE` or `DELETE` fails on it, even one that would correct it. Here they fail only for the rows that they match. | invalid_index_values.txt |
 | Dates and times beside text in 5.7 | `CASE` compares text, and a user variable counts as a constant. An invalid constant date gets error 1235 instead of 1525. | mysql57_compares_times_with_text.py |
 
 Before the change, 186 of 960 comparisons differed from 5.7.20. They cover three column types, eight predicates, and literals, program variables and user variables.

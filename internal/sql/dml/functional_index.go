@@ -22,7 +22,10 @@ import (
 // type and the length.
 var arrayCastPattern = regexp.MustCompile(`^cast\((.*) as (unsigned|signed|char)(?:\((\d+)\))?(?: charset \w+)? array\)$`)
 
-var jsonColumn = catalog.Column{Type: catalog.Type{Kind: catalog.KindJSON}, Nullable: true}
+var (
+	jsonColumn     = catalog.Column{Type: catalog.Type{Kind: catalog.KindJSON}, Nullable: true}
+	dateTimeColumn = catalog.Column{Type: catalog.Type{Kind: catalog.KindDateTime, Scale: 6}, Nullable: true}
+)
 
 // indexedExpression is a part of a functional index. MySQL rejects a row for which it fails, so a replica would stop at one.
 type indexedExpression struct {
@@ -63,7 +66,7 @@ func (c *indexedExpression) checkRow(ctx *expression.Context, before, row rowcod
 	value, t, err := c.value.Evaluate(ctx, row)
 	if c.typeName == "" {
 		if err == nil {
-			err = c.value.CheckKeyLength(ctx, value)
+			err = c.value.ValidateKey(ctx, value)
 		}
 		return cmp.Or(ddl.CheckKey(table, c.index, row, err), ddl.CheckKeyWeekFormat(c.index, ctx.DefaultWeekFormat))
 	}
@@ -87,8 +90,26 @@ func (c *indexedExpression) checkRow(ctx *expression.Context, before, row rowcod
 	return err
 }
 
-// CheckKeyLength fails in a strict write, and otherwise warns, if value is text that exceeds MaxKeyLength.
-func (e *RowExpression) CheckKeyLength(ctx *expression.Context, value sqlvalue.Datum) error {
+// validateStoredKeys evaluates the functional indexes for a row that is about to be updated or deleted. MySQL computes them when it
+// reads the row, so a strict statement fails on a value that a lenient one has stored.
+func (r *Rules) validateStoredKeys(ctx *expression.Context, row rowcodec.Row) error {
+	for i := range r.indexed {
+		if part := &r.indexed[i]; part.typeName == "" && ctx.IsStrict {
+			if err := part.checkRow(ctx, nil, row); err != nil && !sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// ValidateKey fails in a strict write, and otherwise warns, if MySQL's hidden column for an index on e cannot store value: a date that
+// sql_mode rejects, or text that exceeds MaxKeyLength.
+func (e *RowExpression) ValidateKey(ctx *expression.Context, value sqlvalue.Datum) error {
+	if t := e.Type(); value != nil && t.Class() == sqlvalue.ClassDateTime {
+		_, err := expression.Store(ctx, expression.Destination{Column: &dateTimeColumn, Strict: ctx.IsStrict}, value, t)
+		return err
+	}
 	text, isText := value.(string)
 	if !isText || e.MaxKeyLength == 0 || len(text) <= e.MaxKeyLength {
 		return nil

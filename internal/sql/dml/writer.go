@@ -213,6 +213,9 @@ func (w *Writer) updateRow(ctx *expression.Context, table *catalog.Table, primar
 func (w *Writer) modifyRow(ctx *expression.Context, rules *Rules, primaryKey []byte, before, after rowcodec.Row, assigned []int,
 	isLenient bool) (bool, error) {
 	table := rules.table
+	if err := rules.validateStoredKeys(ctx, before); err != nil {
+		return false, err
+	}
 	// A BEFORE trigger reads the new timestamp, and its own changes cause none.
 	for i := range table.Columns {
 		if table.Columns[i].OnUpdateCurrentTimestamp && !slices.Contains(assigned, i) && w.hasAssignedChange(ctx, table, before, after) {
@@ -279,6 +282,12 @@ func (w *Writer) deleteRow(ctx *expression.Context, table *catalog.Table, primar
 }
 
 func (w *Writer) deleteRowWithTriggers(ctx *expression.Context, table *catalog.Table, primaryKey []byte, row rowcodec.Row) error {
+	rules, err := w.Host.GetRules(ctx, table)
+	if err == nil { // A table whose expressions do not compile still allows deletes.
+		if err := rules.validateStoredKeys(ctx, row); err != nil {
+			return err
+		}
+	}
 	if err := w.fireTriggers(ctx, table, "BEFORE", "DELETE", row, nil); err != nil {
 		return err
 	}

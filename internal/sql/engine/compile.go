@@ -171,7 +171,7 @@ func (e evaluator) Compile(ctx context.Context, settings ddl.Session, table *cat
 		err = session.runRecovering(func() error {
 			value, t, err := compiled.Evaluate(sqlContext, row)
 			if err == nil && target == nil {
-				err = compiled.CheckKeyLength(sqlContext, value)
+				err = compiled.ValidateKey(sqlContext, value)
 			} else if err == nil {
 				cell, err = expression.Store(sqlContext, destination, value, t)
 			}
