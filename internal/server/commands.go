@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/engine"
 )
 
@@ -117,7 +118,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	if hasMore {
 		c.encoder.Status |= mysql.SERVER_MORE_RESULTS_EXISTS
 	}
-	isRead, isCall := c.isAutocommitRead(parsed), parsed.engine != nil && c.session.engine.IsProcedureCall(parsed.engine)
+	isRead, isCall := c.isAutocommitRead(parsed), c.session.resolveEffects(parsed).Kind == effects.KindCall
 	if !isRead {
 		c.releaseWorker(parsed)
 	}

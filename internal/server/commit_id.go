@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
@@ -15,7 +16,7 @@ import (
 
 // The first byte of logentry.Receipt.Response. The values are stored.
 const (
-	// responseRepetition completes the statement by executing it again; see engine.Statement.IsIdempotentCommit.
+	// responseRepetition completes the statement by executing it again; see effects.Set.IsIdempotentCommit.
 	responseRepetition byte = iota + 1
 	// responseCompletion precedes an engine.Completion.
 	responseCompletion
@@ -55,7 +56,7 @@ func (s *Server) newCommitID(previous logentry.CommitID) logentry.CommitID {
 func (c *connection) assignCommitID(parsed *statement) {
 	session, inTransaction := c.session, c.inTransaction()
 	switch {
-	case parsed.local != nil, !c.mayCommit(parsed, inTransaction):
+	case !c.mayCommit(parsed, inTransaction):
 		parsed.commitID = logentry.CommitID{}
 	case !session.reservedID.IsZero():
 		parsed.commitID = session.reservedID
@@ -73,7 +74,7 @@ func (c *connection) releaseReservedID(parsed *statement, wasInTransaction bool)
 	if session.reservedID.IsZero() {
 		return
 	}
-	isWrite, isEnd := parsed.engine != nil && session.engine.IsWrite(parsed.engine), parsed.engine != nil && parsed.engine.IsTransactionEnd()
+	isWrite, isEnd := session.resolveEffects(parsed).Kind == effects.KindWrite, parsed.getEffects().IsTransactionEnd()
 	if session.hasCommitted || session.hasEndedTransaction || isEnd || !c.inTransaction() && (wasInTransaction || isWrite) {
 		session.reservedID = logentry.CommitID{}
 	}
@@ -115,10 +116,9 @@ func (s *Server) getClusterTag(ctx context.Context) (string, error) {
 func (s *session) beginReceipts(ctx context.Context, parsed *statement) *commit.IdentifiedContext {
 	identified := &commit.IdentifiedContext{Context: ctx, ID: parsed.commitID}
 	switch {
-	case parsed.engine == nil:
-	case s.engine.IsWrite(parsed.engine):
+	case s.resolveEffects(parsed).Kind == effects.KindWrite:
 		s.runningWrite = identified
-	case parsed.engine.IsIdempotentCommit():
+	case parsed.getEffects().IsIdempotentCommit():
 		identified.Response = repetitionResponse
 	}
 	return identified

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/store/logentry"
@@ -125,7 +126,7 @@ func (c *connection) resolveReportedError(ctx context.Context, parsed *statement
 }
 
 func (c *connection) canResolveReportedError(parsed *statement) bool {
-	return parsed.engine != nil && (c.session.engine.IsWrite(parsed.engine) || parsed.engine.IsIdempotentCommit())
+	return c.session.resolveEffects(parsed).Kind == effects.KindWrite || parsed.getEffects().IsIdempotentCommit()
 }
 
 // completeStatement does what remains of parsed after its commit.

@@ -47,9 +47,9 @@ func (c *connection) releaseSharedReadLocks() {
 }
 
 // canReadSharedSnapshot requires a pinned remote session.
-func (c *connection) canReadSharedSnapshot(ctx context.Context, parsed *statement) bool {
+func (c *connection) canReadSharedSnapshot(ctx context.Context) bool {
 	shared := c.remote.snapshot
-	if shared == nil || parsed.engine == nil || !parsed.engine.IsPlainRead() || c.remote.link.ctx.Err() != nil {
+	if shared == nil || c.remote.link.ctx.Err() != nil {
 		return false
 	}
 	// The read is checked against this node's accounts.
@@ -67,7 +67,7 @@ func (c *connection) canReadSharedSnapshot(ctx context.Context, parsed *statemen
 
 // readSharedSnapshot reports false if the statement had no effect and must be forwarded.
 func (c *connection) readSharedSnapshot(ctx context.Context, parsed *statement) (result engine.Result, isDone bool, err error) {
-	if !c.canReadSharedSnapshot(ctx, parsed) {
+	if !c.canReadSharedSnapshot(ctx) {
 		return result, false, nil
 	}
 	defer admission.EndStatement(ctx)

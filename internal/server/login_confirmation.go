@@ -104,7 +104,7 @@ func (c *connection) selectConfirmation(parsed *statement) confirmation {
 	switch {
 	case c.unconfirmedAccount == nil, parsed.keyword.Is(adminKeyword):
 		return confirmationSkipped
-	case parsed.keyword.Is("KILL"), parsed.engine != nil && parsed.engine.UsesOnlyVariables(),
+	case parsed.keyword.Is("KILL"), parsed.getEffects().UsesOnlyVariables(),
 		parsed.local != nil && c.unconfirmedAccount.User == accounts.Root.User:
 		return confirmationAttempted
 	case parsed.engine != nil && !c.session.needsLeader(parsed):

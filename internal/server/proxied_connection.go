@@ -126,7 +126,7 @@ func (c *connection) serveProxiedCommand(payload []byte) bool {
 
 // checkProxiedRead follows parsed on the cluster, and ends the connection if parsed may have read outdated rows.
 func (c *connection) checkProxiedRead(ctx context.Context, parsed *statement, isForwarded bool) error {
-	if c.session.hasCommitted && parsed.engine != nil && parsed.engine.UsesOnlyVariables() {
+	if c.session.hasCommitted && parsed.getEffects().UsesOnlyVariables() {
 		return nil
 	}
 	if err := c.proxied.CheckClusterRead(ctx, isForwarded); err != nil {

@@ -49,7 +49,7 @@ func (c *connection) validateLockTerm(ctx context.Context) error {
 
 // admitReadOnlyLocks reports whether this node leads. If so, and if parsed may take a lock, a planned leader change then waits for the transaction.
 func (s *session) admitReadOnlyLocks(ctx context.Context, parsed *statement) (isLeader bool, err error) {
-	mayLock := parsed.engine != nil && !parsed.engine.IsPlainRead() && !parsed.engine.UsesOnlyVariables()
+	mayLock := parsed.engine != nil && !parsed.getEffects().IsPlainRead() && !parsed.getEffects().UsesOnlyVariables()
 	if mayLock && !s.process.leaderActivity.isOpen() {
 		err = s.waitUnlessBlocking(ctx)
 	}

@@ -7,20 +7,13 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/server/routing"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// Routing rules:
-//
-//   - A session that holds a transaction or a lock on one node is pinned: its statements run there, except for the
-//     plain reads that follower_read.go describes, and the locks of read_only_transaction.go.
-//   - Otherwise a statement that needs the leader runs on the leader, and any other runs here.
-//   - A statement is repeated on another leader only if it certainly had no effect and the client has seen nothing of it.
-//   - If the link closes during a statement that can commit, commit_outcome.go determines the outcome. Any other work on a closed
-//     link is rolled back (1213), because the leader commits only when a statement tells it to.
-//   - DDL with a checkpoint is the exception: it continues on the next leader, as schema_change.go describes.
+// This file executes the decisions of package routing. DDL with a checkpoint also continues on the next leader, as schema_change.go describes.
 
 const (
 	// leaderTimeout bounds the time in which a statement looks for a leader that accepts it.
@@ -53,30 +46,48 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result engin
 	if err := c.catchUpWithSession(ctx, parsed); err != nil {
 		return result, false, err
 	}
-	if c.isBeginDeferred && parsed.local == nil {
+	switch routing.SelectRoute(c.getPlacement(), parsed.getEffects(), c.session.needsLeader(parsed)) {
+	case routing.Local:
+		result, err = c.executeLocally(ctx, parsed)
+		return result, false, err
+	case routing.LeaderAfterBegin:
 		c.isAtChainBoundary = false
 		return c.routeAfterDeferredBegin(ctx, parsed)
-	}
-	if !c.isBeginDeferred && c.deferBegin(parsed) {
-		return result, false, nil
-	}
-	if c.session.engine.GetReadOnlyTransaction() != nil && !c.session.engine.HoldsLocks() {
+	case routing.ReadOnlyTransaction:
 		return c.routeInReadOnlyTransaction(ctx, parsed)
-	}
-	if c.isPinnedToLeader() && parsed.local == nil {
+	case routing.SharedSnapshot:
 		if result, isDone, err := c.readSharedSnapshot(ctx, parsed); isDone {
 			return result, false, err
 		}
+		fallthrough
+	case routing.RemoteSession:
 		result, err = c.forward(ctx, parsed)
 		return result, true, err
-	}
-	if c.session.engine.IsPinned() || !c.session.needsLeader(parsed) {
-		// A query can turn out to need the leader while it runs, through a stored function that writes.
-		if result, err = c.executeLocally(ctx, parsed); parsed.local != nil || !c.canRepeat(err) {
+	case routing.LocalThenLeader:
+		if result, err = c.executeLocally(ctx, parsed); !c.canRepeat(err) {
 			return result, false, err
 		}
+	case routing.DeferBegin:
+		if c.deferBegin() {
+			return result, false, nil
+		}
+	case routing.Leader:
 	}
 	return c.routeToLeader(ctx, parsed)
+}
+
+func (c *connection) getPlacement() routing.Placement {
+	switch session := c.session.engine; {
+	case c.isBeginDeferred:
+		return routing.BeginDeferred
+	case session.GetReadOnlyTransaction() != nil && !session.HoldsLocks():
+		return routing.ReadOnlyHere
+	case c.isPinnedToLeader():
+		return routing.PinnedOnLeader
+	case session.IsPinned():
+		return routing.PinnedHere
+	}
+	return routing.Unpinned
 }
 
 // routeToLeader is route for a statement that needs the leader, in a session that is not pinned.
@@ -183,35 +194,28 @@ func (c *connection) forward(ctx context.Context, parsed *statement) (engine.Res
 // recoverFromClosedLink returns the outcome of a statement that got no response.
 func (c *connection) recoverFromClosedLink(ctx context.Context, parsed *statement, lost remoteState, wasSent bool) (result engine.Result, err error) {
 	c.closeRemoteSession()
-	switch {
-	case wasSent && c.mayCommit(parsed, lost.inTransaction || c.isBeginDeferred):
+	switch routing.SelectRecovery(routing.LostRequest{
+		MayHaveCommitted: wasSent && c.mayCommit(parsed, lost.inTransaction || c.isBeginDeferred), IsPlainRollback: isPlainRollback(parsed),
+		WasPinned: lost.isPinned, HeldLocks: lost.holdsLocks, HasReachedClient: c.encoder.Started || c.localFile != nil,
+	}) {
+	case routing.ResolveCommit:
 		if err = newOutcomeUnknownError(); lost.holdsLocks {
 			err = fatalError{err}
 		}
 		return c.resolveOutcome(ctx, parsed, err)
-	case lost.holdsLocks:
+	case routing.CloseConnection:
 		return result, newLocksLostError()
-	case isPlainRollback(parsed):
+	case routing.ReportSuccess:
 		return result, nil
-	case lost.isPinned, c.encoder.Started, c.localFile != nil:
+	case routing.ReportRollback:
 		return result, newRolledBackError()
+	default:
+		return result, errNoLeader
 	}
-	return result, errNoLeader
-}
-
-// endsTransaction reports whether the statement commits an open transaction, explicitly or implicitly.
-func (c *connection) endsTransaction(parsed *statement) bool {
-	return parsed.account != nil || parsed.engine != nil && parsed.engine.MayCommit()
 }
 
 func (c *connection) mayCommit(parsed *statement, inTransaction bool) bool {
-	switch keyword := parsed.keyword; {
-	case keyword.Is("ROLLBACK"), parsed.describedFields != nil:
-		return false
-	case keyword.Is("BEGIN"), keyword.Is("START"), keyword.Is("COMMIT"):
-		return inTransaction
-	}
-	return c.endsTransaction(parsed) || !inTransaction && c.session.engine.Autocommit()
+	return parsed.describedFields == nil && parsed.getEffects().MayCommit(inTransaction, c.session.engine.Autocommit())
 }
 
 func isPlainRollback(parsed *statement) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/sql/plancache"
@@ -41,6 +42,19 @@ type statement struct {
 
 // localStatement runs on the node that the client is connected to, whatever the session's state.
 type localStatement func(ctx context.Context, writer engine.ResultWriter) error
+
+var accountEffects, localEffects = effects.Set{Kind: effects.KindAccount}, effects.Set{Kind: effects.KindNodeLocal}
+
+// getEffects returns the effects of the text. session.resolveEffects also covers the statement that an EXECUTE names.
+func (s *statement) getEffects() *effects.Set {
+	switch {
+	case s.engine != nil:
+		return &s.engine.Effects
+	case s.account != nil:
+		return &accountEffects
+	}
+	return &localEffects
+}
 
 // getDisplayText returns the text for the process list. Statements that the engine does not parse may hold secrets.
 func (s *statement) getDisplayText() string {
@@ -142,8 +156,15 @@ func (s *session) parse(text string, isPrepared bool) (parsed statement, remaind
 	return parsed, remainder, err
 }
 
+func (s *session) resolveEffects(parsed *statement) *effects.Set {
+	if parsed.engine == nil {
+		return parsed.getEffects()
+	}
+	return s.engine.ResolveEffects(parsed.engine)
+}
+
 func (s *session) needsLeader(parsed *statement) bool {
-	return parsed.account != nil || parsed.engine != nil && s.engine.NeedsLeader(parsed.engine)
+	return s.resolveEffects(parsed).NeedsLeader(s.engine.GetTransactionState())
 }
 
 // execute runs a statement on this node. An error that wraps consensus.ErrNotLeader means that nothing was executed.
@@ -154,7 +175,7 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 		return result, newLocksLostError()
 	}
 	// A follower forwards the BEGIN of a READ ONLY transaction only to take locks.
-	isForwardedBegin := s.process.forwarded != nil && parsed.engine != nil && parsed.engine.IsPlainBegin()
+	isForwardedBegin := s.process.forwarded != nil && parsed.getEffects().IsPlainBegin()
 	startsOnLeader := false
 	switch {
 	case s.engine.IsPinned():

@@ -98,7 +98,7 @@ func (c *comparison) trySample(ctx context.Context, sample proxy.Sample) (outcom
 	if err != nil {
 		return reject(err), nil
 	}
-	if parsed, remainder, err := read.session.Parse(text); err != nil || remainder != "" || !parsed.IsPlainRead() {
+	if parsed, remainder, err := read.session.Parse(text); err != nil || remainder != "" || !parsed.Effects.IsPlainRead() {
 		return reject(err), nil
 	}
 	if err := c.openSnapshot(ctx); err != nil {

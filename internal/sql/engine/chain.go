@@ -2,7 +2,7 @@ package engine
 
 import (
 	"github.com/transload/transload/internal/base/generic"
-	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -15,25 +15,25 @@ type chainState struct {
 
 // RecordCharacteristics precedes each statement on the client's node. inTransaction includes a transaction on the leader.
 func (s *Session) RecordCharacteristics(statement *Statement, inTransaction bool) {
-	switch statement.command.(type) {
-	case *ast.ProcedureCall, *ast.Execute:
+	switch statement.Effects.Kind {
+	case effects.KindCall, effects.KindExecute:
 		s.chain.isRepeatable = false
 		return
-	case *ast.Begin:
-		if !statement.IsPlainBegin() {
+	case effects.KindBegin:
+		if !statement.Effects.IsPlainBegin() {
 			s.chain.isRepeatable = false
 			return
 		} else if inTransaction {
 			return
 		}
-	case *ast.EndTransaction:
+	case effects.KindCommit, effects.KindRollback:
 		if inTransaction {
 			return
 		}
 	default:
 		if inTransaction {
 			// An implicit commit may be followed by a transaction with other characteristics.
-			s.chain.isRepeatable = s.chain.isRepeatable && !statement.MayCommit()
+			s.chain.isRepeatable = s.chain.isRepeatable && !statement.Effects.MayCommitOpenTransaction()
 			return
 		}
 	}
@@ -45,12 +45,11 @@ func (s *Session) RecordCharacteristics(statement *Statement, inTransaction bool
 // SplitChain handles a statement that ends the open transaction and starts a read-write one. It returns the text that only ends the
 // former, or "" for any other statement. After that text and prepareBegin, a plain BEGIN completes the statement.
 func (s *Session) SplitChain(statement *Statement) (endText string, prepareBegin func()) {
-	end, isEnd := statement.command.(*ast.EndTransaction)
-	if s.settings.readOnly || !s.chain.isRepeatable || !statement.IsPlainBegin() && (!isEnd || !end.Chain) {
+	if s.settings.readOnly || !s.chain.isRepeatable || !statement.Effects.IsPlainBegin() && !statement.Effects.Chains {
 		return "", nil
 	}
 	isolation := s.chain.isolation
-	return generic.IfElse(isEnd && !end.Commit, "ROLLBACK", "COMMIT"), func() {
+	return generic.IfElse(statement.Effects.Kind == effects.KindRollback, "ROLLBACK", "COMMIT"), func() {
 		if isolation != s.settings.isolation {
 			s.next.Isolation = &isolation
 			s.stateVersion++

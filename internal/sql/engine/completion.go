@@ -14,29 +14,6 @@ type Completion struct {
 	Diagnostics, State []byte
 }
 
-// IsWrite reports whether the statement is INSERT, UPDATE, DELETE, REPLACE or LOAD DATA, or EXECUTE of one.
-func (s *Session) IsWrite(statement *Statement) bool {
-	query, isQuery := s.resolveExecute(statement).command.(*ast.Query)
-	return isQuery && query.Writes
-}
-
-// IsTransactionEnd reports whether the statement is COMMIT or ROLLBACK.
-func (s *Statement) IsTransactionEnd() bool {
-	_, isEnd := s.command.(*ast.EndTransaction)
-	return isEnd
-}
-
-// IsIdempotentCommit reports whether the statement commits, and a repetition after that commit only completes its other effects.
-func (s *Statement) IsIdempotentCommit() bool {
-	switch command := s.command.(type) {
-	case *ast.EndTransaction:
-		return command.Commit && !command.Chain
-	case *ast.Set:
-		return len(command.Assignments) == 1 && command.Assignments[0].Name == "autocommit" && s.UsesOnlyVariables()
-	}
-	return false
-}
-
 // reportCompletion follows a successful write, before its commit. startVersion is stateVersion before the write.
 func (s *Session) reportCompletion(query *ast.Query, result Result, startVersion uint64) (err error) {
 	if s.options.RecordCompletion == nil || len(s.running) > 0 || !s.current.Autocommit || !s.transaction.HasChanges() {

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/sql/program"
@@ -105,7 +106,7 @@ func (s *Session) newScheduleEvaluator(ctx *expression.Context, call *program.In
 		if err != nil {
 			return nullValue, err
 		}
-		if query.IsExpression = true; mayStartTransaction(query) || query.ParameterCount > 0 {
+		if query.IsExpression = true; effects.MayStartTransaction(query) || query.ParameterCount > 0 {
 			return nullValue, sqlerror.NewUnsupported("subqueries or stored functions in the schedule of an event")
 		}
 		value, err := s.evaluate(ctx, &frame{program: call}, query)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/store/commit"
 )
 
@@ -33,13 +34,13 @@ type placementAnalysis struct {
 }
 
 // addFunctionEffects requires that the statement has read the catalog.
-func (s *Session) addFunctionEffects(effects *functionEffects, name ast.Name) {
-	a := placementAnalysis{functionEffects: effects, schema: s.statement.catalog, database: s.database, visited: map[*catalog.Object]bool{}}
+func (s *Session) addFunctionEffects(found *functionEffects, name ast.Name) {
+	a := placementAnalysis{functionEffects: found, schema: s.statement.catalog, database: s.database, visited: map[*catalog.Object]bool{}}
 	a.enqueueFunction(name)
 	isGlobal := func(variable ast.Variable) bool { return variable.Scope == ast.ScopeGlobal }
 	for i := 0; i < len(a.queue) && !a.hasWrite; i++ {
 		a.database = a.queue[i].Database
-		if parsed, err := s.getProgram(a.schema, a.queue[i]); err != nil || (commandSearch{matchQuery: a.analyzeQuery, matchTarget: isGlobal}).matchCommand(parsed.Body) {
+		if parsed, err := s.getProgram(a.schema, a.queue[i]); err != nil || (effects.Search{MatchQuery: a.analyzeQuery, MatchTarget: isGlobal}).MatchCommand(parsed.Body) {
 			a.mayNeedLeader = true
 		}
 	}
@@ -94,51 +95,4 @@ func (a *placementAnalysis) analyzeQuery(query *ast.Query) bool {
 		return true
 	})
 	return false
-}
-
-// commandSearch tests the queries of a program and the variables that it assigns. matchQuery accepts nil.
-type commandSearch struct {
-	matchQuery  func(*ast.Query) bool
-	matchTarget func(ast.Variable) bool
-	// matchOther tests a command whose effects are unknown, such as CALL. If it is nil, every such command matches.
-	matchOther func(ast.Command) bool
-}
-
-func (c commandSearch) matchCommand(command ast.Command) bool {
-	matchAssignment := func(assignment ast.Assignment) bool { return c.matchQuery(assignment.Value) }
-	switch command := command.(type) {
-	case *ast.DeclareCondition, *ast.CursorOperation, *ast.Jump:
-		return false
-	case *ast.GetDiagnostics:
-		return slices.ContainsFunc(command.Targets, c.matchTarget)
-	case *ast.Query:
-		return c.matchQuery(command)
-	case *ast.Return:
-		return c.matchQuery(command.Value)
-	case *ast.DeclareVariables:
-		return c.matchQuery(command.Default)
-	case *ast.DeclareCursor:
-		return c.matchQuery(command.Query)
-	case *ast.DeclareHandler:
-		return c.matchCommand(command.Body)
-	case *ast.Signal:
-		return slices.ContainsFunc(command.Items, matchAssignment)
-	case *ast.Set:
-		return slices.ContainsFunc(command.Assignments, func(assignment ast.Assignment) bool {
-			return c.matchTarget(assignment.Variable) || matchAssignment(assignment)
-		})
-	case *ast.Block:
-		return slices.ContainsFunc(command.Statements, c.matchCommand)
-	case *ast.Loop:
-		return c.matchQuery(command.While) || c.matchQuery(command.Until) || slices.ContainsFunc(command.Statements, c.matchCommand)
-	case *ast.Conditional:
-		return c.matchQuery(command.Operand) || slices.ContainsFunc(command.Branches, func(branch ast.Branch) bool {
-			return c.matchQuery(branch.Condition) || slices.ContainsFunc(branch.Statements, c.matchCommand)
-		})
-	case *ast.ProcedureCall:
-		if slices.ContainsFunc(command.Arguments, func(argument ast.Argument) bool { return c.matchQuery(argument.Value) }) {
-			return true
-		}
-	}
-	return c.matchOther == nil || c.matchOther(command)
 }

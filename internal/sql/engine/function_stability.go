@@ -6,6 +6,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/sql/program"
@@ -38,9 +39,9 @@ func (s *Session) isStableCall(p *program.Program, arguments []expression.Expres
 			}
 			return !found
 		})
-		return found || query.Writes || query.Locks || callsStoredFunction(query) || slices.ContainsFunc(query.Into, outlivesProgram)
+		return found || query.Writes || query.Locks || effects.CallsStoredFunction(query) || slices.ContainsFunc(query.Into, outlivesProgram)
 	}
-	return !commandSearch{matchQuery: isUnstable, matchTarget: outlivesProgram}.matchCommand(p.Body)
+	return !effects.Search{MatchQuery: isUnstable, MatchTarget: outlivesProgram}.MatchCommand(p.Body)
 }
 
 func outlivesProgram(variable ast.Variable) bool { return variable.Scope != ast.ScopeBare }
@@ -62,16 +63,16 @@ func assignsUserVariable(query *ast.Query) (isFound bool) {
 
 func (s *Session) analyzeRoutineUses(routine *catalog.Object) (uses expression.RoutineUses) {
 	expansion := lockExpansion{session: s, schema: s.statement.catalog, isQueued: map[txn.TableLock]bool{}, programs: []*catalog.Object{routine}}
-	search := commandSearch{
-		matchQuery:  assignsUserVariable,
-		matchTarget: isUserVariable,
-		matchOther:  func(ast.Command) bool { return false },
+	search := effects.Search{
+		MatchQuery:  assignsUserVariable,
+		MatchTarget: isUserVariable,
+		MatchOther:  func(ast.Command) bool { return false },
 	}
 	for programIndex, lockIndex := 0, 0; programIndex < len(expansion.programs); programIndex++ {
 		for expansion.visitProgram(expansion.programs[programIndex]); lockIndex < len(expansion.locks); lockIndex++ {
 			expansion.visitLock(expansion.locks[lockIndex])
 		}
-		if parsed, err := s.getProgram(expansion.schema, expansion.programs[programIndex]); err == nil && search.matchCommand(parsed.Body) {
+		if parsed, err := s.getProgram(expansion.schema, expansion.programs[programIndex]); err == nil && search.MatchCommand(parsed.Body) {
 			uses.AssignsUserVariable = true
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/sql/parser"
@@ -33,7 +34,10 @@ func (s *Session) getSyntaxMode() parser.Mode {
 // Parse parses the first statement of text, for one execution. The remaining text is empty after the last statement.
 func (s *Session) Parse(text string) (statement *Statement, remainder string, err error) {
 	if instance, isShared := plancache.FindInstance(s.engine.statements, text, s.getSyntaxMode(), s.convertLiteral); isShared {
-		return &Statement{text: text, command: instance.Command, literals: instance.Parameters, columnNames: instance.ColumnNames, digestText: instance.DigestText}, instance.Remainder, nil
+		return &Statement{
+			text: text, command: instance.Command, Effects: effects.FromTree(instance.Command),
+			literals: instance.Parameters, columnNames: instance.ColumnNames, digestText: instance.DigestText,
+		}, instance.Remainder, nil
 	}
 	if statement, remainder, err = s.parse(text); err == nil && statement.ParameterCount > 0 {
 		err = sqlerror.New(sqlerror.ParseError, "You have an error in your SQL syntax; '?' is valid only in a prepared statement")
@@ -65,7 +69,10 @@ func (s *Session) reportParseError(err error) error {
 }
 
 func newStatement(parsed *parser.Statement, sqlMode string) *Statement {
-	return &Statement{text: parsed.Text, tokenCount: parsed.TokenCount, ParameterCount: parsed.ParameterCount, command: parsed.Command, sqlMode: sqlMode}
+	return &Statement{
+		text: parsed.Text, tokenCount: parsed.TokenCount, ParameterCount: parsed.ParameterCount, sqlMode: sqlMode,
+		command: parsed.Command, Effects: effects.FromTree(parsed.Command),
+	}
 }
 
 // parse does not use the cache.

@@ -129,7 +129,7 @@ func (s *Session) executeStatement(ctx *expression.Context, f *frame, statement 
 		defer func(outer *preparedTypes) { s.variableTypes.prepared = outer }(s.variableTypes.prepared)
 		s.variableTypes.prepared = statement.preparedTypes
 	}
-	if err := s.checkSubqueryPlacement(ctx, statement.command); err != nil {
+	if err := s.checkSubqueryPlacement(ctx, statement); err != nil {
 		return Result{}, err
 	}
 	return s.executeCommand(ctx, f, statement.command)

@@ -16,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/dml"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/store/commit"
@@ -127,7 +128,7 @@ func (s *Session) runAssignment(ctx *expression.Context, values []*ast.Query, bo
 	if s.statement.isRunning {
 		return body()
 	}
-	index := slices.IndexFunc(values, callsStoredFunction)
+	index := slices.IndexFunc(values, effects.CallsStoredFunction)
 	if index < 0 {
 		return body()
 	}

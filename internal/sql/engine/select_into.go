@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -85,7 +86,7 @@ func (s *Session) assignSelectedRow(ctx *expression.Context, f *frame, planned *
 			s.setStrictState(previous)
 		}
 		if err != nil {
-			s.resetTargets(ctx, f, planned.query.Into[i:], sqlerror.HasNumber(err, sqlerror.DataOutOfRange) && !callsStoredFunction(planned.query))
+			s.resetTargets(ctx, f, planned.query.Into[i:], sqlerror.HasNumber(err, sqlerror.DataOutOfRange) && !effects.CallsStoredFunction(planned.query))
 			return err
 		}
 		err = s.assign(ctx, f, target, value)

@@ -9,18 +9,13 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/txn"
 )
 
 // ErrProcedureNeedsLeader ends a procedure that has started on a follower.
 var ErrProcedureNeedsLeader = sqlerror.NewUnsupported("a procedure that locks or writes, called after the first read of a READ ONLY transaction on a follower")
-
-// IsPlainRead reports whether the statement's text reads tables without a lock or a write.
-func (s *Statement) IsPlainRead() bool {
-	query, isQuery := s.command.(*ast.Query)
-	return isQuery && query.HasFromClause && !query.Writes && !query.Locks && !query.DiscardsRows && !query.ReadsDiagnostics
-}
 
 // ShareSnapshot is txn.Transaction.ShareSnapshot, or nil outside a transaction.
 func (s *Session) ShareSnapshot() *txn.SharedSnapshot {
@@ -52,20 +47,6 @@ func (s *Session) RunOnSnapshot(shared *txn.SharedSnapshot, execute func() error
 	return err
 }
 
-// MayReleaseReadLocks reports whether the statement can end the open transaction and continue, or roll back to a savepoint.
-func (s *Session) MayReleaseReadLocks(statement *Statement) bool {
-	statement = s.resolveExecute(statement)
-	switch command := statement.command.(type) {
-	case *ast.EndTransaction:
-		return true
-	case *ast.Savepoint:
-		return command.Operation == ast.SavepointRollback
-	case *ast.Prepare, *ast.Deallocate, *ast.Signal, *ast.Set, *ast.UnlockTables: // After a commit of the last two, no transaction is open.
-		return false
-	}
-	return statement.MayCommit()
-}
-
 // GetReadOnlyTransaction returns the open transaction if it is READ ONLY, or else nil.
 func (s *Session) GetReadOnlyTransaction() *txn.Transaction {
 	return generic.IfElse(s.InTransaction() && s.current.ReadOnly, s.transaction, nil)
@@ -81,11 +62,11 @@ func (s *Session) isReadOnlyHere() bool {
 func (s *Session) StartsWithCommit(ctx context.Context, statement *Statement) (commits, isProcedure bool) {
 	statement = s.resolveExecute(statement)
 	call, isCall := statement.command.(*ast.ProcedureCall)
-	if _, isSet := statement.command.(*ast.Set); !isCall {
-		return !isSet && statement.MayCommit(), false
+	if !isCall {
+		return statement.Effects.Kind != effects.KindSet && statement.Effects.MayCommitOpenTransaction(), false
 	}
 	if statement.history != nil && statement.database != s.database ||
-		slices.ContainsFunc(call.Arguments, func(argument ast.Argument) bool { return mayStartTransaction(argument.Value) }) {
+		slices.ContainsFunc(call.Arguments, func(argument ast.Argument) bool { return effects.MayStartTransaction(argument.Value) }) {
 		return false, false
 	}
 	procedure, err := s.findProcedure(s.NewContext(ctx), call)
@@ -109,7 +90,7 @@ func findFirstCommand(command ast.Command) ast.Command {
 	case *ast.DeclareCondition, *ast.DeclareCursor, *ast.DeclareHandler:
 		return nil
 	case *ast.DeclareVariables:
-		if command.Default == nil || !mayStartTransaction(command.Default) {
+		if command.Default == nil || !effects.MayStartTransaction(command.Default) {
 			return nil
 		}
 	case *ast.Block:

@@ -14,8 +14,8 @@ import (
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
-	"github.com/transload/transload/internal/sql/builtin"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/systemtable"
@@ -48,55 +48,19 @@ type Statement struct {
 	database string
 	// collation is collation_connection at the time of PREPARE. It is 0 for other statements.
 	collation catalog.Collation
+	// Effects are those of the text. Session.ResolveEffects also covers the statement that an EXECUTE names.
+	Effects effects.Set
+	// isExecuting is true during EXECUTE.
+	isExecuting bool
 	// viewNames are the views that the text named at the time of PREPARE.
 	viewNames []ddl.Name
 	// preparedTypes may be nil.
 	preparedTypes *preparedTypes
-	// isExecuting is true during EXECUTE.
-	isExecuting bool
-}
-
-// MayCommit reports whether the statement can commit an open transaction.
-func (s *Statement) MayCommit() bool {
-	switch command := s.command.(type) {
-	case *ast.Query, *ast.Savepoint, *ast.Show, *ast.ShowCreate, *ast.Explain, *ast.Use, *ast.GetDiagnostics, *ast.Empty:
-		return false
-	case *ast.EndTransaction:
-		return command.Commit
-	case *ast.DDL:
-		return !command.IsTemporary
-	case *ast.Set:
-		return slices.ContainsFunc(command.Assignments, func(a ast.Assignment) bool { return a.Name == "autocommit" || a.Scope == ast.ScopeGlobal })
-	}
-	return true
 }
 
 // IsAutocommitRead reports whether the statement reads tables from a linearizable snapshot of its own, without locks.
 func (s *Session) IsAutocommitRead(statement *Statement) bool {
-	query, isQuery := statement.command.(*ast.Query)
-	return isQuery && query.HasFromClause && !query.Writes && !query.Locks && s.transaction == nil && s.settings.autocommit && !s.settings.readsLocally
-}
-
-// UsesOnlyVariables reports whether the statement uses no table or stored program, and changes nothing but its session.
-func (s *Statement) UsesOnlyVariables() bool {
-	usesServer := func(query *ast.Query) bool {
-		return query != nil && (query.Writes || query.Locks || mayStartTransaction(query))
-	}
-	switch command := s.command.(type) {
-	case *ast.Query:
-		return !usesServer(command)
-	case *ast.Set:
-		return !slices.ContainsFunc(command.Assignments, func(a ast.Assignment) bool { return a.Scope == ast.ScopeGlobal || usesServer(a.Value) })
-	case *ast.EndTransaction:
-		return !command.Chain
-	}
-	return program.ReadsDiagnostics(s.command)
-}
-
-// IsPlainBegin reports whether the statement is BEGIN or START TRANSACTION without options.
-func (s *Statement) IsPlainBegin() bool {
-	begin, isBegin := s.command.(*ast.Begin)
-	return isBegin && *begin == ast.Begin{}
+	return statement.Effects.ReadsWithoutLocks() && s.transaction == nil && s.settings.autocommit && !s.settings.readsLocally
 }
 
 // resolveExecute returns the prepared statement that an EXECUTE names, or else statement.
@@ -107,60 +71,9 @@ func (s *Session) resolveExecute(statement *Statement) *Statement {
 	return statement
 }
 
-// IsProcedureCall reports whether the statement is CALL, or EXECUTE of one.
-func (s *Session) IsProcedureCall(statement *Statement) bool {
-	_, isCall := s.resolveExecute(statement).command.(*ast.ProcedureCall)
-	return isCall
-}
-
-// NeedsLeader reports whether the statement must run on the leader: it writes, locks, or starts a transaction that is not
-// READ ONLY. In an open transaction, every statement runs where the transaction is.
-func (s *Session) NeedsLeader(statement *Statement) bool {
-	startsWritableTransaction := s.transaction == nil && !s.settings.autocommit && !s.isNextTransactionReadOnly()
-	switch command := statement.command.(type) {
-	case *ast.Query:
-		return command.Writes || command.Locks || startsWritableTransaction && mayStartTransaction(command)
-	case *ast.Begin:
-		return command.ReadWrite || !command.ReadOnly && !s.isNextTransactionReadOnly() && s.GetReadOnlyTransaction() == nil
-	case *ast.EndTransaction:
-		return command.Chain && s.transaction == nil
-	case *ast.Savepoint:
-		return startsWritableTransaction
-	case *ast.Set:
-		for i, a := range command.Assignments {
-			// Once the first value has had its side effects, the statement can no longer move to the leader.
-			if a.Scope == ast.ScopeGlobal || a.Value != nil && (a.Value.Locks || (startsWritableTransaction || i > 0) && mayStartTransaction(a.Value)) {
-				return true
-			}
-		}
-	case *ast.Execute:
-		prepared := s.prepared[command.Name]
-		return prepared != nil && s.NeedsLeader(prepared)
-	case *ast.Flush:
-		return command.ReadLock
-	case *ast.DDL, *ast.ProcedureCall, *ast.LockTables:
-		return true
-	}
-	return false
-}
-
-// mayStartTransaction reports whether query names a table or a stored function.
-func mayStartTransaction(query *ast.Query) bool {
-	return query.HasFromClause || callsStoredFunction(query)
-}
-
-// callsStoredFunction accepts nil.
-func callsStoredFunction(query *ast.Query) (found bool) {
-	if query == nil {
-		return false
-	}
-	ast.Walk(query.Tree, func(node ast.Node) bool {
-		if call, isCall := node.(*ast.Call); isCall && (call.Database != "" || !builtin.IsFunction(call.Name) && sessionFunctions[call.Name] == nil) {
-			found = true
-		}
-		return !found
-	})
-	return found
+// ResolveEffects returns the effects of the prepared statement that an EXECUTE names, or else those of statement.
+func (s *Session) ResolveEffects(statement *Statement) *effects.Set {
+	return &s.resolveExecute(statement).Effects
 }
 
 // frame is the context in which a command runs: a client's statement or a stored program.
@@ -198,7 +111,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 			defer func() { s.sleepDeadline = time.Time{} }()
 		}
 	}
-	if !program.ReadsDiagnostics(statement.command) {
+	if !statement.Effects.ReadsDiagnostics {
 		s.ClearWarnings()
 	}
 	s.variableTypes.triggerTypes = nil
@@ -242,7 +155,7 @@ func (s *Session) getExecutionTimeout(statement *Statement) time.Duration {
 // isOnlySelectList reports whether MySQL finishes query without a check for its timeout.
 func isOnlySelectList(query *ast.Query) bool {
 	block, isBlock := query.Tree.(*ast.Select)
-	return isBlock && !query.HasFromClause && block.Where == nil && !callsStoredFunction(query)
+	return isBlock && !query.HasFromClause && block.Where == nil && !effects.CallsStoredFunction(query)
 }
 
 func (s *Session) stopExecutionTimer() {

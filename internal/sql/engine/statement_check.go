@@ -9,7 +9,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
-	"github.com/transload/transload/internal/sql/program"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -201,7 +201,7 @@ func (c *commandChecker) checkCommands(commands ...ast.Command) {
 }
 
 func (c *commandChecker) planShow(show *ast.Show) error {
-	if program.ReadsDiagnostics(show) {
+	if effects.ReadsDiagnostics(show) {
 		return c.session.showConditions(&frame{writer: discardedResults{}}, show)
 	}
 	query, _ := systemtable.FindShowQuery(show.Kind)

@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/txn"
@@ -141,21 +142,21 @@ func (e *lockExpansion) visitProgram(object *catalog.Object) {
 	if err != nil {
 		return
 	}
-	commandSearch{
-		matchQuery: func(query *ast.Query) bool {
+	effects.Search{
+		MatchQuery: func(query *ast.Query) bool {
 			if query != nil {
 				e.visitStatement(query.GetTree(), object.Database)
 			}
 			return false
 		},
-		matchTarget: func(ast.Variable) bool { return false },
-		matchOther: func(command ast.Command) bool {
+		MatchTarget: func(ast.Variable) bool { return false },
+		MatchOther: func(command ast.Command) bool {
 			if call, isCall := command.(*ast.ProcedureCall); isCall {
 				e.addProgram(e.schema.Object(catalog.ObjectProcedure, cmp.Or(call.Procedure.Database, object.Database), call.Procedure.Name))
 			}
 			return false
 		},
-	}.matchCommand(parsed.Body)
+	}.MatchCommand(parsed.Body)
 }
 
 // visitStatement locks the tables that tree may write exclusively, and those of its subqueries for reading.

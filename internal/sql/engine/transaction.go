@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/store/commit"
@@ -62,6 +63,13 @@ func (s *Session) InTransaction() bool { return s.transaction != nil && !s.curre
 
 // Autocommit is SERVER_STATUS_AUTOCOMMIT.
 func (s *Session) Autocommit() bool { return s.settings.autocommit }
+
+// GetTransactionState returns the state of the session on this node.
+func (s *Session) GetTransactionState() effects.TransactionState {
+	return effects.TransactionState{
+		IsOpen: s.transaction != nil, IsReadOnly: s.InTransaction() && s.current.ReadOnly, IsNextReadOnly: s.isNextTransactionReadOnly(), Autocommit: s.settings.autocommit,
+	}
+}
 
 // SetReadConfirmed states whether this node is known to have every transaction that was committed before the next statement
 // arrived, which must be an autocommit read. Its snapshot then needs no quorum.

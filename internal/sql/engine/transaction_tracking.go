@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/mysql/wire"
-	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -39,32 +39,31 @@ func (s *Session) TrackStatement(statement *Statement, inTransaction, hasResultS
 	reported, transaction, events := s.reported, &s.reported.transaction, s.events
 	s.events = 0
 	s.stateVersion++
-	var command ast.Command
+	var executed effects.Set
 	if statement != nil {
-		command = s.resolveExecute(statement).command
+		executed = *s.ResolveEffects(statement)
 	}
-	_, isUse := command.(*ast.Use)
-	reported.hasStateChange = reported.hasStateChange || isUse || events&eventStateChange != 0
+	reported.hasStateChange = reported.hasStateChange || executed.Kind == effects.KindUse || events&eventStateChange != 0
 	reported.hasTableLocks = reported.hasTableLocks && events&eventUnlockTables == 0 || events&eventLockTables != 0
 	if !inTransaction {
 		*transaction = trackedTransaction{overrides: s.next}
 		return
 	}
-	transaction.applyBoundary(command)
+	transaction.applyBoundary(executed)
 	transaction.isOpen, transaction.isExplicit = true, transaction.isExplicit || s.settings.autocommit
 	transaction.hasRead = transaction.hasRead || events&eventRead != 0
 	transaction.hasWritten = transaction.hasWritten || events&eventWrite != 0
 	transaction.hasResultSet = transaction.hasResultSet || hasResultSet
 }
 
-func (t *trackedTransaction) applyBoundary(command ast.Command) {
-	switch command := command.(type) {
-	case *ast.Begin:
-		*t = trackedTransaction{isExplicit: true, hasConsistentSnapshot: command.ConsistentSnapshot, hasRead: command.ConsistentSnapshot, overrides: t.overrides}
-		if command.ReadOnly || command.ReadWrite {
-			t.overrides.ReadOnly = &command.ReadOnly
+func (t *trackedTransaction) applyBoundary(executed effects.Set) {
+	switch {
+	case executed.Kind == effects.KindBegin:
+		*t = trackedTransaction{isExplicit: true, hasConsistentSnapshot: executed.ConsistentSnapshot, hasRead: executed.ConsistentSnapshot, overrides: t.overrides}
+		if executed.ReadOnly || executed.ReadWrite {
+			t.overrides.ReadOnly = new(executed.ReadOnly)
 		}
-	case *ast.EndTransaction:
+	case executed.IsTransactionEnd():
 		*t = trackedTransaction{isExplicit: true, overrides: t.overrides}
 	}
 }

@@ -1,10 +1,7 @@
 package program
 
 import (
-	"slices"
-
 	"github.com/transload/transload/internal/mysql/sqlerror"
-	"github.com/transload/transload/internal/sql/ast"
 )
 
 // Condition is one row of SHOW WARNINGS.
@@ -36,23 +33,6 @@ type Diagnostics struct {
 	Count    int
 	// handled is set while the conditions are those for which a handler was activated.
 	handled *handledCondition
-}
-
-// ReadsDiagnostics reports whether command reads the warnings of the previous statement, and so keeps them.
-func ReadsDiagnostics(command ast.Command) bool {
-	switch command := command.(type) {
-	case *ast.Show:
-		return command.Kind == "warnings" || command.Kind == "errors"
-	case *ast.Query:
-		return command != nil && command.ReadsDiagnostics
-	case *ast.Set:
-		return slices.ContainsFunc(command.Assignments, func(a ast.Assignment) bool { return ReadsDiagnostics(a.Value) })
-	case *ast.Return:
-		return ReadsDiagnostics(command.Value)
-	case *ast.GetDiagnostics:
-		return true
-	}
-	return false
 }
 
 // GetStackedConditions returns the conditions of the running handler, or nil outside handlers. i may be nil.

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/base/admission"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -106,7 +107,7 @@ func (i *interpreter) runInstruction(ctx *expression.Context, statement ast.Comm
 	case *ast.DeclareCondition, *ast.DeclareCursor, *ast.DeclareHandler:
 		isDeclaration = true
 	}
-	if !ReadsDiagnostics(statement) && !isDeclaration {
+	if !effects.ReadsDiagnostics(statement) && !isDeclaration {
 		i.host.ClearWarnings()
 		ctx = i.host.BeginStatement(ctx)
 	}
