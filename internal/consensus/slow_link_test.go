@@ -47,14 +47,14 @@ func TestNewLeaderSendsNoEntryBeforeItsProbeHasAResponse(t *testing.T) {
 
 func TestEntryInTransitBeyondTheProgressTimeoutIsCommitted(t *testing.T) {
 	// The proxy forwards at most one chunk for each delay, so the entry needs twice the timeout.
-	const chunkCount = 128
+	const chunkCount, chunkSize = 128, 64 << 10
 	cluster := startTestCluster(t, 3, withDoubledElectionTimeout)
 	leader, term := cluster.waitForLeader(cluster.nodes...)
 	progressTimeout := leader.config.ElectionTimeout * progressTickCount / electionTickCount
 	for _, link := range leader.proxies {
-		link.SetCondition(proxy.ToTarget, proxy.Condition{Delay: 2 * progressTimeout / chunkCount, ChunkSize: slowLinkChunkSize})
+		link.SetCondition(proxy.ToTarget, proxy.Condition{Delay: 2 * progressTimeout / chunkCount, ChunkSize: chunkSize})
 	}
-	require.NoError(t, cluster.proposeIncompressibleValue(leader, term, chunkCount*slowLinkChunkSize)())
+	require.NoError(t, cluster.proposeIncompressibleValue(leader, term, chunkCount*chunkSize)())
 	require.Equal(t, term, leader.node().Status().Term)
 	cluster.setPartition()
 	cluster.requireConverged(cluster.nodes...)

@@ -199,7 +199,7 @@ func (r *recorder) check(ctx context.Context, endpoint sqlclient.Endpoint) error
 func checkErrorIsAllowed(address string, err error) error {
 	const errorOutcomeUnknown = 1180
 	if errors.Is(err, context.DeadlineExceeded) && !sqlclient.IsDialError(err) {
-		return fmt.Errorf("a request to %s got no answer in %s", address, workload.TransactionTimeout)
+		return fmt.Errorf("a request to %s got no response in the %s before %s", address, workload.TransactionTimeout, time.Now().Format(time.TimeOnly))
 	}
 	number := sqlclient.GetErrorNumber(err)
 	if errors.Is(err, sql.ErrNoRows) || number == errorSchemaReadOnly || number != 0 && number != errorOutcomeUnknown && workload.ClassifyCommit(err) != workload.Rejected {
