@@ -39,7 +39,7 @@ Test: `earlier_mysql57_definition_has_other_collation.py`, with a view, a functi
 | MySQL's names are utf8mb3. | Each other character becomes `?`, in cached plans too. A stored expansion of `*` with the earlier name resolves by its index. |
 | A query takes the spelling of a merged table's column, but `CREATE VIEW` merges nothing. | A view keeps its own spelling. That also ended the false difference for `information_schema` in lower case. |
 
-An explicit alias with such a character is still accepted, where MySQL returns error 3854.
+A string alias with such a character gets error 3854 in a client's statement, as in MySQL 8. An identifier, and a stored definition, get `?` instead.
 
 Test: view_names.txt in internal/sql/engine/testdata, recorded on MySQL 8.4.
 

@@ -37,3 +37,9 @@ Twelve of 960 comparisons gave other rows than MySQL 8.4. `times_beside_text.txt
 - A program variable with February 30 is a date only in a condition. Elsewhere it is the zero date.
 - `tm > v` for `'100000'` was no bug. Both servers compare text, and the two test databases had different collations.
 - A sibling: `<` and `>` rounded a parameter to the scale of a `TIME` column. They no longer do.
+
+## Error 1525 on one side
+
+The 40 cases had two causes. MySQL's optimizer rebuilds each equality that a condition reaches through AND and OR, and then converts a variable as it does a literal.
+The cluster binds `a <> b` as `NOT a = b`, so it had to learn how each predicate is nested. And MySQL 8.4 turns `BETWEEN` with equal constants into an equality.
+The transcript invalid_dates_in_equalities.txt has both.

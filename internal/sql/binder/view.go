@@ -180,9 +180,9 @@ func (s *scope) findExpandedColumn(name *ast.ColumnName) *column {
 	if found.source != nil && !found.source.hasAlias {
 		_, isLiteral = found.source.syntax.(*ast.Literal)
 	}
-	earlierName := parser.ReplaceSupplementaryCharacters(name.Name)
+	earlierName := name.Name // The parser has replaced its supplementary characters with "?".
 	if !found.hasOwnName && !isValidColumnName(earlierName) || isLiteral && strings.Contains(earlierName, found.Name) ||
-		strings.EqualFold(strings.Trim(earlierName, "(+ )"), found.Name) || earlierName != name.Name && strings.HasSuffix(found.Name, earlierName) {
+		strings.EqualFold(strings.Trim(earlierName, "(+ )"), found.Name) || strings.Contains(earlierName, "?") && strings.HasSuffix(found.Name, earlierName) {
 		return found
 	}
 	return nil

@@ -30,6 +30,10 @@ func bindBetween(b *binder) *Function {
 		_, err = sqlvalue.MergeCollations(b.Collation, b.name, true, b.types...)
 		b.FailWith(err)
 	}
+	if b.types[0].Class() == sqlvalue.ClassDateTime && b.DerivesParameterTypes() && b.arguments[1].isConstantText() && b.arguments[2].isConstantText() &&
+		b.arguments[1].FunctionName == b.arguments[2].FunctionName {
+		b.constantChecks = append(b.constantChecks, step{1, validateEqualDateBounds})
+	}
 	comparators := []*Comparator{{general: joint, constantIndex: 1}, {general: joint, constantIndex: 1}}
 	for i, comparator := range comparators {
 		comparator.general.DateText = getDateTextRule(b.arguments[0], b.arguments[i+1])
@@ -64,6 +68,17 @@ func bindBetween(b *binder) *Function {
 		}
 		return nil
 	})
+}
+
+func (a *Argument) isConstantText() bool {
+	return a.isResolvable() && !a.IsProgramVariable && !a.IsUserVariable && a.Type.Class() == sqlvalue.ClassString
+}
+
+// validateEqualDateBounds fails if the bounds at lowerIndex and after it are the same invalid date. MySQL turns such a BETWEEN into an equality.
+func validateEqualDateBounds(c *Call, lowerIndex int) {
+	if lower := c.get(lowerIndex); !c.function.isNegated && lower.Datum == c.get(lowerIndex+1).Datum && c.isInvalidDateText(lowerIndex) {
+		c.failWithInvalidDate(lower)
+	}
 }
 
 // bindTimeBound returns the comparator, by default comparator, of a TIME column and the bound of BETWEEN at index. MySQL converts each constant

@@ -79,6 +79,8 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	isTextVariable := isText && right.IsProgramVariable && settings.DerivesParameterTypes()
 	if isTextVariable && general.Type.Class() == sqlvalue.ClassDateTime && slices.Contains(comparisonOperators, operation) {
 		m.hasDateVariable, m.acceptsInvalidDate = left.Type.IsColumn, operation != "=" || !left.Type.IsColumn
+	} else if isTextVariable && operation == "nullif" {
+		m.acceptsInvalidDate = true
 	}
 	if right.IsUserVariable && isText && settings.ComparesDatesAsText() && general.Type.Class() == sqlvalue.ClassDateTime && slices.Contains(comparisonOperators, operation) {
 		m.hasDateVariable, m.acceptsInvalidDate = true, true
@@ -303,23 +305,31 @@ func (c *Call) isInvalidTimeText(index int) bool {
 	return !isValid
 }
 
+// isInvalidDateText reports, without a warning, whether the string at index is neither NULL nor a date.
+func (c *Call) isInvalidDateText(index int) bool {
+	v, isValid := c.get(index), true
+	if !v.IsNull() {
+		c.Try(func(dryRun *sqlvalue.Context) { _, isValid = dryRun.ToComparedDateTime(v, sqlvalue.DateTextLiteral) })
+	}
+	return !isValid
+}
+
+func (c *Call) failWithInvalidDate(v value) {
+	c.WarnInvalidDate(v)
+	c.Fail(sqlerror.WrongValue, "Incorrect DATETIME value: '%.128s'", c.ToUTF8(v))
+}
+
 // prepareConstant fails, as MySQL does, if a constant string is compared with a date and is not one.
 func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 	v := m.convertDateVariable(&c.Context, c.get(index))
-	if m.hasDateVariable && !c.function.isCondition && !c.ComparesDatesAsText() && !v.IsNull() { // Only a condition accepts February 30.
-		isValid := false
-		c.Try(func(dryRun *sqlvalue.Context) {
-			_, isValid = dryRun.ToComparedDateTime(c.get(index), sqlvalue.DateTextLiteral)
-		})
-		if !isValid {
-			return Operand{&m.general, m.general.Convert(&c.Context, c.get(index))}
-		}
+	if m.hasDateVariable && !c.function.isCondition && !c.ComparesDatesAsText() && c.isInvalidDateText(index) { // Only a condition accepts February 30.
+		return Operand{&m.general, m.general.Convert(&c.Context, c.get(index))}
 	}
 	if m.isInTimeList && c.isInvalidTimeText(index) {
 		c.Reject("comparing a TIME column with several strings of which '%.32s' is no time", c.ToUTF8(v))
 	}
 	if m.general.Type.Class() == sqlvalue.ClassDateTime && v.Type.Class() == sqlvalue.ClassString && !v.IsNull() && !c.function.arguments[index].IsParameter &&
-		!m.acceptsInvalidDate && (!m.hasDateVariable || c.function.isCondition) {
+		!m.acceptsInvalidDate && (!m.hasDateVariable || c.function.isRequiredEquality) {
 		rule := m.general.DateText
 		if !c.function.isCondition {
 			rule = sqlvalue.DateTextComputed
@@ -331,8 +341,7 @@ func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 			if c.ComparesDatesAsText() && !c.IsStrict {
 				c.Reject("comparing a date with the invalid date '%.32s' as MySQL 5.7 does; use CAST(... AS CHAR)", c.ToUTF8(v))
 			}
-			c.WarnInvalidDate(v)
-			c.Fail(sqlerror.WrongValue, "Incorrect DATETIME value: '%.128s'", c.ToUTF8(v))
+			c.failWithInvalidDate(v)
 		}
 	}
 	return m.Prepare(&c.Context, v)
@@ -347,11 +356,20 @@ func (b *binder) newOperatorComparator(leftIndex, rightIndex int) *Comparator {
 		otherIndex := indexes[1-side]
 		if m.general.Type.Class() == sqlvalue.ClassDateTime && b.types[index].Class() == sqlvalue.ClassString {
 			b.checkConstants(step{index, func(c *Call, _ int) { m.convertArgument(c, index, otherIndex, side) }})
+			if b.name == "=" && b.DerivesParameterTypes() && b.arguments[index].isTemporalUserVariable(b.types[otherIndex]) {
+				b.constantChecks = append(b.constantChecks, step{index, validateEqualDateVariable})
+			}
 		} else if convertsConstant(b.types[otherIndex], b.types[index]) {
 			b.checkConstants(asIs(index))
 		}
 	}
 	return m
+}
+
+func validateEqualDateVariable(c *Call, index int) {
+	if c.function.isRequiredEquality && c.isInvalidDateText(index) {
+		c.failWithInvalidDate(c.get(index))
+	}
 }
 
 // isNullLiteral reports whether the argument is NULL itself, as opposed to an expression whose value is NULL.

@@ -82,10 +82,12 @@ type Function struct {
 	// hasNoBackslashEscapes is the mode NO_BACKSLASH_ESCAPES at the time of Bind.
 	hasNoBackslashEscapes bool
 	// isCondition is set by MarkCondition.
-	isCondition    bool
-	collations     []catalog.Collation
-	constantChecks []step
-	evaluate       func(*Call) datum
+	isCondition bool
+	// isNegated is set by MarkNegated, and isRequiredEquality by MarkRequiredEquality.
+	isNegated, isRequiredEquality bool
+	collations                    []catalog.Collation
+	constantChecks                []step
+	evaluate                      func(*Call) datum
 }
 
 // IsConstant reports whether the function has one value during a statement.
@@ -98,6 +100,13 @@ func (f *Function) MarkCondition() { f.isCondition = true }
 func (f *Function) DependsOnCollation(collation catalog.Collation) bool {
 	return slices.Contains(f.collations, collation)
 }
+
+// MarkNegated says that the function is the operand of an odd number of NOTs. It must be called before execution.
+func (f *Function) MarkNegated() { f.isNegated = true }
+
+// MarkRequiredEquality says that the function is an equality that a condition reaches through only AND and OR. MySQL's optimizer
+// rebuilds such an equality, and then treats a variable in it as a literal. It must be called before execution.
+func (f *Function) MarkRequiredEquality() { f.isRequiredEquality = true }
 
 // Arguments returns what the function was bound to.
 func (f *Function) Arguments() []Argument { return f.arguments }

@@ -101,6 +101,7 @@ func (s *Session) refreshSettings() {
 	if s.engine.config.Pipeline.Machine().State().Record(SettingRecordPrefix+mysqlVersionVariable) != nil { // resetVariables derives the default.
 		s.values.MySQLVersion = s.engine.GetGlobalNumber(mysqlVersionVariable)
 	}
+	s.settings.syntaxMode.RejectsSupplementaryAliases = s.settings.clientCharacterSet == "utf8mb4" && s.values.ValidatesAliases()
 	s.values.TimeZone, _ = sqlvalue.ParseTimeZone(s.getText("time_zone"))
 	s.values.HasLocalGlobalTimeZone = !sqlvalue.IsUTC(s.engine.getGlobalTimeZone())
 	s.values.LegacyTimestampDefaults = s.getNumber("explicit_defaults_for_timestamp") == 0

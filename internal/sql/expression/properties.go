@@ -37,6 +37,7 @@ func WarnDeprecatedOperators(ctx *Context, operators []string) {
 
 // Record notes the facts of an expression as it was bound. isCondition is true in WHERE, ON and HAVING.
 func (f *Properties) Record(root Expression, isCondition bool) {
+	markPredicates(root, false, isCondition)
 	Visit(root, func(e Expression) {
 		switch e := e.(type) {
 		case *Call:
@@ -63,6 +64,21 @@ func (f *Properties) Record(root Expression, isCondition bool) {
 			}
 		}
 	})
+}
+
+// markPredicates tells each predicate in e how it is nested. isNegated is true under an odd number of NOTs, and isRequired if
+// only AND, OR and NOT lie between e and the root of a condition.
+func markPredicates(e Expression, isNegated, isRequired bool) {
+	call, isCall := e.(*Call)
+	isLogical := isCall && (call.Name == "and" || call.Name == "or" || call.Name == "not")
+	if isCall && isNegated {
+		call.Function.MarkNegated()
+	} else if isCall && isRequired && call.Name == string(Equal) {
+		call.Function.MarkRequiredEquality()
+	}
+	for _, operand := range e.Operands() {
+		markPredicates(operand, isLogical && isNegated != (call.Name == "not"), isLogical && isRequired)
+	}
 }
 
 // RecordPlanned adds the checks that Record omitted because they need the operator of a subquery.

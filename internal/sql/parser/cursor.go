@@ -16,6 +16,8 @@ type Mode struct {
 	PipesAsConcat, HighNotPrecedence bool
 	// RejectsSpacedCalls requires that no space follows one of lexer.CallOnlyNames in a call. ParseMode leaves it false.
 	RejectsSpacedCalls bool
+	// RejectsSupplementaryAliases requires that a string that is an alias fits utf8mb3. ParseMode leaves it false.
+	RejectsSupplementaryAliases bool
 	// NameCase folds the names of databases, tables and table aliases in the tree.
 	NameCase catalog.NameCase
 }
@@ -103,7 +105,11 @@ func (c *cursor) parseIdentifier() string {
 	if c.Token.Kind != lexer.Word && c.Token.Kind != lexer.QuotedIdentifier {
 		c.FailSyntax()
 	}
-	return c.Advance().Unquote(c.mode.Mode)
+	return c.decodeIdentifier(c.Advance())
+}
+
+func (c *cursor) decodeIdentifier(token lexer.Token) string {
+	return ReplaceSupplementaryCharacters(token.Unquote(c.mode.Mode))
 }
 
 func (c *cursor) parseIdentifierOrString() string {

@@ -275,7 +275,7 @@ func (c *cursor) parseNamedPrimary() ast.Expression {
 	if c.Token.Is("(") {
 		return c.parseCallOf(first)
 	}
-	column := c.continueColumnName(first.Unquote(c.mode.Mode))
+	column := c.continueColumnName(c.decodeIdentifier(first))
 	if c.Token.Is("(") && column.Table.Database == "" {
 		return &ast.Call{Database: column.Table.Name, Name: strings.ToLower(column.Name), Arguments: c.parseArguments(anyArity)}
 	}

@@ -92,7 +92,10 @@ func (c *cursor) parseSelectItems() []ast.SelectItem {
 		if item.HasAlias = c.Accept("as") || c.Token.Kind == lexer.String || c.isAtIdentifier(); !item.HasAlias {
 			item.Name = ReplaceSupplementaryCharacters(c.deriveItemName(item.Value, start))
 		} else if c.Token.Kind == lexer.String {
-			item.Name = c.ExpectKind(lexer.String)
+			alias := c.ExpectKind(lexer.String)
+			if item.Name = ReplaceSupplementaryCharacters(alias); item.Name != alias && c.mode.RejectsSupplementaryAliases {
+				c.Fail(sqlerror.New(sqlerror.CannotConvertString, "Cannot convert string '%.64s' from utf8mb4 to utf8mb3", alias))
+			}
 		} else {
 			item.Name = c.parseUnreservedIdentifier()
 		}
@@ -108,7 +111,7 @@ func (c *cursor) acceptTableWildcard(table *ast.Name) bool {
 	}
 	var name ast.Name
 	for ahead := c.Cursor; name.Database == "" && (ahead.Token.Kind == lexer.Word || ahead.Token.Kind == lexer.QuotedIdentifier); {
-		if name = (ast.Name{Database: name.Name, Name: ahead.Advance().Unquote(c.mode.Mode)}); !ahead.Accept(".") {
+		if name = (ast.Name{Database: name.Name, Name: c.decodeIdentifier(ahead.Advance())}); !ahead.Accept(".") {
 			break
 		}
 		if ahead.Accept("*") {

@@ -78,12 +78,13 @@ const (
 
 // appendKeyPrefix appends what a tree depends on besides its text.
 func appendKeyPrefix(key []byte, kind byte, mode parser.Mode) []byte {
-	for i, isSet := range [...]bool{mode.ANSIQuotes, mode.NoBackslashEscapes, mode.PipesAsConcat, mode.HighNotPrecedence, mode.NameCase == catalog.NameCaseLower, mode.RejectsSpacedCalls} {
+	var flags byte
+	for i, isSet := range [...]bool{mode.ANSIQuotes, mode.NoBackslashEscapes, mode.PipesAsConcat, mode.HighNotPrecedence, mode.NameCase == catalog.NameCaseLower, mode.RejectsSpacedCalls, mode.RejectsSupplementaryAliases} {
 		if isSet {
-			kind |= 4 << i
+			flags |= 1 << i
 		}
 	}
-	return append(key, kind)
+	return append(key, kind, flags)
 }
 
 // FindInstance returns the first statement of text, with the parameters that convert makes of its literals. It reports false for a
@@ -181,7 +182,7 @@ func (s *Statements) FindPrepared(text string, mode parser.Mode) *parser.Stateme
 	if found, isCached := s.entries.GetIfPresent(key); isCached {
 		return found.statement
 	}
-	statement, remainder, err := parser.Parse(key[1:], mode, nil)
+	statement, remainder, err := parser.Parse(key[len(key)-len(text):], mode, nil)
 	if err != nil || remainder != "" {
 		return nil
 	}

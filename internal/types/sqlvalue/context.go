@@ -72,6 +72,9 @@ type Settings struct {
 // DerivesParameterTypes reports whether MySQLVersion gives each placeholder a type at PREPARE, instead of treating its value as a literal.
 func (s *Settings) DerivesParameterTypes() bool { return s.MySQLVersion >= 80022 }
 
+// ValidatesAliases reports whether MySQLVersion rejects a string as an alias if utf8mb3 lacks one of its characters.
+func (s *Settings) ValidatesAliases() bool { return s.MySQLVersion >= 80000 }
+
 // DeprecatesLogicalSymbols reports whether MySQLVersion warns of &&, || and !.
 func (s *Settings) DeprecatesLogicalSymbols() bool { return s.MySQLVersion >= 80017 }
 
