@@ -112,6 +112,7 @@ func (c *leaderController) reconcileTasks() {
 	}
 	c.setThrottle(current.MaxBytesPerSecond)
 	c.switchTask.ensure(c, keys.Switch, func(ctx context.Context) error {
+		defer c.epoch.EndFreezeStall()
 		return switchover.RunPhase(ctx, &switchLeader{Store: c.store, controller: c}, current)
 	})
 	c.copyTask.ensure(c, keys.Copy, func(ctx context.Context) error { return c.runCopy(ctx, current) })

@@ -32,10 +32,12 @@ type switchLeader struct {
 }
 
 func (l *switchLeader) OpenSession(ctx context.Context, current state.Record) (switchover.Session, error) {
+	l.controller.epoch.BeginFreezeStall()
 	conn, err := l.controller.spareConnections.connect(ctx, current.Source)
 	if err != nil {
 		return nil, err
 	}
+	l.controller.epoch.EndFreezeStall()
 	session, err := fence.StartSession(ctx, l.Store, conn, current)
 	if err != nil {
 		return nil, err

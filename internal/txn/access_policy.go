@@ -72,23 +72,26 @@ func (t *Transaction) checkAuthority() (err error) {
 	return err
 }
 
-// WaitWhileFrozen returns the mode of database once it is not AccessFrozen, or AccessFrozen after timeout.
+// WaitWhileFrozen returns the mode of database once it is not AccessFrozen, or AccessFrozen after timeout or when the freeze stalls.
 func WaitWhileFrozen(ctx context.Context, epoch *commit.Epoch, database string, timeout time.Duration) (logentry.AccessMode, error) {
-	errTimeout := errors.New("the freeze did not end")
+	const stallCheckInterval = 100 * time.Millisecond
+	deadline := time.Now().Add(timeout)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer time.AfterFunc(timeout, func() { cancel(errTimeout) }).Stop()
 	defer context.AfterFunc(epoch.Context(), func() { cancel(commit.ErrNotLeader) })()
 	for {
 		appliedIndex := epoch.Machine().State().AppliedIndex
-		mode := epoch.State().AccessPolicy.GetMode(database)
-		if mode != logentry.AccessFrozen {
+		mode, remaining := epoch.State().AccessPolicy.GetMode(database), time.Until(deadline)
+		if mode != logentry.AccessFrozen || remaining <= 0 || epoch.IsFreezeStalled() {
 			return mode, nil
 		}
-		if _, err := epoch.Machine().WaitForChange(ctx, appliedIndex); errors.Is(err, errTimeout) {
-			return mode, nil
-		} else if err != nil {
+		waitContext, cancelWait := context.WithTimeoutCause(ctx, min(remaining, stallCheckInterval), errFreezeContinues)
+		_, err := epoch.Machine().WaitForChange(waitContext, appliedIndex)
+		cancelWait()
+		if err != nil && !errors.Is(err, errFreezeContinues) {
 			return mode, err
 		}
 	}
 }
+
+var errFreezeContinues = errors.New("the freeze did not end")

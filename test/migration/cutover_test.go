@@ -83,6 +83,35 @@ func TestCutoverCompletesAfterLeaderCrashAtEachStep(t *testing.T) {
 	}
 }
 
+func TestFrozenWriteIsRejectedWhileTheSourceIsDown(t *testing.T) {
+	t.Parallel()
+	upstream := clustertest.StartUpstream(t)
+	k := newTakeover(t, upstream.Endpoint, 3)
+	k.createLedger()
+	k.follow()
+	leader, follower := k.Leader(), k.Followers()[0]
+	k.armFailpoint("cutover-before-enable", failpoint.StopAction)
+	go admin.CutOver.CallNode(t.Context(), leader.Endpoint, migration.CutoverRequest{Timeout: 10 * time.Minute}) //nolint:errcheck // The node dies.
+	k.waitForFailpoint("cutover-before-enable")
+	// Without a quorum no successor can complete the attempt before the source is down.
+	require.NoError(t, follower.Kill(t.Context()))
+	require.NoError(t, upstream.Kill(t.Context()))
+	clustertest.Restart(t, leader)
+
+	session := k.openSession(k.connect(k.Leader()))
+	defer discardSession(session)
+	_, err := session.ExecContext(t.Context(), "SET innodb_lock_wait_timeout = 3600")
+	require.NoError(t, err)
+	_, err = session.ExecContext(clustertest.NewContext(t), "INSERT INTO entries (note) VALUES ('frozen')")
+	require.ErrorContains(t, err, "until the cutover or rollback in progress ends")
+	require.EqualValues(t, errorReadOnly, sqlclient.GetErrorNumber(err))
+
+	clustertest.Restart(t, follower)
+	clustertest.Restart(t, upstream)
+	k.waitForPhase(migration.PhaseCompleted)
+	k.requireOnlyClusterWritable()
+}
+
 // The successor finds the attempt expired, and dies too while it unfences the source.
 func TestExpiredCutoverUnfencesSourceAfterCrashes(t *testing.T) {
 	t.Parallel()
