@@ -17,7 +17,7 @@ def scenario() -> None:
         connection = cluster.nodes[0].connect(user="admin", database="d")
         query(connection, before)
         if not IS_CONTROL:
-            cluster.run("migrate", command)
+            cluster.run("migrate", command, *(["--accept-refused-statements"] if command == "cutover" else []))
         try:
             query(connection, after)
         except pymysql.MySQLError as error:
