@@ -2,16 +2,12 @@ package server
 
 import (
 	"cmp"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/effects"
 )
-
-// updateKeywords begin the statements that count toward MAX_UPDATES_PER_HOUR.
-var updateKeywords = strings.Fields("INSERT UPDATE DELETE REPLACE LOAD CREATE ALTER DROP RENAME TRUNCATE GRANT REVOKE")
 
 // recordLogin returns an error while failed logins block account. A node with outdated accounts may have refused a valid password,
 // so it tells no other.
@@ -56,6 +52,18 @@ func (s *Server) checkConnectionLimits(account *accounts.Account, connectionCoun
 	return sqlerror.New(sqlerror.TooManyUserConnections, "User %s already has more than 'max_user_connections' active connections", account.User)
 }
 
+// countsAsUpdate reports whether parsed counts against MAX_UPDATES_PER_HOUR. As in MySQL, CALL and EXECUTE do not.
+func countsAsUpdate(parsed *statement) bool {
+	switch parsed.getEffects().Kind {
+	case effects.KindWrite, effects.KindDDL, effects.KindTemporaryDDL:
+		return true
+	case effects.KindAccount:
+		return !parsed.keyword.Is("FLUSH") && !parsed.keyword.Is("SET")
+	default:
+		return false
+	}
+}
+
 // checkStatementLimits counts a statement against the hourly limits of the account.
 func (c *connection) checkStatementLimits(parsed *statement) error {
 	if !c.hasStatementLimits {
@@ -65,7 +73,7 @@ func (c *connection) checkStatementLimits(parsed *statement) error {
 	if err != nil || set.Lookup(c.process.Account) == nil {
 		return err
 	}
-	isUpdate := slices.ContainsFunc(updateKeywords, parsed.keyword.Is) || parsed.keyword.Is("WITH") && c.session.needsLeader(parsed)
+	isUpdate := countsAsUpdate(parsed)
 	account := set.Lookup(c.process.Account)
 	if err = c.server.config.Accounts.RecordStatement(account, isUpdate, time.Now()); err == nil {
 		c.server.usage.queueStatement(account, isUpdate)

@@ -9,7 +9,6 @@ import (
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/server/routing"
 	"github.com/transload/transload/internal/sql/engine"
-	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -195,7 +194,7 @@ func (c *connection) forward(ctx context.Context, parsed *statement) (engine.Res
 func (c *connection) recoverFromClosedLink(ctx context.Context, parsed *statement, lost remoteState, wasSent bool) (result engine.Result, err error) {
 	c.closeRemoteSession()
 	switch routing.SelectRecovery(routing.LostRequest{
-		MayHaveCommitted: wasSent && c.mayCommit(parsed, lost.inTransaction || c.isBeginDeferred), IsPlainRollback: isPlainRollback(parsed),
+		MayHaveCommitted: wasSent && c.mayCommit(parsed, lost.inTransaction || c.isBeginDeferred), IsPlainRollback: parsed.getEffects().IsPlainRollback(),
 		WasPinned: lost.isPinned, HeldLocks: lost.holdsLocks, HasReachedClient: c.encoder.Started || c.localFile != nil,
 	}) {
 	case routing.ResolveCommit:
@@ -216,16 +215,6 @@ func (c *connection) recoverFromClosedLink(ctx context.Context, parsed *statemen
 
 func (c *connection) mayCommit(parsed *statement, inTransaction bool) bool {
 	return parsed.describedFields == nil && parsed.getEffects().MayCommit(inTransaction, c.session.engine.Autocommit())
-}
-
-func isPlainRollback(parsed *statement) bool {
-	cursor := lexer.NewCursor(parsed.text, lexer.Mode{})
-	if !cursor.Accept("ROLLBACK") {
-		return false
-	}
-	cursor.Accept("WORK")
-	_, isEnd := cursor.GetRemainder()
-	return isEnd
 }
 
 // checkLocks fails if the session's named or table locks were lost, so that a ping tells their holder.

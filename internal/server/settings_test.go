@@ -63,3 +63,12 @@ func TestSetGlobalTakesEffectOrIsRefused(t *testing.T) {
 	requireOutcome(t, 0, root, largeStatement)
 	requireOutcome(t, 1153, session, largeStatement)
 }
+
+func TestOnlyChangesCountAsUpdates(t *testing.T) {
+	server := startServer(t, Config{})
+	connect(t, server.root, "CREATE DATABASE d", "CREATE TABLE d.t (a INT)", "CREATE USER u IDENTIFIED BY 'p' WITH MAX_UPDATES_PER_HOUR 1", "GRANT ALL ON d.* TO u")
+	user := connect(t, sqlclient.Endpoint{Address: server.root.Address, User: "u", Password: "p"}, "USE d", "SET autocommit = 0",
+		"WITH c AS (SELECT 1) SELECT * FROM c, t", "WITH c AS (SELECT 1) SELECT * FROM c, t FOR UPDATE", "PREPARE s FROM 'DO 1'", "DROP PREPARE s",
+		"WITH c AS (SELECT 1) UPDATE t SET a = 1")
+	requireOutcome(t, 1226, user, "DELETE FROM t")
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/effects"
 )
 
 // checkKeyCheckFlag invalidates the children of row's table if the binlog cannot tell whether row has cascaded. A rows event has the
@@ -81,5 +82,5 @@ func listMixedKeyCheckTables(objects []*catalog.Object, nameCase catalog.NameCas
 }
 
 func programUsesKeyChecks(object *catalog.Object) bool {
-	return statement.UsesKeyChecks(statement.GetProgramText(object).Sql)
+	return effects.UsesKeyChecks(statement.GetProgramText(object).Sql)
 }

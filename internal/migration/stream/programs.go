@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/effects"
 )
 
 // programTexts has views and routines under their keys, and triggers under the key of their table's name.
@@ -62,12 +63,12 @@ func (p programTexts) addObjects(objects []*catalog.Object) {
 }
 
 // expandNames adds the names in every program that a statement with names may run. isComplete is false if the text of one is hidden.
-func (p programTexts) expandNames(names statement.Names, nameCase catalog.NameCase) (expanded statement.Names, isComplete bool) {
+func (p programTexts) expandNames(names effects.Names, nameCase catalog.NameCase) (expanded effects.Names, isComplete bool) {
 	type use struct {
 		key       catalog.ObjectKey
 		isWritten bool
 	}
-	queue, isVisited, isComplete := []statement.Names{names}, map[use]bool{}, true
+	queue, isVisited, isComplete := []effects.Names{names}, map[use]bool{}, true
 	visit := func(kind catalog.ObjectKind, used []ddl.Name, isWritten bool) {
 		for _, name := range used {
 			next := use{statement.NewProgramKey(kind, name.Database, name.Name), isWritten}

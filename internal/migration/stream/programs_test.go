@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
@@ -37,7 +38,7 @@ func TestTargetsOfStatementWrites(t *testing.T) {
 		"SELECT `d`.`add_row`()":                                                             "b",
 		"CREATE TEMPORARY TABLE t SELECT * FROM a":                                           "",
 	} {
-		names, isComplete := programs.expandNames(statement.ParseNames(sql, "d", lexer.Mode{}, catalog.NameCaseSensitive), catalog.NameCaseSensitive)
+		names, isComplete := programs.expandNames(effects.ParseNames(sql, "d", lexer.Mode{}, catalog.NameCaseSensitive), catalog.NameCaseSensitive)
 		actual := slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return !slices.Contains(names.Targets, ddl.Name{Database: "d", Name: name}) })
 		require.Equal(t, expected, strings.Join(actual, ""), sql)
 		require.True(t, isComplete, sql)

@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -79,7 +80,7 @@ func (r *resolver) skipStatementWrite(ctx context.Context, logged *binlog.Statem
 		return nil, err
 	}
 	mode := r.getLexerMode(logged)
-	names, isComplete := r.programs.expandNames(statement.ParseNames(text, logged.Database, mode, schema.NameCase), schema.NameCase)
+	names, isComplete := r.programs.expandNames(effects.ParseNames(text, logged.Database, mode, schema.NameCase), schema.NameCase)
 	invalid := &statement.Invalidation{
 		Tables: r.newPolicy().SelectExistingTables(names.Targets), MayCascade: names.ChangesExistingRows,
 		Cause: fmt.Sprintf("statement %q was logged without its rows, by a session without binlog_format=ROW", lexer.Redact(text, mode, statement.MaxTextLength)),
@@ -99,7 +100,7 @@ func (r *resolver) skipStatementWrite(ctx context.Context, logged *binlog.Statem
 }
 
 // mayUseUnknownProgram reports whether statement may have run a program of another database, or one that the catalog lacks for now.
-func (r *resolver) mayUseUnknownProgram(logged *binlog.Statement, names statement.Names) bool {
+func (r *resolver) mayUseUnknownProgram(logged *binlog.Statement, names effects.Names) bool {
 	isUnknown := func(database string) bool { return database != "" && !r.options.IncludesDatabase(database) }
 	return r.rows.view.Record(statement.MissingProgramsRecordName) != nil || slices.ContainsFunc(logged.AccessedDatabases, isUnknown) ||
 		slices.ContainsFunc(names.All, func(name ddl.Name) bool {

@@ -14,18 +14,18 @@ import (
 
 // requiresConfirmedRoute reports whether a command may start only after confirmRoute. The leader spares the source sessions of
 // a node that has answered its drain, and that node's route is held.
-func (s *Session) requiresConfirmedRoute(route *Route, found *effects) bool {
+func (s *Session) requiresConfirmedRoute(route *Route, found *analyzedCommand) bool {
 	if s.side == Source {
 		return route.IsHeld
 	}
-	return found.needsConfirmedRoute
+	return found.needsConfirmedRoute()
 }
 
 // CheckClusterRead follows each statement on the cluster, also a failed one. A node that has missed the start of a rollback learns of
 // it during a read, whose result may then lack writes that the source has acknowledged. isForwarded says that the leader
 // has executed the statement, so that this node has learned nothing. It runs within RunCommand.
 func (s *Session) CheckClusterRead(ctx context.Context, isForwarded bool) error {
-	if s.relayed == nil || !s.relayed.mayReadUngated || s.relayed.readsDiagnostics || s.isDetached {
+	if s.relayed == nil || !s.relayed.mayReadUngated() || s.relayed.ReadsOnlyDiagnostics || s.isDetached {
 		return nil
 	}
 	cause := "The migration has moved to the source during this read"
@@ -39,9 +39,9 @@ func (s *Session) CheckClusterRead(ctx context.Context, isForwarded bool) error 
 
 // convertFenceError replaces the source's error 1290, which asks for a retry, if the statement may have committed before the fence.
 // wasOpen and isOpen tell whether a transaction was open before and after the command.
-func convertFenceError(err error, found *effects, wasOpen, isOpen bool) error {
+func convertFenceError(err error, found *analyzedCommand, wasOpen, isOpen bool) error {
 	// The statements that continue after an implicit commit are among those with needsConfirmedRoute.
-	mayHaveCommitted := found.callsProcedure || found.executesByName || found.needsConfirmedRoute && (wasOpen || found.hasSeveralStatements) && !isOpen
+	mayHaveCommitted := found.hasHiddenStatements() || found.needsConfirmedRoute() && (wasOpen || found.HasSeveralStatements) && !isOpen
 	rejection, hasNumber := sqlerror.As(err)
 	if !hasNumber || rejection.Number != sqlerror.OptionPrevents || !strings.Contains(rejection.Message, "read-only") || !mayHaveCommitted {
 		return err

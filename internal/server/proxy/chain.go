@@ -2,9 +2,8 @@ package proxy
 
 import (
 	"slices"
-	"strings"
 
-	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/effects"
 )
 
 // transactionControl classifies a command that is one statement.
@@ -22,32 +21,18 @@ const (
 	controlOpaque
 )
 
-func classifyControl(cursor lexer.Cursor) transactionControl {
-	switch {
-	case cursor.Accept("SET", "TRANSACTION"):
-		return controlCharacteristics
-	case cursor.Accept("SET"):
-		for !cursor.IsAtEnd() {
-			if name := strings.ToLower(strings.Trim(cursor.Advance().Text, "`")); strings.HasPrefix(name, "transaction") || strings.HasPrefix(name, "tx_") {
-				return controlOpaque
-			}
-		}
-	case cursor.IsAt("CALL", "EXECUTE", "XA"):
+func classifyControl(found *analyzedCommand) transactionControl {
+	switch first := &found.First; {
+	case found.HasSeveralStatements:
 		return controlOpaque
-	case cursor.Accept("BEGIN"), cursor.Accept("START", "TRANSACTION"):
-		if cursor.Accept("WORK"); cursor.IsAtEnd() {
-			return controlChain
-		}
-		for !cursor.IsAtEnd() {
-			if cursor.Advance().Is("SNAPSHOT") {
-				return controlOpaque
-			}
-		}
+	case found.IsSetTransaction:
+		return controlCharacteristics
+	case found.MaySetCharacteristics, found.hasHiddenStatements(), first.Kind == effects.KindXA, first.ConsistentSnapshot:
+		return controlOpaque
+	case first.IsPlainBegin(), first.Chains:
+		return controlChain
+	case first.Kind == effects.KindBegin:
 		return controlBegin
-	case cursor.AcceptAny("COMMIT", "ROLLBACK") != "":
-		if cursor.Accept("WORK"); cursor.Accept("AND", "CHAIN") {
-			return controlChain
-		}
 	}
 	return controlNone
 }
@@ -66,22 +51,23 @@ type transactionChain struct {
 
 // applyCommand follows each command. wasOpen and isOpen tell whether a transaction was open before and after it, and
 // isPending whether SET TRANSACTION is in effect.
-func (c *transactionChain) applyCommand(found *effects, hasFailed, wasOpen, isOpen, isPending bool) {
-	if isOpen && (found.text == "" || found.readsDiagnostics) {
+func (c *transactionChain) applyCommand(found *analyzedCommand, hasFailed, wasOpen, isOpen, isPending bool) {
+	if isOpen && (found.text == "" || found.ReadsOnlyDiagnostics) {
 		return // A command such as COM_PING does not use the transaction.
 	}
+	control := classifyControl(found)
 	switch {
 	case !isOpen && !isPending:
 		*c = transactionChain{}
-	case found.control == controlOpaque, found.control != controlNone && hasFailed, len(c.opening) == maxOpeningLength:
+	case control == controlOpaque, control != controlNone && hasFailed, len(c.opening) == maxOpeningLength:
 		c.isUnknown = true
-	case found.control == controlCharacteristics, found.control == controlBegin:
+	case control == controlCharacteristics, control == controlBegin:
 		if c.hasBegin { // The new access mode replaces the earlier one.
 			c.opening = c.opening[:len(c.opening)-1]
 		}
-		c.opening, c.hasBegin = append(c.opening, found.text), found.control == controlBegin
+		c.opening, c.hasBegin = append(c.opening, found.text), control == controlBegin
 	}
-	c.isAtBoundary = wasOpen && isOpen && !c.isUnknown && (found.control == controlBegin || found.control == controlChain)
+	c.isAtBoundary = wasOpen && isOpen && !c.isUnknown && (control == controlBegin || control == controlChain)
 }
 
 func (c *transactionChain) listOpeningStatements() []string {

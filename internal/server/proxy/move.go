@@ -63,7 +63,7 @@ func (s *Session) checkSourceRoute(route *Route) error {
 }
 
 // followRoute waits for the end of an attempt and moves the session, unless it is in a transaction that may still commit.
-func (s *Session) followRoute(ctx context.Context, found *effects) error {
+func (s *Session) followRoute(ctx context.Context, found *analyzedCommand) error {
 	for isConfirmed := false; !s.isDetached; {
 		inTransaction := s.inTransaction()
 		if !inTransaction {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/sql/effects"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // preparedStatement is prepared on each side when it is first used there. The client's ID is also the cluster's.
 type preparedStatement struct {
 	text    string
-	effects effects
+	effects analyzedCommand
 	// settings are the parsing settings of COM_STMT_PREPARE, or nil while those are still the session's.
 	settings snapshot
 	// handles has the ID on each side, or zero.
@@ -62,7 +63,7 @@ func (p *preparedStatements) setLongData(statement *preparedStatement, hasLongDa
 func (s *Session) prepareStatement(ctx context.Context, payload []byte) (err error) {
 	statement := &preparedStatement{text: string(payload[1:])}
 	statement.effects = analyzeText(statement.text, s.getMode())
-	if err := s.beginCommand(ctx, &effects{readsDiagnostics: statement.effects.readsDiagnostics}); err != nil {
+	if err := s.beginCommand(ctx, &analyzedCommand{Command: effects.Command{ReadsOnlyDiagnostics: statement.effects.ReadsOnlyDiagnostics}}); err != nil {
 		return err
 	}
 	id := s.statements.lastID + 1
@@ -140,7 +141,7 @@ func (s *Session) saveParsingSettings(ctx context.Context) (err error) {
 // prepareDiagnosticsQueries follows a move. A later preparation would replace the diagnostics that such a statement reads.
 func (s *Session) prepareDiagnosticsQueries(ctx context.Context) {
 	for id, statement := range s.statements.byID {
-		if found := &statement.effects; s.failure == nil && (found.readsDiagnostics || found.readsRowCount || found.readsFoundRows) {
+		if found := &statement.effects; s.failure == nil && (found.ReadsOnlyDiagnostics || found.ReadsRowCount || found.ReadsFoundRows) {
 			_ = s.ensurePrepared(ctx, id, statement) // The statement's next execution reports a refusal.
 		}
 	}
@@ -180,7 +181,7 @@ func (s *Session) ensurePrepared(ctx context.Context, id uint32, statement *prep
 func (s *Session) runStatementCommand(ctx context.Context, payload []byte) error {
 	decoder := wire.NewDecoder(payload[1:])
 	command, id := payload[0], uint32(decoder.ReadUint(4))
-	statement, found := s.statements.byID[id], &effects{}
+	statement, found := s.statements.byID[id], &analyzedCommand{}
 	var cursorFlags byte
 	switch {
 	case statement == nil:
@@ -220,7 +221,7 @@ func (s *Session) runStatementCommand(ctx context.Context, payload []byte) error
 	return nil
 }
 
-func (s *Session) relayStatementCommand(ctx context.Context, id uint32, cursorFlags byte, payload []byte, found *effects) error {
+func (s *Session) relayStatementCommand(ctx context.Context, id uint32, cursorFlags byte, payload []byte, found *analyzedCommand) error {
 	if cursorFlags == 0 { // The closure below is allocated.
 		return s.relayCommand(ctx, payload, found)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/sql/effects"
 )
 
 const (
@@ -55,7 +56,7 @@ type responseReader struct {
 	// database is the default database that the server has reported last.
 	database string
 	// nextTransaction and hasChangedParsing have the meanings of those effects. The reader's user resets them.
-	nextTransaction   change
+	nextTransaction   effects.Change
 	hasChangedParsing bool
 }
 
@@ -236,8 +237,8 @@ func (r *responseReader) recordChanges(encoded []byte) (relayed wire.StateChange
 			relayed = relayed.AppendTransactionState(r.relayedTracking, string(text))
 		case kind == characteristicsChange:
 			relayed = relayed.AppendCharacteristics(r.relayedTracking, string(text))
-			if r.nextTransaction = cleared; len(text) > 0 {
-				r.nextTransaction = set
+			if r.nextTransaction = effects.Released; len(text) > 0 {
+				r.nextTransaction = effects.Acquired
 			}
 		}
 	}

@@ -114,11 +114,11 @@ func (p *Proxy) takeSamples(shadowValidationID uint64) (samples []Sample, execut
 
 // sampleStatement follows a successful statement on the source. execution is the COM_STMT_EXECUTE of statement, or
 // the COM_QUERY if statement is nil.
-func (s *Session) sampleStatement(found *effects, statement *preparedStatement, execution []byte, start time.Time) {
+func (s *Session) sampleStatement(found *analyzedCommand, statement *preparedStatement, execution []byte, start time.Time) {
 	current := s.proxy.sampler.Load()
 	canSample := len(execution) <= maxSampleSize && len(s.tracked.temporaryTables) == 0 &&
 		(statement == nil || !statement.hasLongData && statement.settings == nil && len(statement.text) <= maxSampleSize)
-	if current == nil || s.side != Source || !found.isShadowValidated {
+	if current == nil || s.side != Source || !found.isShadowValidated() {
 		return
 	}
 	if found.digest == 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
@@ -77,7 +78,7 @@ type Session struct {
 	// isDetached says that the session stays on the cluster, because the proxy has been disabled.
 	isDetached bool
 	// relayed describes the command of the client that the cluster is executing, or is nil.
-	relayed *effects
+	relayed *analyzedCommand
 }
 
 // Open returns a session on the authoritative side. On the cluster's side, the caller selects the database.
@@ -213,16 +214,16 @@ func (s *Session) RunCommand(ctx context.Context, payload []byte) error {
 }
 
 func (s *Session) dispatchCommand(ctx context.Context, payload []byte) error {
-	var found effects
+	var found analyzedCommand
 	switch payload[0] {
 	case mysql.COM_QUERY:
 		if !s.isDetached || s.statements.sourceOnlyCount > 0 {
 			found = analyzeText(string(payload[1:]), s.getMode())
 		}
 	case mysql.COM_INIT_DB:
-		found.changesParsing, found.database = true, string(payload[1:])
+		found.ChangesParsing, found.Database = true, string(payload[1:])
 	case mysql.COM_PROCESS_KILL:
-		found.isKill = true
+		found.First.Kind = effects.KindKill
 	case mysql.COM_STMT_PREPARE:
 		return s.prepareStatement(ctx, payload)
 	case mysql.COM_STMT_EXECUTE, mysql.COM_STMT_SEND_LONG_DATA, mysql.COM_STMT_FETCH, mysql.COM_STMT_RESET, mysql.COM_STMT_CLOSE:
@@ -236,10 +237,10 @@ func (s *Session) dispatchCommand(ctx context.Context, payload []byte) error {
 	default:
 		return s.runOnCluster(ctx, payload)
 	}
-	if found.isAdmin {
+	if found.First.Kind == effects.KindNodeLocal && !found.HasSeveralStatements {
 		return s.runOnCluster(ctx, payload)
 	}
-	if found.isKill {
+	if found.First.Kind == effects.KindKill {
 		if isDone, err := s.runKill(ctx, payload, found.text); isDone {
 			return err
 		}
@@ -273,23 +274,24 @@ func (s *Session) resetState(ctx context.Context) error {
 }
 
 // beginCommand returns when the session is on the side that must execute the command.
-func (s *Session) beginCommand(ctx context.Context, found *effects) error {
-	if !s.isDetached && (!found.readsDiagnostics || s.side == Source && s.exported != nil) {
+func (s *Session) beginCommand(ctx context.Context, found *analyzedCommand) error {
+	if !s.isDetached && (!found.ReadsOnlyDiagnostics || s.side == Source && s.exported != nil) {
 		if err := s.followRoute(ctx, found); err != nil {
 			return err
 		}
 	}
-	if found.readsRowCount && s.tracked.hasLostRowCount || found.readsFoundRows && s.tracked.hasLostFoundRows {
+	if found.ReadsRowCount && s.tracked.hasLostRowCount || found.ReadsFoundRows && s.tracked.hasLostFoundRows {
 		return s.failMove(s.side, newPinReasonError(pinReasonRowCounts))
 	}
-	if found.readsWarnings && s.tracked.hasLostWarnings {
+	if found.ReadsWarnings && s.tracked.hasLostWarnings {
 		return s.failMove(s.side, newPinReasonError(pinReasonWarnings))
 	}
 	// On the source, the saveParsingSettings of a later EXECUTE would replace the ROW_COUNT() of this command.
-	protectsRowCount := s.tracked.hasNamedStatements && s.side == Source && (found.writesRows || found.hasSelect) && !found.readsRowCount && !found.readsDiagnostics
+	protectsRowCount := s.tracked.hasNamedStatements && s.side == Source && found.HasKind(effects.KindWrite, effects.KindSelect, effects.KindShow, effects.KindExplain) &&
+		!found.ReadsRowCount && !found.ReadsOnlyDiagnostics
 	// Directly before EXECUTE it runs only if ROW_COUNT() is 0. Otherwise applySourceReports detects that the settings are lost.
-	precedesExecute := found.executesByName && (s.side == Cluster || s.source.hasZeroRowCount || !s.source.capabilities.Has(mysql.CLIENT_SESSION_TRACK))
-	if s.exported = nil; found.changesParsing || precedesExecute || protectsRowCount {
+	precedesExecute := found.HasKind(effects.KindExecute) && (s.side == Cluster || s.source.hasZeroRowCount || !s.source.capabilities.Has(mysql.CLIENT_SESSION_TRACK))
+	if s.exported = nil; found.ChangesParsing || precedesExecute || protectsRowCount {
 		return s.saveParsingSettings(ctx)
 	}
 	return nil
@@ -314,21 +316,21 @@ func (s *Session) runOnCluster(ctx context.Context, payload []byte) error {
 }
 
 // relayCommand executes the client's command on the session's side. LOAD DATA LOCAL overwrites payload.
-func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effects) (err error) {
+func (s *Session) relayCommand(ctx context.Context, payload []byte, found *analyzedCommand) (err error) {
 	command, firstSequence := payload[0], s.connection.GetWriter().Sequence
 	wasOpen, acquisitionTime := s.hasOpenTransaction(), s.tracked.acquisitionTime
 	// A session that keeps asking for locks must not postpone its own hold.
 	route := s.proxy.getRoute()
 	keepsAcquisitionTime := s.proxy.isHeld(route) && s.tracked.hasRecentAcquisition(route.DrainTimeout)
-	s.isWriting.Store(found.writesRows && !wasOpen && s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT != 0)
+	s.isWriting.Store(found.HasKind(effects.KindWrite) && !wasOpen && s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT != 0)
 	defer s.isWriting.Store(false)
 	if s.side == Cluster {
 		s.relayed = found
 		err = s.runOnCluster(ctx, payload)
 		s.relayed = nil
 	} else {
-		s.source.nextTransaction, s.source.hasChangedParsing = unchanged, false // The proxy's own commands set them too.
-		s.source.hasWarnings = s.source.hasWarnings && (found.text == "" || found.readsWarnings)
+		s.source.nextTransaction, s.source.hasChangedParsing = effects.Unchanged, false // The proxy's own commands set them too.
+		s.source.hasWarnings = s.source.hasWarnings && (found.text == "" || found.ReadsWarnings)
 		s.source.relayedTracking = s.tracked.transactionTracking
 		delete(s.source.changedVariables, wire.TransactionTrackingVariable)
 		err = s.runOnSource(ctx, payload, s.relayPacket)
@@ -336,7 +338,7 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 	}
 	if err == nil || command == mysql.COM_QUERY && s.connection.GetWriter().Sequence != firstSequence {
 		s.tracked.applyEffects(found, err != nil)
-		s.database = cmp.Or(found.database, s.database)
+		s.database = cmp.Or(found.Database, s.database)
 	}
 	if s.side == Source {
 		s.applySourceReports(found)
@@ -348,7 +350,7 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 	s.tracked.hasNextTransaction = s.tracked.hasNextTransaction && !isOpen
 	s.tracked.hasEarlySavepoint = s.tracked.hasEarlySavepoint && !isOpen && s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT == 0
 	s.tracked.hasLostRowCount, s.tracked.hasLostWarnings = false, s.tracked.hasLostWarnings && found.text == ""
-	if s.tracked.mayHaveLostSavepoint && found.namesSavepoint && !found.hasSeveralStatements && sqlerror.HasNumber(err, sqlerror.RoutineDoesNotExist) {
+	if s.tracked.mayHaveLostSavepoint && found.HasKind(effects.KindRollbackToSavepoint, effects.KindReleaseSavepoint) && !found.HasSeveralStatements && sqlerror.HasNumber(err, sqlerror.RoutineDoesNotExist) {
 		return s.failMove(s.side, errors.New("it may have had a savepoint that a procedure has set"))
 	}
 	s.tracked.trackUnreportedSavepoint(found, wasOpen, isOpen, s.getStatusFlags()&mysql.SERVER_STATUS_AUTOCOMMIT != 0)
@@ -357,17 +359,19 @@ func (s *Session) relayCommand(ctx context.Context, payload []byte, found *effec
 }
 
 // applySourceReports completes found with the source's session tracking.
-func (s *Session) applySourceReports(found *effects) {
+func (s *Session) applySourceReports(found *analyzedCommand) {
 	// A procedure restores the parsing settings when it returns.
-	s.tracked.applyEffects(&effects{nextTransaction: s.source.nextTransaction, changesParsing: s.source.hasChangedParsing && found.executesByName}, false)
-	if s.source.hasChangedParsing && found.executesByName {
+	s.tracked.applyEffects(&analyzedCommand{Command: effects.Command{
+		NextTransaction: s.source.nextTransaction, ChangesParsing: s.source.hasChangedParsing && found.HasKind(effects.KindExecute),
+	}}, false)
+	if s.source.hasChangedParsing && found.HasKind(effects.KindExecute) {
 		for _, statement := range s.statements.byID {
 			s.tracked.hasLostParsingSettings = s.tracked.hasLostParsingSettings || statement.settings == nil
 		}
 	}
-	if slices.ContainsFunc(found.systemVariables, isTrackingVariable) {
-		s.tracked.systemVariables.add(found.systemVariables...)
-		s.tracked.hasTrackingList = s.tracked.hasTrackingList || slices.Contains(found.systemVariables, "session_track_system_variables")
+	if slices.ContainsFunc(found.SystemVariables, isTrackingVariable) {
+		s.tracked.systemVariables.add(found.SystemVariables...)
+		s.tracked.hasTrackingList = s.tracked.hasTrackingList || slices.Contains(found.SystemVariables, "session_track_system_variables")
 		s.tracked.transactionTracking = cmp.Or(wire.TransactionTracking(s.source.changedVariables[wire.TransactionTrackingVariable]), s.tracked.transactionTracking)
 		_ = s.source.enableTracking(s.ctx) // A broken connection shows in the next command.
 	}

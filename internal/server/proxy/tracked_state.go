@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/sql/effects"
 )
 
 type nameSet map[string]struct{}
@@ -21,9 +22,9 @@ func (s *nameSet) add(names ...string) {
 
 // trackedState accumulates the effects of a session's commands. An Inventory completes it.
 type trackedState struct {
-	userVariables, systemVariables, temporaryTables nameSet
-	hasTableLocks, hasOtherLocks, hasInstanceLock   bool
-	hasNextTransaction                              bool
+	userVariables, systemVariables, temporaryTables   nameSet
+	hasTableLocks, hasGlobalReadLock, hasInstanceLock bool
+	hasNextTransaction                                bool
 	// hasEarlySavepoint stands for a SAVEPOINT without autocommit, in a transaction that MySQL does not report as open yet.
 	hasEarlySavepoint bool
 	// mayHaveEarlySavepoint says that CALL may have set such a savepoint, and mayHaveLostSavepoint that the session has moved since.
@@ -44,6 +45,8 @@ type trackedState struct {
 	hasLostWarnings bool
 	// namedLockCount is an upper bound, because GET_LOCK can time out.
 	namedLockCount int
+	// handlerCount is an upper bound of the tables that HANDLER has opened, because DDL also closes them.
+	handlerCount int
 	// acquisitionTime is when the session last took a named lock or created a temporary table.
 	acquisitionTime time.Time
 	// mayHaveRole also covers a SET ROLE by CALL or EXECUTE.
@@ -56,22 +59,22 @@ type trackedState struct {
 
 // applyEffects follows a command. A failed one may have executed some of its statements, so isPartial keeps what it
 // acquires and ignores what it releases.
-func (t *trackedState) applyEffects(found *effects, isPartial bool) {
-	applyChange := func(applied change, flag bool) bool { return applied.applyTo(flag) || isPartial && flag }
-	t.hasTableLocks, t.hasOtherLocks = applyChange(found.tableLocks, t.hasTableLocks), applyChange(found.otherLocks, t.hasOtherLocks)
-	t.hasInstanceLock = applyChange(found.instanceLock, t.hasInstanceLock)
-	t.hasNextTransaction = found.nextTransaction.applyTo(t.hasNextTransaction)
-	t.hasRole = t.hasRole || found.setsRole
-	t.mayHaveRole = t.mayHaveRole || t.hasRole || found.callsProcedure || found.executesByName
-	t.hasNamedStatements = t.hasNamedStatements || found.preparesByName
-	t.hasStaleNamedStatements = t.hasStaleNamedStatements || t.hasNamedStatements && found.changesParsing
-	t.hasRandomSeed = t.hasRandomSeed || found.setsRandomSeed
-	t.hasDatabaseCollation = t.hasDatabaseCollation || slices.Contains(found.systemVariables, "character_set_database") || slices.Contains(found.systemVariables, "collation_database")
-	t.hasEarlySavepoint = found.savepoint.applyTo(t.hasEarlySavepoint)
-	t.mayHaveDroppedTables = t.mayHaveDroppedTables || found.mayRenameTable || found.callsProcedure || found.executesByName
-	t.hasLostFoundRows = t.hasLostFoundRows && !found.hasSelect && !found.callsProcedure && !found.executesByName
-	for name, applied := range found.temporaryTables {
-		if applied == set {
+func (t *trackedState) applyEffects(found *analyzedCommand, isPartial bool) {
+	applyChange := func(applied effects.Change, flag bool) bool { return applied.ApplyTo(flag) || isPartial && flag }
+	t.hasTableLocks, t.hasGlobalReadLock = applyChange(found.TableLocks, t.hasTableLocks), applyChange(found.GlobalReadLock, t.hasGlobalReadLock)
+	t.hasInstanceLock = applyChange(found.InstanceLock, t.hasInstanceLock)
+	t.hasNextTransaction = found.NextTransaction.ApplyTo(t.hasNextTransaction)
+	t.hasRole = t.hasRole || found.HasKind(effects.KindSetRole)
+	t.mayHaveRole = t.mayHaveRole || t.hasRole || found.hasHiddenStatements()
+	t.hasNamedStatements = t.hasNamedStatements || found.HasKind(effects.KindPrepare)
+	t.hasStaleNamedStatements = t.hasStaleNamedStatements || t.hasNamedStatements && found.ChangesParsing
+	t.hasRandomSeed = t.hasRandomSeed || found.SetsRandomSeed
+	t.hasDatabaseCollation = t.hasDatabaseCollation || slices.Contains(found.SystemVariables, "character_set_database") || slices.Contains(found.SystemVariables, "collation_database")
+	t.hasEarlySavepoint = found.Savepoint.ApplyTo(t.hasEarlySavepoint)
+	t.mayHaveDroppedTables = t.mayHaveDroppedTables || found.MayRenameTable || found.hasHiddenStatements()
+	t.hasLostFoundRows = t.hasLostFoundRows && !found.ReplacesFoundRows && !found.hasHiddenStatements()
+	for name, applied := range found.TemporaryTables {
+		if applied == effects.Acquired {
 			t.temporaryTables.add(name)
 			t.acquisitionTime, t.mayHaveDroppedTables = time.Now(), false
 		} else if !isPartial {
@@ -81,23 +84,26 @@ func (t *trackedState) applyEffects(found *effects, isPartial bool) {
 			}
 		}
 	}
-	if found.releasesAllLocks && !isPartial {
+	if found.HandlerDelta > 0 || !isPartial {
+		t.handlerCount = max(t.handlerCount+found.HandlerDelta, 0)
+	}
+	if found.ReleasesAllLocks && !isPartial {
 		t.namedLockCount = 0
 	}
-	if found.namedLockDelta > 0 {
+	if found.NamedLockDelta > 0 {
 		t.acquisitionTime = time.Now()
 	}
-	if found.namedLockDelta > 0 || !isPartial {
-		t.namedLockCount = max(t.namedLockCount+found.namedLockDelta, 0)
+	if found.NamedLockDelta > 0 || !isPartial {
+		t.namedLockCount = max(t.namedLockCount+found.NamedLockDelta, 0)
 	}
 }
 
 // trackUnreportedSavepoint follows a command. wasOpen and isOpen say whether a transaction was reported before and after it.
-func (t *trackedState) trackUnreportedSavepoint(found *effects, wasOpen, isOpen, hasAutocommit bool) {
-	if hasAutocommit || found.savepoint == cleared || wasOpen && !isOpen {
+func (t *trackedState) trackUnreportedSavepoint(found *analyzedCommand, wasOpen, isOpen, hasAutocommit bool) {
+	if hasAutocommit || found.Savepoint == effects.Released || wasOpen && !isOpen {
 		t.mayHaveEarlySavepoint, t.mayHaveLostSavepoint = false, false
 	}
-	t.mayHaveEarlySavepoint = t.mayHaveEarlySavepoint || found.callsProcedure && !hasAutocommit && !isOpen
+	t.mayHaveEarlySavepoint = t.mayHaveEarlySavepoint || found.HasKind(effects.KindCall) && !hasAutocommit && !isOpen
 }
 
 // hasRecentAcquisition reports whether a named lock or temporary table is young enough to be waited for like a transaction.
@@ -108,7 +114,7 @@ func (t *trackedState) hasRecentAcquisition(drainTimeout time.Duration) bool {
 // findPinReason returns what cannot leave the source. isInspected leaves to the Inventory what that knows exactly.
 func (t *trackedState) findPinReason(isInspected bool) string {
 	switch {
-	case t.hasTableLocks || t.hasOtherLocks || t.hasInstanceLock:
+	case t.hasTableLocks || t.hasGlobalReadLock || t.hasInstanceLock || t.handlerCount > 0:
 		return PinReasonTableLock
 	case len(t.temporaryTables) > 0 && !t.mayHaveDroppedTables:
 		return PinReasonTemporaryTable

@@ -1,5 +1,7 @@
-// Package effects classifies statements: what each may read, write, lock or commit. FromTree derives a Set from a syntax tree.
-// The engine and the router take every such decision from the methods of Set.
+// Package effects classifies statements: what each may read, write, lock or commit.
+//
+// The engine and the router use FromTree. The proxy and the binlog stream also see SQL that only the source accepts, so they
+// use FromTokens, AnalyzeCommand and ParseNames, which need no syntax tree.
 package effects
 
 // Kind is the class of a statement.
@@ -38,10 +40,17 @@ const (
 	KindUnlockTables
 	// KindGlobalReadLock is FLUSH TABLES WITH READ LOCK.
 	KindGlobalReadLock
-	// KindAccount changes accounts, privileges or the session's roles.
+	// KindAccount changes accounts or privileges.
 	KindAccount
-	// KindNodeLocal runs on the client's node whatever the session's state, such as KILL.
+	// KindNodeLocal runs on the client's node whatever the session's state, such as TRANSLOAD ADMIN.
 	KindNodeLocal
+	// The remaining kinds have no syntax tree, so only FromTokens returns them.
+	KindKill
+	KindSetRole
+	KindLockInstance
+	KindUnlockInstance
+	KindHandler
+	KindXA
 )
 
 // Set is what one statement shows of its effects. It does not cover the triggers, views and routines that the statement uses.
@@ -166,6 +175,9 @@ func (s *Set) IsPlainRead() bool {
 func (s *Set) IsPlainBegin() bool {
 	return s.Kind == KindBegin && !s.ReadOnly && !s.ReadWrite && !s.ConsistentSnapshot
 }
+
+// IsPlainRollback reports whether the statement is a ROLLBACK that starts no transaction.
+func (s *Set) IsPlainRollback() bool { return s.Kind == KindRollback && !s.Chains }
 
 // IsTransactionEnd reports whether the statement is COMMIT or ROLLBACK.
 func (s *Set) IsTransactionEnd() bool { return s.Kind == KindCommit || s.Kind == KindRollback }

@@ -81,6 +81,7 @@ func TestStatesInWhichStatementMayCommit(t *testing.T) {
 		"SET @a = 1, @@autocommit = 1":    always,
 		"SET GLOBAL max_connections = 10": always,
 		"DROP TABLE t":                    always,
+		"TRUNCATE temporary":              always,
 		"ANALYZE TABLE t":                 always,
 		"FLUSH TABLES":                    always,
 		"LOCK TABLES t READ":              always,

@@ -1,8 +1,6 @@
 package effects
 
 import (
-	"slices"
-
 	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/builtin"
@@ -93,21 +91,4 @@ func CallsStoredFunction(query *ast.Query) (found bool) {
 		return !found
 	})
 	return found
-}
-
-// ReadsDiagnostics reports whether command reads the warnings of the previous statement, and so keeps them.
-func ReadsDiagnostics(command ast.Command) bool {
-	switch command := command.(type) {
-	case *ast.Show:
-		return command.Kind == "warnings" || command.Kind == "errors"
-	case *ast.Query:
-		return command != nil && command.ReadsDiagnostics
-	case *ast.Set:
-		return slices.ContainsFunc(command.Assignments, func(a ast.Assignment) bool { return ReadsDiagnostics(a.Value) })
-	case *ast.Return:
-		return ReadsDiagnostics(command.Value)
-	case *ast.GetDiagnostics:
-		return true
-	}
-	return false
 }

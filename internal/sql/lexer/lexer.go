@@ -64,6 +64,9 @@ func (t Token) Is(text string) bool {
 	return len(t.Text) == len(text) && (t.Kind == Symbol && t.Text == text || t.Kind == Word && strings.EqualFold(t.Text, text))
 }
 
+// IsName reports whether the token is a word, which may be a keyword, or a quoted identifier.
+func (t Token) IsName() bool { return t.Kind == Word || t.Kind == QuotedIdentifier }
+
 // EndOffset returns the offset after the token.
 func (t Token) EndOffset() int { return t.Offset + len(t.Text) }
 

@@ -166,7 +166,8 @@ func (c *cursor) parseDDL() ast.Command {
 	} else if c.skipWithParameters(); c.parameterCount > 0 {
 		c.Fail(sqlerror.NewUnsupported("placeholders in a schema change"))
 	}
-	return &ast.DDL{Text: c.GetTextSince(start), Program: program, IsTemporary: start.Peek().Is("temporary"), PartitionMaintenance: maintenance}
+	isTemporary := start.IsAt("create", "drop") && start.Peek().Is("temporary")
+	return &ast.DDL{Text: c.GetTextSince(start), Program: program, IsTemporary: isTemporary, PartitionMaintenance: maintenance}
 }
 
 // peekPartitionMaintenance returns nil unless c is at ALTER TABLE with ANALYZE, CHECK, OPTIMIZE or REPAIR PARTITION.

@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
@@ -58,7 +59,7 @@ func FindNamedObjects(statement *binlog.Statement, mode lexer.Mode, schema *cata
 		followsKeyword := slices.ContainsFunc([]string{string(classification.Object), "EXISTS"}, cursor.Previous.Is) ||
 			(classification.Object == ddl.ObjectTable && slices.ContainsFunc([]string{"RENAME", "TO", "AS"}, cursor.Previous.Is)) ||
 			(classification.Object == ddl.ObjectIndex && cursor.Previous.Is("ON"))
-		if name, isName := advanceName(&cursor, statement.Database, mode); isName && followsKeyword {
+		if name, isName := effects.AdvanceName(&cursor, statement.Database, mode); isName && followsKeyword {
 			classification.Targets = append(classification.Targets, name.FoldCase(schema.NameCase))
 		}
 	}
@@ -81,7 +82,7 @@ func usesInvalidTable(statement *Classified, mode lexer.Mode, schema *catalog.Ca
 	case classification.IsLike:
 		names = classification.References
 	case classification.Object == catalog.ObjectView:
-		names = ParseNames(classification.Select, statement.Database, mode, schema.NameCase).All
+		names = effects.ParseNames(classification.Select, statement.Database, mode, schema.NameCase).All
 	case classification.Object == ddl.ObjectIndex || (classification.Object == ddl.ObjectTable && classification.Action == ddl.ActionAlter):
 		names = classification.Targets
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/sql/parser"
 )
@@ -79,7 +80,7 @@ func (p Policy) blockMergedTables(statement *Classified) *Invalidation {
 	cursor := lexer.NewCursor(statement.SQL, mode)
 	for isTable := cursor.Accept("CREATE", "TABLE") || cursor.Accept("ALTER", "TABLE"); isTable && !cursor.IsAtEnd(); cursor.Advance() {
 		for isMore := cursor.Accept("UNION", "=", "(") || cursor.Accept("UNION", "("); isMore; isMore = cursor.Accept(",") {
-			name, _ := advanceName(&cursor, statement.Database, mode)
+			name, _ := effects.AdvanceName(&cursor, statement.Database, mode)
 			invalid.Tables = append(invalid.Tables, name.FoldCase(p.Schema.NameCase))
 		}
 	}
@@ -115,7 +116,7 @@ func (p Policy) invalidateRepairedTables(statement *Classified) *Invalidation {
 	if p.IsReplay || !lexer.NewCursor(statement.SQL, mode).Token.Is("REPAIR") {
 		return nil
 	}
-	names := slices.DeleteFunc(ParseNames(statement.SQL, statement.Database, mode, p.Schema.NameCase).All, func(name ddl.Name) bool {
+	names := slices.DeleteFunc(effects.ParseNames(statement.SQL, statement.Database, mode, p.Schema.NameCase).All, func(name ddl.Name) bool {
 		table := p.Schema.Table(name.Database, name.Name)
 		return table == nil || table.HasTransactionalEngine()
 	})

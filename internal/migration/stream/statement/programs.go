@@ -5,6 +5,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -48,7 +49,7 @@ func listRespelledPrograms(classification ddl.Classification, schema *catalog.Ca
 	return keys
 }
 
-// ParseNames is the function ParseNames for t.
-func (t ProgramText) ParseNames(nameCase catalog.NameCase) Names {
-	return ParseNames(t.Sql, t.DefaultDatabase, lexer.ParseMode(t.sqlMode), nameCase)
+// ParseNames is effects.ParseNames for t.
+func (t ProgramText) ParseNames(nameCase catalog.NameCase) effects.Names {
+	return effects.ParseNames(t.Sql, t.DefaultDatabase, lexer.ParseMode(t.sqlMode), nameCase)
 }

@@ -15,7 +15,7 @@ import (
 // ListUnqualifiedNames returns the identifiers and keywords of sql that are neither part of a qualified name nor follow AS, in lower case.
 func ListUnqualifiedNames(sql string, mode lexer.Mode) (names []string) {
 	for cursor := lexer.NewCursor(sql, mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
-		if isIdentifier(cursor.Token) && !cursor.Previous.Is(".") && !cursor.Previous.Is("AS") && !cursor.Peek().Is(".") {
+		if cursor.Token.IsName() && !cursor.Previous.Is(".") && !cursor.Previous.Is("AS") && !cursor.Peek().Is(".") {
 			names = append(names, strings.ToLower(cursor.Token.Unquote(mode)))
 		}
 	}
@@ -36,7 +36,7 @@ func listColumnNames(table *catalog.Table, view *catalog.Object) (names []string
 	} else if view != nil {
 		mode := lexer.ParseMode(view.SQLMode)
 		for cursor := lexer.NewCursor(view.SQL, mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
-			if isIdentifier(cursor.Token) {
+			if cursor.Token.IsName() {
 				names = append(names, strings.ToLower(cursor.Token.Unquote(mode)))
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
@@ -17,6 +18,12 @@ func TestTextShowsObstacles(t *testing.T) {
 		"LOCK INSTANCE FOR BACKUP; UNLOCK TABLES":                              PinReasonTableLock,
 		"LOCK TABLES t READ; UNLOCK INSTANCE":                                  PinReasonTableLock,
 		"LOCK INSTANCE FOR BACKUP; UNLOCK INSTANCE":                            "",
+		"FLUSH TABLES t WITH READ LOCK":                                        PinReasonTableLock,
+		"FLUSH TABLES t FOR EXPORT; BEGIN":                                     "",
+		"LOCK TABLES t READ; COMMIT AND CHAIN":                                 "",
+		"HANDLER t OPEN; UNLOCK TABLES":                                        PinReasonTableLock,
+		"HANDLER d.t OPEN AS h; HANDLER h CLOSE":                               "",
+		"SELECT `get_lock`('a', 0)":                                            PinReasonNamedLock,
 		"HANDLER t OPEN":                                                       PinReasonTableLock,
 		"create temporary table if not exists d.`t` (id INT)":                  PinReasonTemporaryTable,
 		"CREATE TEMPORARY TABLE d.t (id INT); DROP TABLE IF EXISTS other, `t`": "",
@@ -38,7 +45,7 @@ func TestOnlyPureDiagnosticsStayOnTheirSide(t *testing.T) {
 		"SHOW WARNINGS LIMIT 1;": true, "show count(*) errors": true, "SELECT FOUND_ROWS()": true, "SELECT ROW_COUNT() AS `count`": true,
 		"SHOW TABLES": false, "SHOW WARNINGS; DELETE FROM t": false, "SELECT FOUND_ROWS() FROM t": false, "SELECT ROW_COUNT(), f()": false, "": false,
 	} {
-		assert.Equal(t, expected, analyzeText(text, lexer.Mode{}).readsDiagnostics, text)
+		assert.Equal(t, expected, analyzeText(text, lexer.Mode{}).ReadsOnlyDiagnostics, text)
 	}
 }
 
@@ -61,11 +68,11 @@ func TestStatementsWithPasswordsAreNotSampled(t *testing.T) {
 }
 
 func TestTextWithoutAnEffectKeepsTheTrackedState(t *testing.T) {
-	assert.False(t, analyzeText("SET @text = CAST(ROW_COUNT() AS CHAR CHARACTER SET ascii)", lexer.Mode{}).changesParsing)
-	assert.True(t, analyzeText("SET @a = 1, CHARSET latin1", lexer.Mode{}).changesParsing)
-	assert.Equal(t, unchanged, analyzeText("SELECT EXTRACT(YEAR FROM NOW()) FROM DUAL; SELECT * FROM (SELECT 1) AS constants", lexer.Mode{}).nextTransaction)
+	assert.False(t, analyzeText("SET @text = CAST(ROW_COUNT() AS CHAR CHARACTER SET ascii)", lexer.Mode{}).ChangesParsing)
+	assert.True(t, analyzeText("SET @a = 1, CHARSET latin1", lexer.Mode{}).ChangesParsing)
+	assert.Equal(t, effects.Unchanged, analyzeText("SELECT EXTRACT(YEAR FROM NOW()) FROM DUAL; SELECT * FROM (SELECT 1) AS constants", lexer.Mode{}).NextTransaction)
 	for _, text := range []string{"SELECT * FROM (SELECT id FROM t) AS derived", "SELECT (SELECT MAX(id) FROM t)", "SELECT * FROM (t, u)"} {
-		assert.Equal(t, cleared, analyzeText(text, lexer.Mode{}).nextTransaction, text)
+		assert.Equal(t, effects.Released, analyzeText(text, lexer.Mode{}).NextTransaction, text)
 	}
 }
 
@@ -83,6 +90,6 @@ func TestReadsOfEarlierWarningsAreRecognized(t *testing.T) {
 		"SET @n = @@SESSION.error_count": true, "SHOW WARNINGS; DO 1": true,
 		"UPDATE t SET t.error_count = @warning_count": false, "DO 1 / 0; SELECT @@warning_count": false, "SHOW TABLES": false,
 	} {
-		assert.Equal(t, expected, analyzeText(text, lexer.Mode{}).readsWarnings, text)
+		assert.Equal(t, expected, analyzeText(text, lexer.Mode{}).ReadsWarnings, text)
 	}
 }

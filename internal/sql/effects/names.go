@@ -1,4 +1,4 @@
-package statement
+package effects
 
 import (
 	"strings"
@@ -10,7 +10,7 @@ import (
 
 // Names are supersets of the objects that SQL text names: keywords, columns and aliases are included.
 type Names struct {
-	// targets may be written, and routines precede a parenthesis or follow CALL.
+	// Targets may be written, and Routines precede a parenthesis or follow CALL.
 	All, Targets, Routines []ddl.Name
 	// ChangesExistingRows is false if the text can only insert rows.
 	ChangesExistingRows bool
@@ -37,7 +37,7 @@ func ParseNames(sql, defaultDatabase string, mode lexer.Mode, nameCase catalog.N
 			verb, depth = cursor.AcceptAny("INSERT", "REPLACE", "UPDATE", "DELETE", "LOAD"), 0
 		case hasOneTarget && cursor.AcceptAny("LOW_PRIORITY", "DELAYED", "HIGH_PRIORITY", "IGNORE", "INTO") != "":
 		default:
-			name, isName := advanceName(&cursor, defaultDatabase, mode)
+			name, isName := AdvanceName(&cursor, defaultDatabase, mode)
 			if !isName {
 				continue
 			}
@@ -62,21 +62,17 @@ func startsWrite(cursor *lexer.Cursor) bool {
 		(cursor.IsAt("UPDATE") && !cursor.Previous.Is("FOR") && !cursor.Previous.Is("KEY"))
 }
 
-// advanceName consumes an optionally qualified name, or else one token.
-func advanceName(cursor *lexer.Cursor, defaultDatabase string, mode lexer.Mode) (name ddl.Name, isName bool) {
+// AdvanceName consumes an optionally qualified name, or else one token.
+func AdvanceName(cursor *lexer.Cursor, defaultDatabase string, mode lexer.Mode) (name ddl.Name, isName bool) {
 	token := cursor.Advance()
-	if !isIdentifier(token) {
+	if !token.IsName() {
 		return name, false
 	}
 	name = ddl.Name{Database: defaultDatabase, Name: token.Unquote(mode)}
-	if isIdentifier(cursor.Peek()) && cursor.Accept(".") {
+	if cursor.Peek().IsName() && cursor.Accept(".") {
 		name = ddl.Name{Database: name.Name, Name: cursor.Advance().Unquote(mode)}
 	}
 	return name, true
-}
-
-func isIdentifier(token lexer.Token) bool {
-	return token.Kind == lexer.Word || token.Kind == lexer.QuotedIdentifier
 }
 
 // UsesKeyChecks is false if sql cannot set foreign_key_checks.
