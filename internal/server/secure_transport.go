@@ -5,12 +5,12 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
-	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/sessionvar"
 )
 
 // checkSecureTransport enforces require_secure_transport. As in MySQL, it applies to logins, not to open sessions.
 func (c *connection) checkSecureTransport() error {
-	value := c.server.config.Pipeline.Machine().State().Record(engine.SettingRecordPrefix + "require_secure_transport")
+	value := c.server.config.Pipeline.Machine().State().Record(sessionvar.RecordPrefix + "require_secure_transport")
 	if c.tls != nil || slices.Contains([]string{"", "0", "off", "false"}, strings.ToLower(string(value))) {
 		return nil
 	}

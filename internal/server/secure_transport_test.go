@@ -7,7 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/mysql/sqlerror"
-	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -16,7 +16,7 @@ func TestRequireSecureTransportRefusesUnencryptedLogins(t *testing.T) {
 	open := connect(t, server.root, "CREATE DATABASE d")
 	epoch, err := server.config.Pipeline.Epoch()
 	require.NoError(t, err)
-	setting := logentry.RecordWrite{Name: engine.SettingRecordPrefix + "require_secure_transport", Value: []byte("1")}
+	setting := logentry.RecordWrite{Name: sessionvar.RecordPrefix + "require_secure_transport", Value: []byte("1")}
 	require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{Records: []logentry.RecordWrite{setting}}))
 
 	_, err = tryConnect(t, server.root)

@@ -159,3 +159,11 @@ func (t *Transaction) commitTemporaryChanges() {
 	}
 	t.temporaryChanges = nil
 }
+
+// FindTemporaryDefinition returns nil if the session has no temporary table of that name.
+func (s *Session) FindTemporaryDefinition(database, name string) *catalog.Table {
+	if temporary := s.TemporaryCatalog(); temporary != nil {
+		return temporary.Table(database, name)
+	}
+	return nil
+}

@@ -13,7 +13,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/sql/accounts"
-	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -66,8 +66,8 @@ func testObjectsCountersAccountsAndSettings(f *fixture) {
 	f.requireEqual()
 	f.requireObjects()
 	f.requireExactDefaults()
-	require.Equal(f.t, "+05:30", string(f.node.Machine.State().Record(engine.SettingRecordPrefix+"time_zone")))
-	require.Contains(f.t, string(f.node.Machine.State().Record(engine.SettingRecordPrefix+"sql_mode")), "STRICT_TRANS_TABLES")
+	require.Equal(f.t, "+05:30", string(f.node.Machine.State().Record(sessionvar.RecordPrefix+"time_zone")))
+	require.Contains(f.t, string(f.node.Machine.State().Record(sessionvar.RecordPrefix+"sql_mode")), "STRICT_TRANS_TABLES")
 	registry := accounts.NewRegistry(f.node.Machine)
 	set, err := registry.Current()
 	require.NoError(f.t, err)

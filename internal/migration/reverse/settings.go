@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
@@ -39,7 +40,7 @@ func planSettingsForSource(ctx context.Context, conn *source.Conn, changed map[s
 	globals, err := conn.ReadSettings(ctx)
 	planned := maps.Clone(changed)
 	for _, imported := range engine.ImportSettings(globals).Records {
-		if name := strings.TrimPrefix(imported.Name, engine.SettingRecordPrefix); planned[name] == string(imported.Value) {
+		if name := strings.TrimPrefix(imported.Name, sessionvar.RecordPrefix); planned[name] == string(imported.Value) {
 			delete(planned, name)
 		}
 	}

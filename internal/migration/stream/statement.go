@@ -15,7 +15,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
-	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/ddlexec"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
@@ -338,7 +338,7 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 		if r.options.replay != nil {
 			access = &accounts.Access{}
 		}
-		return engine.AddRoutineGrants(transaction, state, accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, access)
+		return ddlexec.AddRoutineGrants(transaction, state, accounts.Name{User: statement.InvokerUser, Host: statement.InvokerHost}, access)
 	}
 	build := func(ctx context.Context) error {
 		buildContext, cancelBuild := context.WithCancel(ctx)

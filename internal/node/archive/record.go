@@ -13,7 +13,7 @@ import (
 
 	"github.com/transload/transload/internal/base/objectstore"
 	"github.com/transload/transload/internal/sql/accounts"
-	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -96,7 +96,7 @@ func computeFingerprint(state *statemachine.State) string {
 // computeSettingsDigest covers what clients can change outside the binlog: global variables and the reserved accounts.
 func computeSettingsDigest(state *statemachine.State) string {
 	hash := sha256.New()
-	for name, value := range state.ScanRecords(engine.SettingRecordPrefix) {
+	for name, value := range state.ScanRecords(sessionvar.RecordPrefix) {
 		fmt.Fprintf(hash, "%q=%q", name, value)
 	}
 	if set, err := accounts.Decode(state.Record(accounts.RecordName)); err == nil {

@@ -27,7 +27,7 @@ func (s *Session) findTables(ctx *expression.Context, required accounts.Privileg
 		schema, err := s.getCatalog(ctx)
 		for i := 0; i < len(names) && err == nil; i++ {
 			var name ast.Name
-			if name, err = s.qualify(names[i]); s.findTemporaryTable(name.Database, name.Name) != nil {
+			if name, err = s.qualify(names[i]); s.locks.FindTemporaryDefinition(name.Database, name.Name) != nil {
 				found = append(found, name)
 				continue
 			}

@@ -110,7 +110,7 @@ func (e *environment) FindRelation(name ast.Name, isInView bool) (found binder.R
 			return found, err
 		}
 		if !isInView {
-			if found.Table = s.findTemporaryTable(name.Database, name.Name); found.Table != nil {
+			if found.Table = s.locks.FindTemporaryDefinition(name.Database, name.Name); found.Table != nil {
 				return found, nil
 			}
 			if err := s.checkTableVisibility(name.Database, name.Name); err != nil {

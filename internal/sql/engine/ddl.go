@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -16,13 +14,6 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/sql/program"
-	"github.com/transload/transload/internal/sql/replicarules"
-	"github.com/transload/transload/internal/sql/schemachange"
-	"github.com/transload/transload/internal/sql/systemtable"
-	"github.com/transload/transload/internal/store/commit"
-	"github.com/transload/transload/internal/store/logentry"
-	"github.com/transload/transload/internal/store/statemachine"
-	"github.com/transload/transload/internal/txn"
 )
 
 func (s *Session) newDDLSession(ctx *expression.Context) ddl.Session {
@@ -45,15 +36,6 @@ func (s *Session) overridesGlobal(ctx *expression.Context, name string) bool {
 	return cmp.Or(globalErr, err) != nil || fmt.Sprint(global) != fmt.Sprint(own)
 }
 
-// classifyDDL is ddl.Classify with an error for a statement of an unsupported kind.
-func classifyDDL(session ddl.Session, text string) (ddl.Classification, error) {
-	classification, err := ddl.Classify(session, text)
-	if err == nil && classification.Action == ddl.ActionNone {
-		err = sqlerror.NewUnsupported("%.24s", text)
-	}
-	return classification, err
-}
-
 // FindDDLTarget returns the first table that statement changes, if it is DDL on tables.
 func (s *Session) FindDDLTarget(statement *Statement) (target ddl.Name, isFound bool) {
 	command, isDDL := s.resolveExecute(statement).command.(*ast.DDL)
@@ -65,175 +47,6 @@ func (s *Session) FindDDLTarget(statement *Statement) (target ddl.Name, isFound 
 		return target, false
 	}
 	return classification.Targets[0], true
-}
-
-func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.DDL) (Result, error) {
-	session := s.newDDLSession(ctx)
-	classification, err := classifyDDL(session, statement.Text)
-	switch {
-	case err != nil:
-		return Result{}, err
-	case classification.Object == catalog.ObjectTrigger && slices.ContainsFunc(classification.References, s.isTemporaryTable):
-		return Result{}, sqlerror.New(sqlerror.TriggerOnViewOrTemporaryTable, "Trigger's '%s' is view or temporary table", classification.References[0].Name)
-	case classification.IsExchange && s.isTemporaryTable(classification.Targets[1]):
-		return Result{}, sqlerror.New(sqlerror.PartitionExchangeTemporaryTable, "Table to exchange with partition is temporary: '%s'", classification.Targets[1].Name)
-	case classification.Object == catalog.ObjectEvent:
-		session.Evaluate = s.newScheduleEvaluator(ctx, f.program)
-	case classification.IsLike && s.isTemporaryTable(classification.References[0]):
-		session.Template = s.findTemporaryTable(classification.References[0].Database, classification.References[0].Name)
-		classification.References = nil
-	}
-	if s.changesTemporaryTables(&classification) {
-		return s.executeTemporaryDDL(ctx, f, session, statement.Text, &classification)
-	}
-	if s.InTransaction() {
-		if err := s.checkColumnDefinitions(session, statement.Text); err != nil {
-			return Result{}, err
-		}
-	}
-	if err := s.ImplicitCommit(ctx); err != nil {
-		return Result{}, err
-	}
-	if s.isNextTransactionReadOnly() {
-		return Result{}, txn.ErrReadOnly
-	}
-	if err := s.checkAccess(func(access *accounts.Access) error { return s.checkDDLPrivileges(access, &classification) }); err != nil {
-		return Result{}, err
-	}
-	if classification.Object == ddl.ObjectDatabase && classification.Action == ddl.ActionCreate && classification.IsConditional &&
-		classification.Targets[0].Database == "mysql" { // A dump of all databases has this statement.
-		expression.Note(ctx, sqlerror.New(sqlerror.DatabaseExists, "Can't create database 'mysql'; database exists"))
-		return Result{AffectedRows: 1}, nil
-	}
-	if statement.Program != nil {
-		if err := parser.ValidateProgram(statement.Program, programEnvironment{s, ctx}); err != nil {
-			return Result{}, err
-		}
-	}
-	if err := s.checkDDLTableLocks(&classification); err != nil {
-		return Result{}, err
-	}
-	if classification.Object == ddl.ObjectTable && classification.Select != "" {
-		return s.createTableFromQuery(ctx, f, session, statement.Text, &classification)
-	}
-	var changed *ddl.Result
-	err = s.runUnderTableLocks(ctx, &classification, func() (err error) {
-		changed, err = s.changeSchema(ctx, schemachange.Request{Session: session, SQL: statement.Text}, &classification)
-		return err
-	})
-	if err != nil {
-		return Result{}, err
-	}
-	if s.releaseRenamedTableLocks(&classification); classification.Object != ddl.ObjectDatabase {
-		return Result{AffectedRows: changed.CopiedRowCount}, nil
-	}
-	if classification.Action == ddl.ActionDrop {
-		if classification.Targets[0].Database == s.database {
-			s.SetCurrentDatabase("")
-		}
-		return Result{AffectedRows: uint64(len(changed.Change.DropTables))}, nil
-	}
-	return Result{AffectedRows: 1}, nil
-}
-
-func (s *Session) changeSchema(ctx *expression.Context, statement schemachange.Request, classification *ddl.Classification) (*ddl.Result, error) {
-	epoch, err := s.engine.config.Pipeline.Epoch()
-	if err != nil {
-		return nil, err
-	}
-	if err := s.waitUntilWritable(ctx, epoch, classification.Targets); err != nil {
-		return nil, err
-	}
-	records, err := s.locks.RunCommitHook(epoch)
-	if err != nil {
-		return nil, err
-	}
-	if limits, err := replicarules.New(replicaHost{s}, &s.values.Settings).GetSourceLimits(); err != nil {
-		return nil, err
-	} else if limits != nil {
-		statement.Session.CheckTimeZone = limits.CheckTimeZone
-	}
-	checkSourceSyntax := s.newSourceSyntaxCheck(ctx, epoch, classification.Object)
-	request := schemachange.Request{
-		Session: statement.Session, SQL: statement.SQL, InsertRows: statement.InsertRows, Evaluator: s.engine.NewEvaluator(), Locks: schemaLocks{s},
-		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records}, IsResumable: true, ConnectionID: s.options.ConnectionID,
-		Extend: func(transaction *logentry.Transaction, state *statemachine.State) error {
-			access, err := s.getAccess()
-			return cmp.Or(err, s.checkChangedObjects(classification, state.Catalog), AddRoutineGrants(transaction, state, s.account, access))
-		},
-		WaitForReaders: func(ctx context.Context, tables []ddl.Name) error {
-			return s.locks.WaitForReaders(ctx, newExclusiveLocks(tables), s.settings.metadataLockTimeout)
-		},
-		Validate: func(result *ddl.Result) error {
-			if err := checkSourceSyntax(result); err != nil {
-				return err
-			}
-			if classification.Object == catalog.ObjectView && classification.Select != "" {
-				return cmp.Or(s.validateViews(ctx, result.Change), s.engine.rejectRecursiveViews(ctx, epoch.State().Catalog, result.Change))
-			}
-			return cmp.Or(s.checkPrimaryKeys(classification, epoch.State().Catalog, result), s.engine.validateTables(ctx, epoch.State().Catalog, ctx.Mode, result))
-		},
-	}
-	var databases []string
-	for _, name := range slices.Concat(classification.Targets, classification.References) {
-		databases = append(databases, name.Database)
-	}
-	var result *ddl.Result
-	err = epoch.RunWithAuthority(ctx, databases, func(ctx context.Context) (err error) {
-		result, err = schemachange.Execute(ctx, epoch, request)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	s.hasCommitted = true
-	if classification.Action != ddl.ActionCreate || classification.Object == ddl.ObjectIndex || result.SetsAutoIncrement {
-		for _, target := range classification.Targets {
-			s.engine.recordOpenedTable(target.Database, target.Name)
-		}
-	}
-	for _, warning := range result.Warnings {
-		expression.Note(ctx, warning)
-	}
-	return result, nil
-}
-
-func (s *Session) waitUntilWritable(ctx context.Context, epoch *commit.Epoch, targets []ddl.Name) error {
-	for _, target := range targets {
-		if err := s.rejectSystemDatabase(target.Database); err != nil {
-			return err
-		}
-		mode, err := txn.WaitWhileFrozen(ctx, epoch, target.Database, s.settings.rowLockTimeout)
-		if err != nil {
-			return err
-		}
-		if mode != logentry.AccessOpen {
-			return txn.ConvertError(statemachine.AccessPolicyError{Mode: logentry.AccessReadOnly})
-		}
-	}
-	return nil
-}
-
-func (s *Session) rejectSystemDatabase(name string) error {
-	if systemtable.IsSystemDatabase(strings.ToLower(name)) {
-		return sqlerror.New(sqlerror.DatabaseAccessDenied, "Access denied for user '%s'@'%s' to database '%s'", s.account.User, s.account.Host, name)
-	}
-	return nil
-}
-
-// schemaLocks implements schemachange.Locks.
-type schemaLocks struct{ session *Session }
-
-func (l schemaLocks) LockTables(ctx context.Context, tables []ddl.Name) (release func(), err error) {
-	return l.session.locks.LockForSchemaChange(ctx, newExclusiveLocks(tables), l.session.settings.metadataLockTimeout)
-}
-
-func newExclusiveLocks(tables []ddl.Name) []txn.TableLock {
-	locks := make([]txn.TableLock, len(tables))
-	for i, table := range tables {
-		locks[i] = txn.TableLock{Database: table.Database, Name: table.Name, Exclusive: true}
-	}
-	return locks
 }
 
 // ExcludeGlobalReadLock waits for FLUSH TABLES WITH READ LOCK and excludes it until release, for a commit outside the engine.
@@ -291,27 +104,6 @@ func (s *Session) validateViews(ctx *expression.Context, change *catalog.Change)
 
 func newTemporaryTableInViewError(name string) error {
 	return sqlerror.New(sqlerror.ViewSelectTemporaryTable, "View's SELECT refers to a temporary table '%s'", name)
-}
-
-func (s *Session) createTableFromQuery(ctx *expression.Context, f *frame, session ddl.Session, text string, classification *ddl.Classification) (result Result, err error) {
-	if s.isTemporaryTable(classification.Targets[0]) {
-		return Result{}, sqlerror.NewUnsupported("CREATE TABLE ... SELECT with the name of a temporary table")
-	}
-	if session.SelectColumns, err = s.defineSelectColumns(ctx, f, classification); err != nil {
-		return Result{}, err
-	}
-	insertRows := func(parent context.Context, table *catalog.Table, submit commit.SubmitFunc) (err error) {
-		ctx := &expression.Context{Context: parent, State: ctx.State}
-		s.begin(false)
-		defer s.rollback()
-		s.transaction.AddCreatedTable(table, submit)
-		if result, err = s.insertSelectedRows(ctx, f, table, session.SelectColumns, classification.Select); err != nil {
-			return err
-		}
-		return s.ImplicitCommit(ctx)
-	}
-	_, err = s.changeSchema(ctx, schemachange.Request{Session: session, SQL: text, InsertRows: insertRows}, classification)
-	return result, err
 }
 
 // defineSelectColumns returns the columns that a table gets from a query.

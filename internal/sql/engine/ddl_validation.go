@@ -16,7 +16,6 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/sql/sysvar"
-	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -81,31 +80,6 @@ func (b definitionBinder) checkExpressions(table *catalog.Table, mode sqlvalue.M
 		}
 	}
 	return nil
-}
-
-// columnDefinitionErrors are raised by MySQL's parser, and so before the implicit commit.
-var columnDefinitionErrors = []uint16{sqlerror.WrongFieldSpec, sqlerror.BlobCannotHaveDefault, sqlerror.InvalidOnUpdate, sqlerror.TooBigScale, sqlerror.TooBigPrecision, sqlerror.ScaleExceedsPrecision, sqlerror.TooBigDisplayWidth}
-
-// checkColumnDefinitions returns an error of the DDL in text that must leave the open transaction uncommitted.
-func (s *Session) checkColumnDefinitions(session ddl.Session, text string) error {
-	session.Evaluate = nil
-	_, err := ddl.Plan(s.engine.config.Pipeline.Machine().State().Catalog, session, text)
-	if slices.ContainsFunc(columnDefinitionErrors, func(number uint16) bool { return sqlerror.HasNumber(err, number) }) {
-		return err
-	}
-	return nil
-}
-
-// newSourceSyntaxCheck returns a check that asks the old source only once, since later plans are made under locks.
-func (s *Session) newSourceSyntaxCheck(ctx context.Context, epoch *commit.Epoch, kind catalog.ObjectKind) func(*ddl.Result) error {
-	check, isChecked := s.engine.config.CheckSourceSyntax, false
-	return func(result *ddl.Result) error {
-		if check == nil || !result.IsReplayed || isChecked || kind != catalog.ObjectView && !kind.IsStoredProgram() {
-			return nil
-		}
-		isChecked = true
-		return check(ctx, epoch.State(), s.settings.sqlMode, result.BinlogSQL)
-	}
 }
 
 // rejectRecursiveViews binds each view of change in the catalog that has it.

@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
@@ -25,7 +26,7 @@ import (
 
 // IsEventSchedulerOn returns the variable event_scheduler in state.
 func (*Engine) IsEventSchedulerOn(state *statemachine.State) bool {
-	value := state.Record(SettingRecordPrefix + "event_scheduler")
+	value := state.Record(sessionvar.RecordPrefix + "event_scheduler")
 	return value == nil || string(value) == "ON"
 }
 
@@ -87,7 +88,7 @@ func (e *Engine) CompleteEvent(ctx context.Context, event *catalog.Object) error
 	name := catalog.QuoteQualifiedName(event.Database, event.Name)
 	_, err = schemachange.Execute(ctx, epoch, schemachange.Request{
 		Session: s.newDDLSession(s.NewContext(ctx)), SQL: generic.IfElse(event.Schedule.IsPreserved, "ALTER EVENT "+name+" DISABLE", "DROP EVENT IF EXISTS "+name),
-		Locks: schemaLocks{s}, Base: logentry.Transaction{Origin: logentry.OriginClient},
+		Locks: s.getSchemaLocks(), Base: logentry.Transaction{Origin: logentry.OriginClient},
 		Validate: func(*ddl.Result) error {
 			return generic.IfElse(epoch.State().Catalog.Object(event.Kind, event.Database, event.Name) == event, nil, errEventChanged)
 		},

@@ -77,7 +77,7 @@ func (s *Session) analyzeRoutineUses(routine *catalog.Object) (uses expression.R
 		}
 	}
 	for _, lock := range expansion.locks {
-		if s.findTemporaryTable(lock.Database, lock.Name) != nil {
+		if s.locks.FindTemporaryDefinition(lock.Database, lock.Name) != nil {
 			uses.TemporaryTable = lock.Name
 		}
 		if table := expansion.schema.Table(lock.Database, lock.Name); table != nil && lock.Exclusive {

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/ddlexec"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -74,7 +75,7 @@ func (c *commandChecker) checkCalledProcedure(call *ast.ProcedureCall) {
 func (c *commandChecker) checkDDL(statement *ast.DDL) {
 	s := c.session
 	session := s.newDDLSession(c.ctx)
-	classification, err := classifyDDL(session, statement.Text)
+	classification, err := ddlexec.Classify(session, statement.Text)
 	if c.runCheck(func() error { return err }); err != nil {
 		return
 	}
@@ -89,8 +90,9 @@ func (c *commandChecker) checkDDL(statement *ast.DDL) {
 				return err
 			}
 		}
-		if session.IsTemporary = s.changesTemporaryTables(&classification); session.IsTemporary {
-			_, err = s.changeTemporaryTable(c.ctx, session, statement.Text, &classification)
+		executor := s.newDDLExecutor(&c.frame)
+		if session.IsTemporary = executor.ChangesTemporaryTables(&classification); session.IsTemporary {
+			_, err = executor.ChangeTemporaryTable(c.ctx, session, statement.Text, &classification)
 		} else if createsTable {
 			err = c.defineTable(session, statement.Text)
 		} else if classification.NamesTables() || classification.Object == ddl.ObjectDatabase {

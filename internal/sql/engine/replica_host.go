@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/replicarules"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -23,7 +24,7 @@ func (h replicaHost) GetGlobalSQLMode() string { return h.engine.GetGlobalText("
 func (h replicaHost) GetGlobalTimeZone() *time.Location { return h.engine.getGlobalTimeZone() }
 
 func (e *Engine) getGlobalTimeZone() *time.Location {
-	zone, _ := sqlvalue.ParseTimeZone(cmp.Or(string(e.config.Pipeline.Machine().State().Record(SettingRecordPrefix+"time_zone")), "UTC"))
+	zone, _ := sqlvalue.ParseTimeZone(cmp.Or(string(e.config.Pipeline.Machine().State().Record(sessionvar.RecordPrefix+"time_zone")), "UTC"))
 	return zone
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/ddlexec"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/program"
@@ -83,7 +84,7 @@ type Session struct {
 	sleepDeadline time.Time
 
 	locks        *txn.Session
-	lockedTables []txn.TableLock
+	lockedTables ddlexec.LockedTables
 	transactionState
 
 	values expression.State

@@ -79,7 +79,7 @@ func (s *Session) findListed(ctx *expression.Context, name ast.Name) (_ ast.Name
 	if name, err = s.qualify(name); err != nil {
 		return name, err
 	}
-	if s.findTemporaryTable(name.Database, name.Name) != nil {
+	if s.locks.FindTemporaryDefinition(name.Database, name.Name) != nil {
 		return name, nil
 	}
 	for _, table := range systemtable.ListDefinitions() {

@@ -41,7 +41,7 @@ func (h systemTableHost) GetAccess() (*accounts.Access, error) { return h.getAcc
 func (h systemTableHost) ListAccounts() []*accounts.Account { return h.privileges.set.List() }
 
 func (h systemTableHost) FindTemporaryTable(database, name string) *catalog.Table {
-	return h.findTemporaryTable(database, name)
+	return h.locks.FindTemporaryDefinition(database, name)
 }
 
 func (h systemTableHost) HasInitializedCounter(table *catalog.Table) bool {

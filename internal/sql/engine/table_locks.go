@@ -10,7 +10,7 @@ import (
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
-	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/ddlexec"
 	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
@@ -28,7 +28,7 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 		if err != nil {
 			return err
 		}
-		if s.findTemporaryTable(names[0].Database, names[0].Name) == nil {
+		if s.locks.FindTemporaryDefinition(names[0].Database, names[0].Name) == nil {
 			locks = append(locks, txn.TableLock{Database: names[0].Database, Name: names[0].Name, Exclusive: lock.Write})
 		}
 	}
@@ -47,32 +47,19 @@ func (s *Session) releaseTableLocks() {
 	s.recordEvents(eventUnlockTables)
 }
 
-func (s *Session) findTableLock(database, name string) (isLocked, isExclusive bool) {
-	for _, lock := range s.lockedTables {
-		if lock.Name == name && lock.Database == database {
-			isLocked, isExclusive = true, isExclusive || lock.Exclusive
-		}
-	}
-	return isLocked, isExclusive
-}
-
-func newReadLockError(name string) error {
-	return sqlerror.New(sqlerror.TableNotLockedForWrite, "Table '%s' was locked with a READ lock and can't be updated", name)
-}
-
 // checkTableLocks refuses, under LOCK TABLES, a table that is not locked and a write to one that is locked for reading.
 func (s *Session) checkTableLocks(planned *queryPlan) error {
 	if s.lockedTables == nil {
 		return nil
 	}
 	for _, table := range slices.Concat(planned.targets, planned.tables) {
-		switch isLocked, isExclusive := s.findTableLock(table.Database, table.Name); {
+		switch isLocked, isExclusive := s.lockedTables.Find(table.Database, table.Name); {
 		case table.IsTemporary() || isExclusive:
 		case !isLocked:
 			return sqlerror.New(sqlerror.TableNotLocked, "Table '%s' was not locked with LOCK TABLES", table.Name)
 		// The tables that a stored program reads FOR UPDATE have only an implicit shared lock.
 		case slices.Contains(planned.targets, table), len(s.running) == 0 && slices.Contains(planned.lockedTables, table):
-			return newReadLockError(table.Name)
+			return ddlexec.NewReadLockError(table.Name)
 		}
 	}
 	return nil
@@ -225,57 +212,6 @@ func (s *Session) lockObjects(ctx *expression.Context, planned *queryPlan) (err 
 	}
 	if errors.Is(err, txn.ErrSnapshotTooOld) && s.locks.IsUsingSnapshot() && !s.statement.hasOutput {
 		return s.transaction.CheckRepeatedRead(ctx, planned.tables, planned.objects) // It releases the locks of this read, and forwards it.
-	}
-	return err
-}
-
-// runUnderTableLocks calls change, which executes DDL, and keeps the locks of LOCK TABLES on the tables that it renames or drops.
-func (s *Session) runUnderTableLocks(ctx *expression.Context, classification *ddl.Classification, change func() error) (err error) {
-	var locks []txn.TableLock
-	changesTables := classification.NamesTables() && (classification.Action != ddl.ActionCreate || classification.Object != ddl.ObjectTable)
-	for _, target := range classification.Targets {
-		locks = append(locks, txn.NewObjectLock(classification.Object, target.Database, target.Name))
-		if isLocked, isExclusive := s.findTableLock(target.Database, target.Name); changesTables && isLocked && !isExclusive {
-			return newReadLockError(target.Name)
-		}
-	}
-	// As in MySQL, RENAME waits for its names before it checks them. The cut-over of gh-ost depends on that.
-	if classification.Action == ddl.ActionRename || classification.Object == catalog.ObjectView || classification.Object == catalog.ObjectFunction {
-		if err := s.locks.WaitForReaders(ctx, locks, s.settings.metadataLockTimeout); err != nil {
-			return err
-		}
-		release, err := s.locks.LockForSchemaChange(ctx, locks, s.settings.metadataLockTimeout)
-		if err != nil {
-			return err
-		}
-		defer release()
-	}
-	if !classification.NamesTables() || s.lockedTables == nil {
-		return change()
-	}
-	renames := classification.Action == ddl.ActionRename || classification.Action == ddl.ActionAlter && !classification.IsExchange
-	defer func(heldCount int) {
-		for err != nil && len(s.lockedTables) > heldCount {
-			s.locks.ReleaseTableLock(s.lockedTables[heldCount])
-			s.lockedTables = slices.Delete(s.lockedTables, heldCount, heldCount+1)
-		}
-	}(len(s.lockedTables))
-	for i := 1; renames && i < len(locks); i += 2 {
-		if slices.Contains(s.lockedTables, locks[i-1]) && !slices.Contains(s.lockedTables, locks[i]) {
-			if err := s.locks.AddTableLock(ctx, locks[i], s.settings.metadataLockTimeout); err != nil {
-				return err
-			}
-			s.lockedTables = append(s.lockedTables, locks[i])
-		}
-	}
-	err = change()
-	for i := 0; i < len(locks) && err == nil && classification.Action == ddl.ActionDrop && classification.Object == ddl.ObjectTable; i++ {
-		s.locks.ReleaseTableLock(locks[i])
-		s.lockedTables = slices.DeleteFunc(s.lockedTables, func(held txn.TableLock) bool { return held.Database == locks[i].Database && held.Name == locks[i].Name })
-		if s.locksOnlyViews() { // As in MySQL, dropping the last locked table ends LOCK TABLES.
-			s.releaseTableLocks()
-			break
-		}
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -61,9 +62,9 @@ func ImportSettings(globals map[string]string) SettingsImport {
 func ExportSettings(state *statemachine.State, writes ...logentry.RecordWrite) map[string]string {
 	settings := map[string]string{}
 	for _, name := range migratedVariables {
-		value := state.Record(SettingRecordPrefix + name)
+		value := state.Record(sessionvar.RecordPrefix + name)
 		for _, write := range writes {
-			if write.Name == SettingRecordPrefix+name {
+			if write.Name == sessionvar.RecordPrefix+name {
 				value = write.Value
 			}
 		}
@@ -89,5 +90,5 @@ func (i *SettingsImport) addValue(name, text string) {
 }
 
 func newSettingRecord(name string, value any) logentry.RecordWrite {
-	return logentry.RecordWrite{Name: SettingRecordPrefix + name, Value: fmt.Append([]byte{}, value)}
+	return logentry.RecordWrite{Name: sessionvar.RecordPrefix + name, Value: fmt.Append([]byte{}, value)}
 }

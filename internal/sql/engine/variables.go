@@ -14,15 +14,13 @@ import (
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
-
-// SettingRecordPrefix, followed by a lowercase variable name, names the record that holds a global value as text.
-const SettingRecordPrefix = "setting/"
 
 // maxTimeoutSeconds keeps a timeout within time.Duration.
 const maxTimeoutSeconds = 1 << 30
@@ -98,7 +96,7 @@ func (s *Session) refreshSettings() {
 	}
 	s.values.BlockEncryptionMode = s.getText("block_encryption_mode")
 	s.values.Mode = sqlvalue.ParseMode(sqlMode)
-	if s.engine.config.Pipeline.Machine().State().Record(SettingRecordPrefix+mysqlVersionVariable) != nil { // resetVariables derives the default.
+	if s.engine.config.Pipeline.Machine().State().Record(sessionvar.RecordPrefix+mysqlVersionVariable) != nil { // resetVariables derives the default.
 		s.values.MySQLVersion = s.engine.GetGlobalNumber(mysqlVersionVariable)
 	}
 	s.settings.syntaxMode.RejectsSupplementaryAliases = s.settings.clientCharacterSet == "utf8mb4" && s.values.ValidatesAliases()
@@ -265,8 +263,8 @@ func (s *Session) resetDatabaseVariables() {
 // readSettings returns the global values that differ from the built-in defaults. It omits any that this version rejects.
 func readSettings(state *statemachine.State) map[string]any {
 	values := map[string]any{}
-	for record, text := range state.ScanRecords(SettingRecordPrefix) {
-		name := strings.TrimPrefix(record, SettingRecordPrefix)
+	for record, text := range state.ScanRecords(sessionvar.RecordPrefix) {
+		name := strings.TrimPrefix(record, sessionvar.RecordPrefix)
 		if name == "sql_mode" {
 			// A stored value may have members that this version rejects.
 			supported, _ := sysvar.SplitSQLMode(string(text))

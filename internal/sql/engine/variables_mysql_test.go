@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/engine/enginetest"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
@@ -45,7 +46,7 @@ func TestEveryGlobalVariableOfMySQLIsClassified(t *testing.T) {
 	imported := engine.ImportSettings(globals)
 	require.Equal(t, []string{"variable_of_a_later_version"}, imported.Unclassified)
 	require.Empty(t, imported.Unsupported)
-	require.Contains(t, imported.Records, logentry.RecordWrite{Name: engine.SettingRecordPrefix + "require_secure_transport", Value: []byte("1")})
+	require.Contains(t, imported.Records, logentry.RecordWrite{Name: sessionvar.RecordPrefix + "require_secure_transport", Value: []byte("1")})
 
 	require.Empty(t, engine.ImportSettings(map[string]string{"tls_version": ""}).Unsupported, "a source without TLS")
 

@@ -1,20 +1,36 @@
-package engine
+package ddlexec
 
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/sessionvar"
+	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
+func (e *Executor) checkAccess(check func(*accounts.Access) error) error {
+	access, err := e.Host.GetAccess()
+	if access != nil {
+		err = check(access)
+	}
+	return err
+}
+
+func (e *Executor) checkTableAccess(required accounts.Privilege, table ddl.Name) error {
+	return e.checkAccess(func(access *accounts.Access) error { return access.CheckTable(required, table.Database, table.Name) })
+}
+
 // checkDDLPrivileges requires the privileges that MySQL requires for a schema change.
-func (s *Session) checkDDLPrivileges(access *accounts.Access, statement *ddl.Classification) error {
+func (e *Executor) checkDDLPrivileges(access *accounts.Access, statement *ddl.Classification) error {
 	if statement.HasDefiner {
-		if err := s.privileges.set.CheckDefiner(access, accounts.Name{User: statement.DefinerUser, Host: statement.DefinerHost}); err != nil {
+		if err := e.Host.GetAccounts().CheckDefiner(access, accounts.Name{User: statement.DefinerUser, Host: statement.DefinerHost}); err != nil {
 			return err
 		}
 	}
@@ -39,18 +55,18 @@ func (s *Session) checkDDLPrivileges(access *accounts.Access, statement *ddl.Cla
 }
 
 // checkChangedObjects requires the privileges that depend on the definitions in schema which a planned statement alters or drops.
-func (s *Session) checkChangedObjects(statement *ddl.Classification, schema *catalog.Catalog) error {
+func (e *Executor) checkChangedObjects(statement *ddl.Classification, schema *catalog.Catalog) error {
 	if statement.Action != ddl.ActionDrop && (statement.Action != ddl.ActionAlter || statement.Object == catalog.ObjectView) {
 		return nil
 	}
-	return s.checkAccess(func(access *accounts.Access) (err error) {
+	return e.checkAccess(func(access *accounts.Access) (err error) {
 		for _, target := range statement.Targets {
 			switch object := schema.Object(statement.Object, target.Database, target.Name); {
 			case object == nil:
 			case object.Kind == catalog.ObjectTrigger:
 				err = cmp.Or(err, access.CheckTable(accounts.Trigger, object.Database, object.Table))
 			case accounts.GetDefiner(object) != access.Name():
-				err = cmp.Or(err, s.privileges.set.CheckSystemUser(access, accounts.GetDefiner(object)))
+				err = cmp.Or(err, e.Host.GetAccounts().CheckSystemUser(access, accounts.GetDefiner(object)))
 			}
 		}
 		return err
@@ -94,7 +110,7 @@ func checkDDLTarget(access *accounts.Access, statement *ddl.Classification, targ
 // AddRoutineGrants is accounts.AddRoutineGrants unless automatic_sp_privileges is off.
 func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator accounts.Name, access *accounts.Access) (err error) {
 	recordCount := len(transaction.Records)
-	if string(state.Record(SettingRecordPrefix+"automatic_sp_privileges")) != "0" {
+	if string(state.Record(sessionvar.RecordPrefix+"automatic_sp_privileges")) != "0" {
 		err = accounts.AddRoutineGrants(transaction, state, creator, access)
 	}
 	// A replay knows neither that variable nor the session's roles, so it grants exactly if the binlog names the creator.
@@ -103,4 +119,11 @@ func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.Sta
 		transaction.Binlog.InvokerUser, transaction.Binlog.InvokerHost = "", ""
 	}
 	return err
+}
+
+func (e *Executor) rejectSystemDatabase(name string) error {
+	if systemtable.IsSystemDatabase(strings.ToLower(name)) {
+		return sqlerror.New(sqlerror.DatabaseAccessDenied, "Access denied for user '%s'@'%s' to database '%s'", e.Account.User, e.Account.Host, name)
+	}
+	return nil
 }

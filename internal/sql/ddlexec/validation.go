@@ -1,0 +1,56 @@
+package ddlexec
+
+import (
+	"context"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/commit"
+)
+
+// columnDefinitionErrors are raised by MySQL's parser, and so before the implicit commit.
+var columnDefinitionErrors = []uint16{sqlerror.WrongFieldSpec, sqlerror.BlobCannotHaveDefault, sqlerror.InvalidOnUpdate, sqlerror.TooBigScale, sqlerror.TooBigPrecision, sqlerror.ScaleExceedsPrecision, sqlerror.TooBigDisplayWidth}
+
+// CheckColumnDefinitions returns an error of the DDL in text that must leave the open transaction uncommitted.
+func (e *Executor) CheckColumnDefinitions(session ddl.Session, text string) error {
+	session.Evaluate = nil
+	_, err := ddl.Plan(e.getAppliedCatalog(), session, text)
+	if slices.ContainsFunc(columnDefinitionErrors, func(number uint16) bool { return sqlerror.HasNumber(err, number) }) {
+		return err
+	}
+	return nil
+}
+
+// newSourceSyntaxCheck returns a check that asks the old source only once, since later plans are made under locks.
+func (e *Executor) newSourceSyntaxCheck(ctx context.Context, epoch *commit.Epoch, kind catalog.ObjectKind) func(*ddl.Result) error {
+	check, isChecked := e.CheckSourceSyntax, false
+	return func(result *ddl.Result) error {
+		if check == nil || !result.IsReplayed || isChecked || kind != catalog.ObjectView && !kind.IsStoredProgram() {
+			return nil
+		}
+		isChecked = true
+		return check(ctx, epoch.State(), e.SQLMode, result.BinlogSQL)
+	}
+}
+
+// checkPrimaryKeys enforces sql_require_primary_key on the table that statement creates or alters. As in MySQL, a table without
+// a primary key can still be renamed, truncated and dropped.
+func (e *Executor) checkPrimaryKeys(statement *ddl.Classification, current *catalog.Catalog, result *ddl.Result) error {
+	isDefinition := statement.Object == ddl.ObjectIndex ||
+		statement.Object == ddl.ObjectTable && (statement.Action == ddl.ActionCreate || statement.Action == ddl.ActionAlter)
+	if !isDefinition || !e.RequiresPrimaryKey {
+		return nil
+	}
+	for _, table := range result.Change.PutTables {
+		targetIndex := slices.Index(statement.Targets, ddl.Name{Database: table.Database, Name: table.Name})
+		previous := current.TableByID(table.ID)
+		isRenamed := targetIndex > 0 && previous != nil && previous.Primary.Name != catalog.PrimaryKeyName
+		if targetIndex >= 0 && !isRenamed && table.Primary.Name != catalog.PrimaryKeyName {
+			return sqlerror.New(sqlerror.TableWithoutPrimaryKey, "Unable to create or change a table without a primary key, when the system variable "+
+				"'sql_require_primary_key' is set. Add a primary key to the table or unset this variable to avoid this message.")
+		}
+	}
+	return nil
+}
