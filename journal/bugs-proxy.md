@@ -326,3 +326,13 @@ and account statements can have effects before their end, so they confirm the ro
 **Cost.** While the proxy is enabled after a cutover, those statements take one more quorum round.
 
 **Test.** `test/repro/regression/proxy_stale_read_after_missed_rollback.py`, which fails on 443ddc7.
+
+<a id="finish-interrupts-session-export"></a>
+
+# `finish` ended a session between its long read and its move
+
+`proxy_fails_movable_sessions.py` failed once on a loaded host. `finish` waited only for running statements before it set `offline_mode`. A node needs several more round trips to export the session's state.
+`finish` now waits until the nodes have closed their sessions, or until all of those have been idle for 5 s, as an unreachable node's are.
+A first attempt read the idle time from `PROCESSLIST_TIME`, and still failed the test.
+
+**Test.** `test/repro/regression/finish_interrupts_session_export.py`, which fails on 26026d2.

@@ -72,9 +72,10 @@ func validateCompleteMigration(ctx context.Context, conn *source.Conn, selection
 	return nil
 }
 
-// waitForProxiedReads also returns after an error, which the caller's next session reports.
+// waitForProxiedReads also returns after an error, which the caller's next session reports. After a read, a node exports the
+// session's state in several round trips, and then closes it. So only a session that stays idle, that of an unreachable node, is ignored.
 func waitForProxiedReads(ctx context.Context, config source.Config) {
-	const pollInterval = 100 * time.Millisecond
+	const pollInterval, idleTimeout = 100 * time.Millisecond, 5 * time.Second
 	connectContext, cancelConnect := context.WithTimeout(ctx, StepTimeout)
 	defer cancelConnect()
 	conn, err := source.Connect(connectContext, config)
@@ -84,11 +85,14 @@ func waitForProxiedReads(ctx context.Context, config source.Config) {
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, proxiedReadTimeout)
 	defer cancel()
-	for {
-		rows, _ := conn.Query(ctx, "SELECT 1 FROM performance_schema.threads JOIN performance_schema.session_connect_attrs USING (PROCESSLIST_ID) "+
-			"WHERE PROCESSLIST_COMMAND <> 'Sleep' AND ATTR_NAME = "+catalog.QuoteString(proxy.NodeAttribute)+" LIMIT 1")
+	for lastActiveTime := time.Now(); time.Since(lastActiveTime) < idleTimeout; {
+		rows, _ := conn.Query(ctx, "SELECT PROCESSLIST_COMMAND <> 'Sleep' FROM performance_schema.threads JOIN performance_schema.session_connect_attrs "+
+			"USING (PROCESSLIST_ID) WHERE ATTR_NAME = "+catalog.QuoteString(proxy.NodeAttribute)+" ORDER BY 1 DESC LIMIT 1")
 		if len(rows) == 0 || poll.Sleep(ctx, pollInterval) != nil {
 			return
+		}
+		if rows[0][0] == "1" {
+			lastActiveTime = time.Now()
 		}
 	}
 }
