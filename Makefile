@@ -11,7 +11,7 @@ ARCHIVE := transload-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 TEST_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 TEST_FLAGS := -trimpath -timeout 60m -p $(TEST_PARALLELISM) -parallel $(TEST_PARALLELISM)
 
-.PHONY: build install dist demo test test-race test-mysql test-repro test-faults lint bench clean
+.PHONY: build install dist demo test test-race test-mysql test-mysql-faults test-mysql-other test-repro test-faults lint bench clean
 
 build:
 	go build $(BUILD_FLAGS) -o bin/transload ./cmd/transload
@@ -40,10 +40,15 @@ test-race:
 
 # Runs only the tests in files with the build tag "mysql".
 MYSQL_TEST_FILES = $(shell grep -rlE '^//go:build.*mysql' --include='*_test.go' internal test)
-test-mysql:
+test-mysql: test-mysql-faults test-mysql-other
+test-mysql-faults: MYSQL_TEST_DIRECTORIES = test/faults/
+# The longest packages start first.
+LONG_MYSQL_TEST_DIRECTORIES := test/migration/ test/load/
+test-mysql-other: MYSQL_TEST_DIRECTORIES = $(LONG_MYSQL_TEST_DIRECTORIES) $(filter-out test/faults/ $(LONG_MYSQL_TEST_DIRECTORIES),$(sort $(dir $(MYSQL_TEST_FILES))))
+test-mysql-faults test-mysql-other:
 	@test -x "$(MYSQL_PREFIX)/bin/mysqld" || { echo "MYSQL_PREFIX must contain bin/mysqld, got '$(MYSQL_PREFIX)'" >&2; exit 1; }
 	@go test $(TEST_FLAGS) -tags $(MYSQL_TAGS) -run "^($$(grep -hoP '^func \KTest\w+' $(MYSQL_TEST_FILES) | paste -sd '|'))$$" \
-		$(addprefix ./,$(sort $(dir $(MYSQL_TEST_FILES))))
+		$(addprefix ./,$(MYSQL_TEST_DIRECTORIES))
 
 # The scripts mostly wait, so more of them run at once. The test cache does not see changes of a script.
 test-repro:
