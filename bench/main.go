@@ -23,6 +23,7 @@ import (
 
 type settings struct {
 	trafficSettings
+	scaleSettings
 	measures, schemas, peers, distributions []string
 	// binaries are LABEL=PATH; the first is the one that the ratios are about.
 	binaries      []string
@@ -75,6 +76,8 @@ var schemaMeasures = []measure{
 	{"verify", setupIdleOrigin, measureVerify},
 	{"dump-load", setupIdleOrigin, measureDumpLoad},
 	{"catch-up", setupOwn, measureSchemaCatchUp},
+	{"scale-structure", setupOwn, measureStructure},
+	{"scale-bytes", setupOwn, measureRealBytes},
 }
 
 var measures = []measure{
@@ -107,6 +110,9 @@ var measures = []measure{
 	{"online-ddl", setupOwn, measureOnlineDDL},
 	{"partitions", setupOwn, partitionsCase.measure},
 	{"template-kinds", setupOwn, templateWorkloads[1:].measure},
+	{"scale-duration", setupOwn, measureDuration},
+	{"scale-rebuild", setupOwn, measureRebuild},
+	{"scale-lagging-follower", setupOwn, measureLaggingFollower},
 }
 
 func parseSettings() (settings, error) {
@@ -115,7 +121,8 @@ func parseSettings() (settings, error) {
 	for _, measure := range slices.Concat(schemaMeasures, measures) {
 		names = append(names, measure.name)
 	}
-	pflag.StringSliceVar(&s.measures, "measures", names, "measures to run")
+	defaultNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return strings.HasPrefix(name, "scale-") })
+	pflag.StringSliceVar(&s.measures, "measures", defaultNames, "measures to run; docs/performance-scale.md has five more")
 	pflag.StringSliceVar(&s.binaries, "binaries", []string{"transload=bin/transload"}, "Transload builds as `LABEL=PATH`; ratios are about the first, and the label unthrottled turns the health throttle off")
 	pflag.StringSliceVar(&s.peers, "peers", []string{singlePeerName, groupPeerName}, "some of mysql (one server), replicas (as many as --nodes), clone (replicas that clone the source) and group (Group Replication), or none (--peers=)")
 	pflag.StringArrayVar(&s.running, "running", nil, "empty servers to use instead of local ones, as `NAME=HOST:PORT,...`; NAME is source, a peer, or a label for Transload; may be repeated")
@@ -148,6 +155,7 @@ func parseSettings() (settings, error) {
 	pflag.StringVar(&s.bufferPoolSize, "buffer-pool", "4G", "innodb_buffer_pool_size of each MySQL server")
 	pflag.StringVar(&s.redoLogCapacity, "redo-log", "2G", "innodb_redo_log_capacity of each MySQL server")
 	s.registerFlags()
+	s.registerScaleFlags()
 	pflag.Parse()
 	for _, name := range s.measures {
 		if !slices.Contains(names, name) {

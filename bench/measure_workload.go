@@ -286,18 +286,25 @@ func (t *transloadTarget) saveLeaderProfile(ctx context.Context, path string, du
 		return err
 	}
 	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", t.cluster.GetHTTPAddress(slices.Index(t.cluster.Nodes, leader)), max(1, int(duration.Seconds())))
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	profile, err := fetchURL(ctx, url)
 	if err != nil {
 		return err
+	}
+	return os.WriteFile(path, profile, 0o600)
+}
+
+func fetchURL(ctx context.Context, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
-	profile, err := io.ReadAll(response.Body)
-	if err != nil || response.StatusCode != http.StatusOK {
-		return errors.Join(fmt.Errorf("%s: %s", url, response.Status), err)
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s", url, response.Status)
 	}
-	return os.WriteFile(path, profile, 0o600)
+	return io.ReadAll(response.Body)
 }

@@ -73,6 +73,17 @@ func (b *benchmark) removeTemplate() {
 	}
 }
 
+// startLargeOrigin is copyOrigin that saves the disk space of a copy, unless --template-directory keeps the template.
+func (b *benchmark) startLargeOrigin(ctx context.Context) (*origin, error) {
+	if b.templateDirectory == "" {
+		if err := b.createTemplateIfMissing(ctx); err != nil {
+			return nil, err
+		}
+		b.templateCopy = b.getTemplatePath()
+	}
+	return b.copyOrigin(ctx)
+}
+
 // copyOrigin starts a source that has the initial data of the current schema. A running source cannot be copied, so its runs share it.
 func (b *benchmark) copyOrigin(ctx context.Context) (*origin, error) {
 	if b.runningOrigin != nil {

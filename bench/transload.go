@@ -145,15 +145,33 @@ func (t *transloadTarget) waitForMigration(ctx context.Context, isReached func(m
 	}
 }
 
-// crashLeaderInLoad kills and restarts the leader once it has read copiedBytes, or has ended the load.
-func (t *transloadTarget) crashLeaderInLoad(ctx context.Context, copiedBytes int64) error {
-	err := t.waitForMigration(ctx, func(status migration.Status) bool {
+// waitForLoad returns once the leader has read copiedBytes, or has ended the load.
+func (t *transloadTarget) waitForLoad(ctx context.Context, copiedBytes int64) error {
+	return t.waitForMigration(ctx, func(status migration.Status) bool {
 		return status.Phase != migration.PhaseLoading || (status.Load != nil && max(status.Load.CopiedBytes, status.Load.ReadBytes) >= copiedBytes)
 	})
-	if err != nil {
+}
+
+// crashLeaderInLoad kills and restarts the leader after waitForLoad.
+func (t *transloadTarget) crashLeaderInLoad(ctx context.Context, copiedBytes int64) error {
+	if err := t.waitForLoad(ctx, copiedBytes); err != nil {
 		return err
 	}
 	return t.crashLeader(ctx)
+}
+
+// killFollower kills the node after the leader.
+func (t *transloadTarget) killFollower(ctx context.Context) (*localcluster.Process, error) {
+	leader, err := t.cluster.WaitForLeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	nodes := t.cluster.Nodes
+	if len(nodes) < 3 {
+		return nil, fmt.Errorf("--nodes is %d; the loss of a follower needs at least 3", len(nodes))
+	}
+	follower := nodes[(slices.Index(nodes, leader)+1)%len(nodes)]
+	return follower, follower.Kill(ctx)
 }
 
 // crashLeader kills and restarts the leader.

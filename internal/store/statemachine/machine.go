@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine/synthetic"
 	"github.com/transload/transload/internal/store/storage"
 )
 
@@ -217,6 +218,9 @@ func (m *Machine) Size() int64 { return m.GetStatistics().TableBytes }
 func (m *Machine) EstimateSize(start, end []byte) (size uint64, err error) {
 	err = m.useDatabase(func(db *storage.DB) error {
 		size, err = db.EstimateSize(start, end)
+		if synthetic.IsEnabled() {
+			size += synthetic.NewReader(db, m.State().Catalog).EstimateSize(start, end)
+		}
 		return err
 	})
 	return size, err

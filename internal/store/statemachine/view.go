@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/transload/transload/internal/store/statemachine/synthetic"
 	"github.com/transload/transload/internal/store/storage"
 )
 
@@ -102,6 +103,9 @@ func (m *Machine) View() *View {
 		return &View{Reader: failedReader{err}, State: m.State()}
 	}
 	view := &View{Reader: &current.snapshot, State: current.state}
+	if synthetic.IsEnabled() {
+		view.Reader = synthetic.NewReader(view.Reader, view.Catalog)
+	}
 	view.version.Store(current)
 	return view
 }

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/cli/localcluster"
+	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/testenv/workload"
+)
+
+// measureRebuild times a follower that has lost its disk. MB are those that the leader stores.
+func measureRebuild(ctx context.Context, b *benchmark) error {
+	return b.alternateOnLocalClusters(ctx, func(ctx context.Context, systemName string, t *transloadTarget) error {
+		return scaleRun{b, "scale-rebuild", systemName, t}.measureOutage(ctx, func(_ sqlclient.Endpoint, follower *localcluster.Process) error {
+			return os.RemoveAll(follower.DataDirectory)
+		})
+	})
+}
+
+// measureLaggingFollower times a follower that has missed --missed-mb of changes: failure F3 of docs/guarantees.md.
+func measureLaggingFollower(ctx context.Context, b *benchmark) error {
+	return b.alternateOnLocalClusters(ctx, func(ctx context.Context, systemName string, t *transloadTarget) error {
+		return scaleRun{b, "scale-lagging-follower", systemName, t}.measureOutage(ctx, func(leader sqlclient.Endpoint, _ *localcluster.Process) error {
+			return b.writeCompressibleRows(ctx, leader)
+		})
+	})
+}
+
+// measureOutage kills a follower of a freight database under traffic, calls runOutage, and times the follower until it has caught up.
+func (r scaleRun) measureOutage(ctx context.Context, runOutage func(leader sqlclient.Endpoint, follower *localcluster.Process) error) error {
+	t, data := r.target, workload.NewDataset(r.seed, r.sourceMegabytes*1e6)
+	endpoints, err := t.listEndpoints(ctx)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(data.Populate(ctx, endpoints[0], nil), purgeBinlog(ctx, endpoints[0]), waitForOrigin(ctx, t, endpoints[0])); err != nil {
+		return err
+	}
+	traffic := startApplication(ctx, data, workload.Options{Endpoints: endpoints, ClientCount: r.threadCount, Rate: r.scaleRate})
+	defer traffic.Stop()
+	_, err = r.recordSteps(ctx, traffic, func() error {
+		follower, err := t.killFollower(ctx)
+		if err == nil {
+			err = r.timeStep("outage", 0, traffic, func() error { return runOutage(endpoints[0], follower) })
+		}
+		if err == nil {
+			err = r.timeCatchUp(ctx, endpoints[0], follower, traffic)
+		}
+		return err
+	})
+	if traffic.Stop(); err == nil && !r.skipsNodeComparison {
+		_, err = r.requireEqualData(ctx, t, endpoints[0], workload.Database)
+	}
+	return err
+}
+
+func (r scaleRun) timeCatchUp(ctx context.Context, leader sqlclient.Endpoint, follower *localcluster.Process, traffic *application) error {
+	status, err := r.target.admin.WaitForLeader(ctx)
+	if err != nil {
+		return err
+	}
+	err = r.timeStep("catch-up", status.Reporter.DataBytes, traffic, func() error {
+		if err := follower.Start(ctx); err != nil {
+			return err
+		}
+		return errors.Join(follower.WaitUntilServing(ctx), waitForOrigin(ctx, r.target, leader))
+	})
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(follower.LogPath())
+	r.addResult(metric{"installed snapshots", "", false}, float64(bytes.Count(content, []byte("installed a snapshot"))))
+	return err
+}
+
+// rowReplacer generates transactions that each replace replacedRowCount rows, in turn over batchCount such ranges.
+type rowReplacer struct{ batchCount int64 }
+
+const replacedRowCount = 100
+
+func (rowReplacer) FirstTransactionID() int64 { return 0 }
+
+func (g rowReplacer) FormatStatements(id int64) []string {
+	return []string{fmt.Sprintf("REPLACE INTO replaced WITH RECURSIVE s AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM s WHERE n < %d) "+
+		"SELECT %d + n, CONCAT(%d, REPEAT('x', %d)) FROM s", replacedRowCount, id%g.batchCount*replacedRowCount, id, workload.AverageRowBytes)}
+}
+
+// writeCompressibleRows writes --missed-mb to a table of --source-mb.
+func (b *benchmark) writeCompressibleRows(ctx context.Context, leader sqlclient.Endpoint) error {
+	const batchBytes = replacedRowCount * workload.AverageRowBytes
+	if err := execute(ctx, leader, "CREATE TABLE "+workload.Database+".replaced (id BIGINT PRIMARY KEY, content BLOB NOT NULL)"); err != nil {
+		return err
+	}
+	writers := startApplication(ctx, rowReplacer{b.sourceMegabytes * 1e6 / batchBytes}, workload.Options{Endpoints: []sqlclient.Endpoint{leader}, ClientCount: 8})
+	defer writers.Stop()
+	return poll.WaitUntil(ctx, func() error {
+		if megabytes := int64(len(writers.getLatencies())) * batchBytes / 1e6; megabytes < b.missedMegabytes {
+			return fmt.Errorf("%d of %d MB are written, and %d transactions have failed", megabytes, b.missedMegabytes, writers.failureCount.Load())
+		}
+		return nil
+	})
+}

@@ -1,0 +1,252 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/base/ports"
+	"github.com/transload/transload/internal/base/scale"
+	"github.com/transload/transload/internal/cli/localcluster"
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/store/statemachine/synthetic"
+	"github.com/transload/transload/internal/testenv/workload"
+)
+
+// scaleSettings apply to the measures that record a time series. See docs/performance-scale.md.
+type scaleSettings struct {
+	outputDirectory                     string
+	sampleInterval, retention           time.Duration
+	scaleRate, scaleDivisor, crashCount int
+	missedMegabytes                     int64
+}
+
+func (s *scaleSettings) registerScaleFlags() {
+	pflag.StringVar(&s.outputDirectory, "output-directory", os.TempDir(), "existing directory for the time series and node logs of the scale-* measures")
+	pflag.DurationVar(&s.sampleInterval, "sample-interval", 2*time.Second, "interval of those time series")
+	pflag.IntVar(&s.scaleRate, "scale-rate", 6000, "transactions per second during the scale-* measures")
+	pflag.IntVar(&s.crashCount, "crashes", 3, "crashes during the load of a scale-* measure: in turn a follower that loses its disk, the leader, and a follower")
+	pflag.IntVar(&s.scaleDivisor, "scale-divisor", 256, "divisor of the sizes of files, groups and memtables in scale-structure")
+	pflag.DurationVar(&s.retention, "retention", 2*time.Minute, "binlog retention of the source of scale-duration")
+	pflag.Int64Var(&s.missedMegabytes, "missed-mb", 50_000, "MB of changed rows that the follower of scale-lagging-follower misses")
+}
+
+// buildScaleBinary returns a build of the working tree that has the scale model and synthetic tables.
+func (b *benchmark) buildScaleBinary(ctx context.Context) (string, error) {
+	path := filepath.Join(b.root, "transload-failpoints")
+	command := exec.CommandContext(ctx, "go", "build", "-trimpath", "-tags", "failpoints", "-o", path, "github.com/transload/transload/cmd/transload")
+	command.Env, command.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
+	return path, command.Run()
+}
+
+// alternateOnLocalClusters gives each run a new cluster of one of --binaries.
+func (b *benchmark) alternateOnLocalClusters(ctx context.Context, run func(ctx context.Context, systemName string, t *transloadTarget) error) error {
+	if b.usesRunningServers() {
+		return errors.New("the measure needs local nodes")
+	}
+	return b.alternateOnNewTargets(ctx, b.listSystemsExcept(peerNames...), func(ctx context.Context, systemName string, t target) error {
+		return run(ctx, systemName, t.(*transloadTarget))
+	})
+}
+
+// measureDuration takes over a built-in upstream that computes its rows and purges its binlog.
+func measureDuration(ctx context.Context, b *benchmark) error {
+	binaryPath, err := b.buildScaleBinary(ctx)
+	if err != nil {
+		return err
+	}
+	reservation, err := ports.ReserveOne()
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
+	return b.alternateOnLocalClusters(ctx, func(ctx context.Context, systemName string, t *transloadTarget) (err error) {
+		data := syntheticDataset{b.seed, b.sourceMegabytes * 1e6 / workload.AverageRowBytes / syntheticTableCount}
+		launcher := localcluster.Launcher{Executable: binaryPath, Password: t.endpoints[0].Password}
+		upstream := launcher.NewUpstream(filepath.Join(t.directory, "upstream"), ports.FormatAddress(reservation.First), "--memory=2GiB", "--retention="+b.retention.String())
+		upstream.Environment = []string{fmt.Sprint(synthetic.RowCountVariable, "=", data.tableRowCount)}
+		defer func() { err = errors.Join(err, upstream.Kill(context.WithoutCancel(ctx))) }()
+		if err := upstream.Start(ctx); err != nil {
+			return err
+		}
+		if err := cmp.Or(upstream.WaitUntilServing(ctx), data.Populate(ctx, upstream.Endpoint, nil)); err != nil {
+			return err
+		}
+		r := scaleRun{b, "scale-duration", systemName, t}
+		if err := r.measureTakeover(ctx, &origin{Endpoint: upstream.Endpoint, dataset: data, sizeBytes: b.sourceMegabytes * 1e6}); err != nil {
+			return err
+		}
+		pool := upstream.Open("")
+		defer pool.Close()
+		purged, err := sqlclient.ReadGTIDSet(ctx, pool, "gtid_purged")
+		r.addResult(metric{"purged by the source", "transactions", true}, float64(purged.Count()))
+		return err
+	})
+}
+
+// measureStructure takes over MySQL with nodes that have the files, sorted runs and levels of --scale-divisor times the data.
+func measureStructure(ctx context.Context, b *benchmark) error {
+	binaryPath, err := b.buildScaleBinary(ctx)
+	if err != nil {
+		return err
+	}
+	return b.measureMySQLAtScale(ctx, "scale-structure", func(t *transloadTarget) ([][]string, error) {
+		for _, node := range t.cluster.Nodes {
+			node.Executable, node.Environment = binaryPath, []string{fmt.Sprint(scale.DivisorVariable, "=", b.scaleDivisor)}
+		}
+		return make([][]string, b.nodeCount), nil
+	})
+}
+
+// measureRealBytes takes over MySQL with nodes whose memory, page cache included, is a tenth of the data, or --node-memory-mib.
+func measureRealBytes(ctx context.Context, b *benchmark) error {
+	const minimumMebibytes = 512
+	limits := &confinement{}
+	limits.nodeMebibytes = cmp.Or(b.nodeMebibytes, max(minimumMebibytes, b.sourceMegabytes*1e6/10>>20))
+	defer limits.close()
+	log.Printf("each node has %d MiB of memory", limits.nodeMebibytes)
+	return b.measureMySQLAtScale(ctx, "scale-bytes", func(t *transloadTarget) ([][]string, error) {
+		for _, node := range t.cluster.Nodes {
+			node.Arguments = append(node.Arguments, limits.listMemoryArguments()...)
+		}
+		return limits.buildCommandPrefixes(b.nodeCount)
+	})
+}
+
+// measureMySQLAtScale restarts the empty nodes with the changes and the command prefixes of configureNodes.
+func (b *benchmark) measureMySQLAtScale(ctx context.Context, name string, configureNodes func(*transloadTarget) ([][]string, error)) error {
+	return b.alternateOnLocalClusters(ctx, func(ctx context.Context, systemName string, t *transloadTarget) error {
+		o, err := b.startLargeOrigin(ctx)
+		if err != nil {
+			return err
+		}
+		defer o.close()
+		commandPrefixes, err := configureNodes(t)
+		if err == nil {
+			err = t.restartConfined(ctx, commandPrefixes)
+		}
+		if err != nil {
+			return err
+		}
+		return scaleRun{b, name + "-" + b.schema, systemName, t}.measureTakeover(ctx, o)
+	})
+}
+
+// scaleRun is one run of the measure with that name.
+type scaleRun struct {
+	*benchmark
+	name, systemName string
+	target           *transloadTarget
+}
+
+func (r scaleRun) addResult(m metric, value float64) {
+	m.name = r.name + ", " + m.name
+	r.results.add(m, r.systemName, value)
+}
+
+// timeStep adds the rate at which action processes sizeBytes, and the application's results meanwhile.
+func (r scaleRun) timeStep(step string, sizeBytes int64, traffic *application, action func() error) error {
+	startTime, endInterval := time.Now(), traffic.beginInterval()
+	if err := action(); err != nil {
+		return fmt.Errorf("%s: %w", step, err)
+	}
+	if seconds := time.Since(startTime).Seconds(); sizeBytes > 0 {
+		r.addResult(metric{step, "s", false}, seconds)
+		r.addResult(metric{step, "MB/s", true}, float64(sizeBytes)/1e6/seconds)
+	}
+	report := endInterval()
+	r.addResult(metric{step + ", application's rate", "tx/s", true}, report.transactionsPerSecond)
+	r.addResult(metric{step + ", application's p99", "ms", false}, report.p99Milliseconds)
+	return nil
+}
+
+// recordSteps times the application alone for --duration, then calls runSteps, and adds the peaks of the time series.
+func (r scaleRun) recordSteps(ctx context.Context, traffic *application, runSteps func() error) (timeSeries, error) {
+	series, err := r.recordSeries(ctx, r.name+"-"+r.systemName, r.target, traffic, func() error {
+		if err := r.timeStep("baseline", 0, traffic, func() error { return poll.Sleep(ctx, r.duration) }); err != nil {
+			return err
+		}
+		return runSteps()
+	})
+	r.addResult(metric{"failed transactions", "", false}, float64(traffic.failureCount.Load()))
+	r.addResult(metric{"peak memory of a node", "MB", false}, series.findPeak("memory_bytes")/1e6)
+	r.addResult(metric{"peak data of a node", "MB", false}, series.findPeak("data_bytes")/1e6)
+	r.addResult(metric{"peak log of a node", "MB", false}, series.findPeak("log_bytes")/1e6)
+	r.addResult(metric{"peak sorted runs", "", false}, series.findPeak("sorted_runs"))
+	r.addResult(metric{"peak open files", "", false}, series.findPeak("open_files"))
+	return series, err
+}
+
+func (r scaleRun) measureTakeover(ctx context.Context, o *origin) error {
+	traffic := startApplication(ctx, o.dataset, workload.Options{Endpoints: []sqlclient.Endpoint{o.Endpoint}, ClientCount: r.threadCount, Rate: r.scaleRate})
+	defer traffic.Stop()
+	series, err := r.recordSteps(ctx, traffic, func() error {
+		if err := r.timeStep("takeover", o.sizeBytes, traffic, func() error { return r.runTakeover(ctx, o) }); err != nil {
+			return err
+		}
+		return r.timeStep("verify", o.sizeBytes, traffic, func() error { return r.target.verifyAgainst(ctx, o.Endpoint, workload.Database) })
+	})
+	r.addLoadTrend(series)
+	if traffic.Stop(); err == nil && !r.skipsNodeComparison {
+		_, err = r.requireEqualData(ctx, r.target, o.Endpoint, workload.Database)
+	}
+	return err
+}
+
+// runTakeover returns when a cutover may begin and every node has caught up.
+func (r scaleRun) runTakeover(ctx context.Context, o *origin) error {
+	t := r.target
+	err := t.startTakeover(ctx, o.Endpoint, workload.Database)
+	for index := 0; index < r.crashCount && err == nil; index++ {
+		if err = t.waitForLoad(ctx, o.sizeBytes*int64(index+1)/int64(r.crashCount+1)); err == nil {
+			err = r.crashNode(ctx, index)
+		}
+	}
+	if err == nil {
+		err = t.waitForMigration(ctx, func(status migration.Status) bool { return status.IsCaughtUp() && len(status.UncheckedTables) == 0 })
+	}
+	if err == nil {
+		err = waitForOrigin(ctx, t, o.Endpoint)
+	}
+	return err
+}
+
+func (r scaleRun) crashNode(ctx context.Context, crashIndex int) error {
+	log.Printf("%s: crash %d of %d", r.name, crashIndex+1, r.crashCount)
+	if crashIndex%3 == 1 {
+		return r.target.crashLeader(ctx)
+	}
+	follower, err := r.target.killFollower(ctx)
+	if err == nil && crashIndex%3 == 0 {
+		err = os.RemoveAll(follower.DataDirectory)
+	}
+	if err == nil {
+		err = follower.Start(ctx)
+	}
+	return err
+}
+
+// addLoadTrend compares the first and the last tenth of the load's duration.
+func (r scaleRun) addLoadTrend(series timeSeries) {
+	series = slices.DeleteFunc(series, func(s sample) bool { return s.findMaximum("copied_bytes") == 0 })
+	count := len(series)/10 + 1
+	if count < 2 {
+		return
+	}
+	for index, tenth := range []timeSeries{series[:count], series[len(series)-count:]} {
+		name, first, last := []string{"first", "last"}[index]+" tenth of the load", tenth[0], tenth[count-1]
+		r.addResult(metric{name, "MB/s", true}, (last.findMaximum("copied_bytes")-first.findMaximum("copied_bytes"))/1e6/last.time.Sub(first.time).Seconds())
+		r.addResult(metric{name + ", peak memory", "MB", false}, tenth.findPeak("memory_bytes")/1e6)
+	}
+}
