@@ -6,6 +6,7 @@
 //	receiver: request          sender: Manifest
 //	receiver: missing files    sender: their content, in checksummed frames
 //
+// A large transfer divides the missing files among several such streams.
 // A receiver that has most of the data fetches patches instead of the files.
 package snapshot
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,8 +15,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/consensus/delta"
-	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/transport"
 )
 
@@ -66,6 +66,8 @@ type Receiver struct {
 	limiter    *rate.Limiter
 	staged     transfer
 	lacksSpace atomic.Bool
+	// streamSize is defaultStreamSize. Tests reduce it.
+	streamSize int64
 
 	mutex    sync.Mutex
 	progress Progress
@@ -75,7 +77,7 @@ type Receiver struct {
 func OpenReceiver(options ReceiverOptions) (*Receiver, error) {
 	// The burst lets a transfer make up for the time that it spends in a file's sync.
 	burst := max(chunkSize, int(min(options.BytesPerSecond/10, maximumBurstSize)))
-	opened := &Receiver{options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), burst)}
+	opened := &Receiver{options: options, limiter: rate.NewLimiter(rate.Limit(options.BytesPerSecond), burst), streamSize: scale.Divide[int64](defaultStreamSize)}
 	staged, err := diskfile.ReadJSON[transfer](options.FS, opened.formatPath(manifestName), formatVersion)
 	if err != nil {
 		return opened, opened.Discard()
@@ -153,17 +155,29 @@ func (r *Receiver) Download(ctx context.Context, source string, minimumIndex uin
 	return manifest, err
 }
 
-func (r *Receiver) downloadOnce(ctx context.Context, source string, minimumIndex uint64) (Manifest, error) {
+// openReadStream returns the manifest of the staged checkpoint if source still has it, and otherwise that of a new one.
+func (r *Receiver) openReadStream(ctx context.Context, source string, minimumIndex uint64) (net.Conn, Manifest, error) {
 	stream, err := r.options.Dial(ctx, source, readService)
 	if err != nil {
-		return Manifest{}, err
+		return nil, Manifest{}, err
 	}
-	defer transport.CloseWhenDone(ctx, stream)()
+	defer context.AfterFunc(ctx, func() { _ = stream.Close() })()
 	manifest, err := transport.Exchange[Manifest](transport.IdleLimitedStream{Stream: stream, Timeout: checkpointTimeout},
 		request{ResumeID: r.staged.Manifest.ID, MinimumIndex: minimumIndex})
-	if err == nil {
-		err = manifest.validate()
+	if err != nil {
+		_ = stream.Close()
+		return nil, manifest, err
 	}
+	return stream, manifest, nil
+}
+
+func (r *Receiver) downloadOnce(ctx context.Context, source string, minimumIndex uint64) (Manifest, error) {
+	stream, manifest, err := r.openReadStream(ctx, source, minimumIndex)
+	if err != nil {
+		return manifest, err
+	}
+	defer transport.CloseWhenDone(ctx, stream)()
+	err = manifest.validate()
 	if err == nil && manifest.ID != r.staged.Manifest.ID {
 		err = r.beginTransfer(ctx, source, manifest, float64(r.options.LocalSize()) > (1-maximumDeltaFraction)*float64(manifest.computeSize()))
 	}
@@ -173,7 +187,7 @@ func (r *Receiver) downloadOnce(ctx context.Context, source string, minimumIndex
 	case r.staged.Ranges != nil:
 		return manifest, r.receivePatches(ctx)
 	default:
-		return manifest, r.receiveFiles(ctx, transport.IdleLimitedStream{Stream: stream, Timeout: idleTimeout})
+		return manifest, r.receiveFiles(ctx, stream)
 	}
 }
 
@@ -192,21 +206,6 @@ func (r *Receiver) beginTransfer(ctx context.Context, source string, manifest Ma
 	return err
 }
 
-// listMissingFiles returns indexes into Manifest.Files, and resets the progress.
-func (r *Receiver) listMissingFiles() []int {
-	var missing []int
-	var receivedBytes int64
-	for index, file := range r.staged.Manifest.Files {
-		if info, err := r.options.FS.Stat(r.formatPath(filesDirectoryName, file.Path)); err == nil && info.Size() == file.Size {
-			receivedBytes += file.Size
-		} else {
-			missing = append(missing, index)
-		}
-	}
-	r.resetProgress(receivedBytes)
-	return missing
-}
-
 // checkFreeSpace refuses to write size bytes unless a margin remains.
 func (r *Receiver) checkFreeSpace(size int64) error {
 	required := size + r.Progress().TotalBytes/spaceMarginDivisor
@@ -216,68 +215,6 @@ func (r *Receiver) checkFreeSpace(size int64) error {
 	if r.lacksSpace.Store(lacksSpace); lacksSpace {
 		return fmt.Errorf("the snapshot needs %d bytes of free disk space and %d are available: free some, or empty this node's data directory",
 			required, usage.AvailBytes)
-	}
-	return nil
-}
-
-func (r *Receiver) receiveFiles(ctx context.Context, stream io.ReadWriter) error {
-	missing := r.listMissingFiles()
-	if err := r.checkFreeSpace(r.Progress().TotalBytes - r.Progress().ReceivedBytes); err != nil {
-		return err
-	}
-	if err := transport.WriteJSON(stream, missing); err != nil {
-		return err
-	}
-	buffer := make([]byte, chunkSize)
-	for _, index := range missing {
-		file := r.staged.Manifest.Files[index]
-		if err := r.receiveFile(ctx, stream, file, buffer); err != nil {
-			return fmt.Errorf("receive %s: %w", file.Path, err)
-		}
-	}
-	return nil
-}
-
-func (r *Receiver) receiveFile(ctx context.Context, stream io.Reader, described File, buffer []byte) error {
-	filesystem, path := r.options.FS, r.formatPath(filesDirectoryName, described.Path)
-	if _, err := filesystem.Stat(filesystem.PathDir(path)); err != nil {
-		if err := diskfile.CreateDirectory(filesystem, filesystem.PathDir(path)); err != nil {
-			return err
-		}
-	}
-	// After a crash the partial name may survive as a second link to a finished
-	// file. Create replaces the name and leaves that file intact.
-	file, err := diskfile.CreateLarge(filesystem, r.formatPath(partialName))
-	if err != nil {
-		return err
-	}
-	if err := r.receiveContent(ctx, stream, file, described.Size, buffer); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	if err := diskfile.SyncAndClose(file); err != nil {
-		return err
-	}
-	if err := storage.ValidateFile(filesystem, r.formatPath(partialName), described.Path); err != nil {
-		r.notifySource(ctx, rejectService)
-		return err
-	}
-	return diskfile.RenameDurably(filesystem, r.formatPath(partialName), path)
-}
-
-func (r *Receiver) receiveContent(ctx context.Context, stream io.Reader, file io.Writer, size int64, buffer []byte) error {
-	for size > 0 {
-		chunk, err := transport.ReadFrame(stream, buffer, int(min(size, chunkSize)))
-		if err != nil {
-			return err
-		}
-		if _, err := file.Write(chunk); err != nil {
-			return err
-		}
-		size -= int64(len(chunk))
-		r.addProgress(int64(len(chunk)), int64(len(chunk)))
-		if err := r.limiter.WaitN(ctx, len(chunk)); err != nil {
-			return err
-		}
 	}
 	return nil
 }
