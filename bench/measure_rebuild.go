@@ -38,7 +38,7 @@ func (r scaleRun) measureOutage(ctx context.Context, runOutage func(leader sqlcl
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(data.Populate(ctx, endpoints[0], nil), purgeBinlog(ctx, endpoints[0]), waitForOrigin(ctx, t, endpoints[0])); err != nil {
+	if err := errors.Join(data.Populate(ctx, endpoints[0], nil), waitForOrigin(ctx, t, endpoints[0])); err != nil {
 		return err
 	}
 	traffic := startApplication(ctx, data, workload.Options{Endpoints: endpoints, ClientCount: r.threadCount, Rate: r.scaleRate})
