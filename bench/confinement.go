@@ -59,6 +59,9 @@ func (c *confinement) buildCommandPrefixes(nodeCount int) ([][]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	if coreCount := c.countServerCores(nodeCount); coreCount > len(status.CpusAllowedList) {
+		return nil, fmt.Errorf("--leader-cores and --follower-cores take %d of %d cores", coreCount, len(status.CpusAllowedList))
+	}
 	prefixes := make([][]string, nodeCount)
 	for index := range prefixes {
 		if c.nodeMebibytes > 0 {

@@ -13,26 +13,35 @@ import (
 	"github.com/transload/transload/internal/testenv/workload"
 )
 
+// outageAction runs while follower is down.
+type outageAction func(ctx context.Context, leader sqlclient.Endpoint, follower *localcluster.Process) error
+
 // measureRebuild times a follower that has lost its disk. MB are those that the leader stores.
 func measureRebuild(ctx context.Context, b *benchmark) error {
-	return b.alternateOnLocalClusters(ctx, func(ctx context.Context, systemName string, t *transloadTarget) error {
-		return scaleRun{b, "scale-rebuild", systemName, t}.measureOutage(ctx, func(_ sqlclient.Endpoint, follower *localcluster.Process) error {
-			return os.RemoveAll(follower.DataDirectory)
-		})
+	return b.measureOutages(ctx, "scale-rebuild", func(_ context.Context, _ sqlclient.Endpoint, follower *localcluster.Process) error {
+		return os.RemoveAll(follower.DataDirectory)
 	})
 }
 
 // measureLaggingFollower times a follower that has missed --missed-mb of changes: failure F3 of docs/guarantees.md.
 func measureLaggingFollower(ctx context.Context, b *benchmark) error {
+	return b.measureOutages(ctx, "scale-lagging-follower", b.writeCompressibleRows)
+}
+
+func (b *benchmark) measureOutages(ctx context.Context, name string, runOutage outageAction) error {
+	limits := &confinement{trafficSettings: b.trafficSettings}
+	defer limits.close()
 	return b.alternateOnLocalClusters(ctx, func(ctx context.Context, systemName string, t *transloadTarget) error {
-		return scaleRun{b, "scale-lagging-follower", systemName, t}.measureOutage(ctx, func(leader sqlclient.Endpoint, _ *localcluster.Process) error {
-			return b.writeCompressibleRows(ctx, leader)
-		})
+		commandPrefixes, err := limits.buildCommandPrefixes(b.nodeCount)
+		if err != nil {
+			return err
+		}
+		return scaleRun{b, name, systemName, t}.measureOutage(ctx, commandPrefixes, runOutage)
 	})
 }
 
-// measureOutage kills a follower of a freight database under traffic, calls runOutage, and times the follower until it has caught up.
-func (r scaleRun) measureOutage(ctx context.Context, runOutage func(leader sqlclient.Endpoint, follower *localcluster.Process) error) error {
+// measureOutage kills a follower of an uncached freight database under traffic, calls runOutage, and times the follower until it has caught up.
+func (r scaleRun) measureOutage(ctx context.Context, commandPrefixes [][]string, runOutage outageAction) error {
 	t, data := r.target, workload.NewDataset(r.seed, r.sourceMegabytes*1e6)
 	endpoints, err := t.listEndpoints(ctx)
 	if err != nil {
@@ -41,12 +50,19 @@ func (r scaleRun) measureOutage(ctx context.Context, runOutage func(leader sqlcl
 	if err := errors.Join(data.Populate(ctx, endpoints[0], nil), waitForOrigin(ctx, t, endpoints[0])); err != nil {
 		return err
 	}
+	if err := t.restartConfined(ctx, commandPrefixes); err != nil {
+		return err
+	}
+	endpoints = t.endpoints
 	traffic := startApplication(ctx, data, workload.Options{Endpoints: endpoints, ClientCount: r.threadCount, Rate: r.scaleRate})
 	defer traffic.Stop()
+	if err := poll.Sleep(ctx, r.warmUpDuration); err != nil {
+		return err
+	}
 	_, err = r.recordSteps(ctx, traffic, func() error {
 		follower, err := t.killFollower(ctx)
 		if err == nil {
-			err = r.timeStep("outage", 0, traffic, func() error { return runOutage(endpoints[0], follower) })
+			err = r.timeStep("outage", 0, traffic, func() error { return runOutage(ctx, endpoints[0], follower) })
 		}
 		if err == nil {
 			err = r.timeCatchUp(ctx, endpoints[0], follower, traffic)
@@ -91,7 +107,7 @@ func (g rowReplacer) FormatStatements(id int64) []string {
 }
 
 // writeCompressibleRows writes --missed-mb to a table of --source-mb.
-func (b *benchmark) writeCompressibleRows(ctx context.Context, leader sqlclient.Endpoint) error {
+func (b *benchmark) writeCompressibleRows(ctx context.Context, leader sqlclient.Endpoint, _ *localcluster.Process) error {
 	const batchBytes = replacedRowCount * workload.AverageRowBytes
 	if err := execute(ctx, leader, "CREATE TABLE "+workload.Database+".replaced (id BIGINT PRIMARY KEY, content BLOB NOT NULL)"); err != nil {
 		return err
