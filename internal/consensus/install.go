@@ -115,6 +115,11 @@ func (r *replica) selectSnapshotSource(failureCounts map[string]int, lastProgres
 		}
 	}
 	peers = slices.DeleteFunc(peers, func(other reachablePeer) bool { return other.appliedIndex < requiredIndex })
+	// The leader's messages usually arrive first, and a transfer stays with its source for hours.
+	isIncomplete := len(peers) < len(node.views.load().configuration.ListPeers(r.id))
+	if isIncomplete && len(peers) == 1 && peers[0].role == RoleLeader && time.Since(lastProgressTime) < reportTimeout.scale(node.config.ElectionTimeout) {
+		return Member{}
+	}
 	if len(peers) == 0 {
 		return Member{}
 	}
