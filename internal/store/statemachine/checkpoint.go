@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/store/storage"
@@ -82,13 +83,19 @@ func linkDirectory(fs vfs.FS, source, destination string) error {
 		return err
 	}
 	for _, name := range names {
-		path := fs.PathJoin(destination, name)
-		if err := vfs.LinkOrCopy(fs, fs.PathJoin(source, name), path); err != nil {
+		if err := vfs.LinkOrCopy(fs, fs.PathJoin(source, name), fs.PathJoin(destination, name)); err != nil {
 			return err
 		}
-		if err := diskfile.SyncFile(fs, path); err != nil {
-			return err
-		}
+	}
+	// Concurrent syncs after all links share the filesystem's journal commits and cache flushes.
+	const syncConcurrency = 16
+	var group errgroup.Group
+	group.SetLimit(syncConcurrency)
+	for _, name := range names {
+		group.Go(func() error { return diskfile.SyncFile(fs, fs.PathJoin(destination, name)) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	return diskfile.SyncDirectory(fs, destination)
 }
