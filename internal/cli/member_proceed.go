@@ -15,7 +15,7 @@ import (
 
 const waiverRisk = "Nothing is lost if each remaining node has the data directory with which it last ran.\n" +
 	"If one has an old copy, such as a restored disk snapshot, acknowledged writes that only it and the dead machines had are lost.\n" +
-	"In that case, the dead machines must not return with their data."
+	"In that case, the dead machines and any non-voter that is down must not return with their data."
 
 func newProceedWithoutCommand() *cobra.Command {
 	command := &cobra.Command{

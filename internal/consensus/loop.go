@@ -33,6 +33,8 @@ type loopState struct {
 	termStartIndex     uint64
 	published          readState
 	incomingLinkCounts map[uint64]int
+	// initialCommitIndex is committedIndex at the start. The stored log has the committed entries up to it.
+	initialCommitIndex uint64
 	// readyVoterIDs is the last result of leaderHistory.recordHealth.
 	readyVoterIDs []uint64
 	timers
@@ -100,6 +102,10 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 		r.responseTicks[message.GetFrom()] = r.tickCount
 	case raftpb.MsgApp:
 		if r.appender.getQueueLength() >= maximumQueueLength {
+			return
+		}
+		if r.conflictsWithCommit(message) {
+			r.stop(errLostCommit)
 			return
 		}
 		isFromLeader = message.GetTerm() >= r.status.GetTerm()
@@ -285,7 +291,7 @@ func (r *replica) publishState(entries []*raftpb.Entry) {
 
 	state := readState{
 		id: r.id, term: term, leaderID: r.status.Lead, commitIndex: r.status.GetCommit(), configuration: r.configuration,
-		hasCommittedInTerm: isLeader && r.status.GetCommit() >= r.termStartIndex,
+		initialCommitIndex: r.initialCommitIndex, hasCommittedInTerm: isLeader && r.status.GetCommit() >= r.termStartIndex,
 	}
 	if state != r.published {
 		r.node.reads.publishState(state)

@@ -17,6 +17,8 @@ import (
 type readState struct {
 	// id is zero while no replica runs.
 	id, term, leaderID, commitIndex uint64
+	// initialCommitIndex is that of loopState. A leader with a lower commit index is deposed, or has lost committed entries.
+	initialCommitIndex uint64
 	// hasCommittedInTerm is true on a leader whose commitIndex covers everything
 	// that earlier leaders committed.
 	hasCommittedInTerm bool
@@ -125,7 +127,7 @@ func (c *readCoordinator) recordResponse(from uint64, response controlMessage) {
 		}
 	}
 	// A quorum of another configuration than the leader's would prove nothing.
-	if version != 0 && version == c.state.configuration.Version && id > collected.leaderResponseID {
+	if version != 0 && version == c.state.configuration.Version && id > collected.leaderResponseID && response.commitIndex >= c.state.initialCommitIndex {
 		collected.leaderResponseID, collected.leaderCommitIndex = id, response.commitIndex
 	}
 	c.confirmBatches()

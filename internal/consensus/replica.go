@@ -149,6 +149,7 @@ func (r *replica) createRawNode() (*raft.RawNode, error) {
 	// Raft regards every committed entry as applied. The applier reads the log
 	// by itself, so its backlog delays neither elections nor membership changes.
 	r.committedIndex = max(state.Commit, r.node.appliedIndex.Load())
+	r.initialCommitIndex = r.committedIndex
 	return raft.NewRawNode(&raft.Config{
 		ID: r.id, ElectionTick: electionTickCount, HeartbeatTick: heartbeatTickCount, Applied: r.committedIndex,
 		Storage: raftStorage{

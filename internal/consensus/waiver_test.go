@@ -42,3 +42,33 @@ func TestWaiverNeedsAnIntactQuorumAndExpiredWitnesses(t *testing.T) {
 		})
 	}
 }
+
+func TestMemberWithWritesThatAWaiverHasLostStops(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	outdated, lagging, dead := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2]
+	lagging.kill()
+	// The copy has the term of the lost entries, so their replacements have a higher one.
+	cluster.writeValues(1, 0)
+	oldDisk := outdated.copyDisk()
+	cluster.writeValues(20, 0)
+	lostIndex := outdated.node().loadLastEntry().Index
+	cluster.waitUntil("the commit index is stored", func() bool {
+		cluster.writeValues(1, 0)
+		return dead.node().log.State().Commit >= lostIndex
+	})
+	lastIndex := dead.node().loadLastEntry().Index
+	dead.kill()
+	outdated.kill()
+	outdated.disk = oldDisk
+	for _, node := range cluster.nodes[:2] {
+		node.removeWatermark()
+		node.elapseTrustDelay()
+	}
+	cluster.restartWithWaiver()
+	cluster.writeTo(cluster.nodes[:2], 1, 0, false)
+	cluster.startNodes(dead)
+	cluster.waitUntil("the node knows the leader or has stopped", func() bool { return dead.node().Status().LeaderID != 0 || dead.node().Err() != nil })
+	require.Error(t, dead.node().ReadIndex(cluster.ctx))
+	cluster.writeTo(cluster.nodes[:2], int(lastIndex), 0, false)
+	require.ErrorIs(t, dead.waitForFault(), errLostCommit)
+}
