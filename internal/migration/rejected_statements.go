@@ -18,7 +18,7 @@ import (
 func (c *leaderController) validateStatements(ctx context.Context, conn *source.Conn, current state.Record, databases []string) error {
 	planner, schema := c.manager.config.Engine, c.machine.State().Catalog
 	recorded, _, err := preflight.PlanRecordedStatements(ctx, conn, schema,
-		preflight.Options{Source: current.Source, Selection: source.Selection{Databases: databases}, Statements: planner})
+		preflight.Options{Source: current.Source, Selection: source.Selection{Databases: databases}, Statements: planner}, true)
 	if err != nil && !source.IsAccessDenied(err) { // The preflight warns about the privilege, which is optional.
 		return fmt.Errorf("plan the statements that the source has recorded: %w", err)
 	}

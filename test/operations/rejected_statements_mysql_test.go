@@ -47,6 +47,32 @@ func TestRecordedStatementsBlockCutover(t *testing.T) {
 	cluster.RunCLI("migrate", "cutover")
 }
 
+func TestStatementsOfAnotherSQLModeSpareTheSource(t *testing.T) {
+	t.Parallel()
+	const statementCount = 300
+	server, cluster := mysqltest.Start(t, "--sql-mode=NO_UNSIGNED_SUBTRACTION", "--table-open-cache-instances=1"), clustertest.Start(t, 1)
+	source := openClientSession(t, server.Endpoint, itemsSetup...)
+	readCounter := func(name string) (count int) {
+		require.NoError(t, source.QueryRowContext(t.Context(), "SHOW GLOBAL STATUS LIKE '"+name+"'").Scan(&name, &count))
+		return count
+	}
+	clustertest.Execute(t, source, "CREATE TABLE stock (quantity INT UNSIGNED PRIMARY KEY, surplus INT AS (quantity - 5) STORED)", "SET sql_mode = 'NO_UNSIGNED_SUBTRACTION,ANSI_QUOTES'",
+		"CREATE DATABASE other", "RENAME TABLE stock TO other.stock", `SELECT 1 FROM sys."version", other."stock"`, "FLUSH LOCAL TABLES")
+	for index := range statementCount {
+		clustertest.Execute(t, source, fmt.Sprintf(`SELECT id AS column%d FROM "items"`, index))
+	}
+	connectionCount := readCounter("Connections")
+	cluster.RunCLI("migrate", "start", "--source", server.FormatURL(), "--databases", "shop")
+	require.Less(t, readCounter("Connections")-connectionCount, statementCount)
+	// The subtraction overflows if the check has opened the table without the global mode.
+	clustertest.Execute(t, source, "INSERT INTO other.stock (quantity) VALUES (1)")
+
+	cluster.RunCLI("migrate", "wait")
+	preparationCount := readCounter("Com_prepare_sql")
+	cluster.RunCLI("migrate", "cutover")
+	require.Less(t, readCounter("Com_prepare_sql")-preparationCount, statementCount)
+}
+
 func TestSampledStatementsBlockCutover(t *testing.T) {
 	t.Parallel()
 	server, cluster := mysqltest.Start(t, "--performance-schema-consumer-statements-digest=OFF"), clustertest.Start(t, 1)

@@ -48,7 +48,7 @@ func (c *checker) checkRecordedStatements(ctx context.Context, schema *catalog.C
 	}
 	options := c.options
 	options.Databases = c.report.Databases
-	rejected, plannedCount, err := PlanRecordedStatements(ctx, c.conn, schema, options)
+	rejected, plannedCount, err := PlanRecordedStatements(ctx, c.conn, schema, options, false)
 	if source.IsAccessDenied(err) {
 		c.addWarning("statements", "the source's digest table cannot be read, so they are not checked", "grant SELECT ON performance_schema.* to the source account")
 		return nil
@@ -66,7 +66,8 @@ func (c *checker) checkRecordedStatements(ctx context.Context, schema *catalog.C
 }
 
 // PlanRecordedStatements plans, with options.Statements, the statements that the source has executed most often in options.Databases.
-func PlanRecordedStatements(ctx context.Context, conn *source.Conn, schema *catalog.Catalog, options Options) (rejected []RejectedStatement, plannedCount int, err error) {
+// With isCutover, it omits those that cannot block a cutover, and spares the source their preparation.
+func PlanRecordedStatements(ctx context.Context, conn *source.Conn, schema *catalog.Catalog, options Options, isCutover bool) (rejected []RejectedStatement, plannedCount int, err error) {
 	const maxStatementCount, maxListedSize = 2000, 300
 	if conn.Dialect() != source.MySQL8 || len(options.Databases) == 0 {
 		return nil, 0, nil
@@ -75,14 +76,16 @@ func PlanRecordedStatements(ctx context.Context, conn *source.Conn, schema *cata
 	if err != nil {
 		return nil, 0, err
 	}
+	planner := statementPlanner{options: options, schema: schema}
+	defer planner.close()
 	for _, row := range rows {
 		database, text, isPrepared, sqlMode := row[0], strings.ToValidUTF8(row[1], "_"), row[3] == "1", row[4]
 		mode := lexer.Mode{NoBackslashEscapes: lexer.ParseMode(sqlMode).NoBackslashEscapes}
-		if !proxy.IsShadowValidated(text, mode) {
+		if !proxy.IsShadowValidated(text, mode) || isCutover && !planner.mayBlockCutover(ctx, database, sqlMode, text) {
 			continue
 		}
 		plannedCount++
-		cause := findRejection(ctx, schema, options, database, sqlMode, text)
+		cause := planner.findRejection(ctx, database, sqlMode, text)
 		isUnsupported := sqlerror.HasNumber(cause, sqlerror.NotSupportedYet)
 		// Parameters are planned as NULL, which can cause other errors.
 		if cause == nil || isPrepared && !isUnsupported {
@@ -105,17 +108,50 @@ func PlanRecordedStatements(ctx context.Context, conn *source.Conn, schema *cata
 	return rejected, plannedCount, context.Cause(ctx)
 }
 
+// statementPlanner compares the errors of the cluster and the source for recorded statements.
+type statementPlanner struct {
+	options Options
+	schema  *catalog.Catalog
+	// conn is nil until the source has to prepare a statement.
+	conn *source.Conn
+}
+
+func (p *statementPlanner) close() {
+	if p.conn != nil {
+		p.conn.Close()
+	}
+}
+
+func (p *statementPlanner) prepareOnSource(ctx context.Context, database, sqlMode, text string) (err error) {
+	if p.conn == nil {
+		if p.conn, err = source.Connect(ctx, p.options.Source); err != nil {
+			return err
+		}
+	}
+	return p.conn.PrepareInSQLMode(ctx, database, sqlMode, text)
+}
+
+// mayBlockCutover reports whether the cluster parses text in no sql_mode, or does not support it in the first that parses it.
+func (p *statementPlanner) mayBlockCutover(ctx context.Context, database, globalMode, text string) bool {
+	for _, sqlMode := range append([]string{globalMode}, fallbackSQLModes...) {
+		if err := p.options.Statements.CheckStatement(ctx, p.schema, database, sqlMode, text); !sqlerror.HasNumber(err, mysql.ER_PARSE_ERROR) {
+			return sqlerror.HasNumber(err, sqlerror.NotSupportedYet)
+		}
+	}
+	return true
+}
+
 // findRejection returns the cluster's first error for text that the source does not share, or nil. It tries the next sql_mode
 // while both sides fail, and returns nil if the cluster accepts text in that one.
-func findRejection(ctx context.Context, schema *catalog.Catalog, options Options, database, globalMode, text string) (rejection error) {
+func (p *statementPlanner) findRejection(ctx context.Context, database, globalMode, text string) (rejection error) {
 	for _, sqlMode := range append([]string{globalMode}, fallbackSQLModes...) {
-		err := options.Statements.CheckStatement(ctx, schema, database, sqlMode, text)
+		err := p.options.Statements.CheckStatement(ctx, p.schema, database, sqlMode, text)
 		if !rehearsal.IsRejection(err, text) {
 			return nil
 		} else if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
 			return err
 		}
-		sourceErr := source.PrepareInSQLMode(ctx, options.Source, database, sqlMode, text)
+		sourceErr := p.prepareOnSource(ctx, database, sqlMode, text)
 		if !sqlerror.HasNumber(err, source.GetErrorNumber(sourceErr)) {
 			rejection = cmp.Or(rejection, err)
 		}

@@ -44,20 +44,16 @@ func (c *Conn) RunInSQLMode(ctx context.Context, sqlMode string, run func() erro
 	return cmp.Or(run(), c.Execute(ctx, "SET sql_mode = "+sessionSQLMode))
 }
 
-// PrepareInSQLMode returns the error with which a new session prepares text. sqlMode must be the global one. Nothing is executed.
-func PrepareInSQLMode(ctx context.Context, config Config, database, sqlMode, text string) error {
-	conn, err := Connect(ctx, config)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, conn.Close)()
-	setup := fmt.Sprintf("SET lock_wait_timeout = 1, sql_mode = %s, @text = _utf8mb4 x'%x'", catalog.QuoteString(sqlMode), text)
-	if err := conn.Execute(ctx, "USE "+catalog.QuoteIdentifier(database), setup); err != nil {
+// PrepareInSQLMode returns the error with which the source prepares text. Nothing is executed. Preparing opens tables, so the global
+// expressionModes are added to sqlMode, which must have no others. The session keeps database and that mode.
+func (c *Conn) PrepareInSQLMode(ctx context.Context, database, sqlMode, text string) error {
+	defer context.AfterFunc(ctx, c.Close)()
+	setup := fmt.Sprintf("SET lock_wait_timeout = 1, sql_mode = CONCAT_WS(',', %s, %s), @text = _utf8mb4 x'%x'", sessionSQLMode, catalog.QuoteString(sqlMode), text)
+	if err := c.Execute(ctx, "USE "+catalog.QuoteIdentifier(database), setup); err != nil {
 		return err
 	}
 	// Execute would repeat the statement after isDateModeError.
-	return conn.streamRows("PREPARE checked FROM @text", func([][]byte) error { return nil })
+	return c.streamRows("PREPARE checked FROM @text", func([][]byte) error { return nil })
 }
 
 // isDateModeError reports whether the cause of err may be a zero or invalid date in the text of a definition.
