@@ -105,7 +105,7 @@ func (e *environment) deleteWatermarks(nodes ...int) error {
 	return e.forEachNode(nodes, func(node *localcluster.Process) error { return os.RemoveAll(getWatermarkDirectory(node)) })
 }
 
-// waitUntilWhole returns the leader's index once every node is a voter and serves.
+// waitUntilWhole returns the leader's index once every node serves, and none awaits its promotion.
 func (e *environment) waitUntilWhole(ctx context.Context) (leaderIndex int, err error) {
 	for _, node := range e.Nodes {
 		if err := node.WaitUntilServing(ctx); err != nil {
@@ -117,10 +117,10 @@ func (e *environment) waitUntilWhole(ctx context.Context) (leaderIndex int, err 
 		if err != nil {
 			return err
 		}
-		isNotVoter := func(member consensus.MemberStatus) bool {
-			return member.Role != consensus.RoleLeader && member.Role != consensus.RoleFollower
+		isPending := func(member consensus.MemberStatus) bool {
+			return member.Role != consensus.RoleLeader && member.Role != consensus.RoleFollower && (!member.NeverVotes || member.Role != consensus.RoleLearner)
 		}
-		if len(status.Nodes) != len(e.Nodes) || slices.ContainsFunc(status.Nodes, isNotVoter) {
+		if len(status.Nodes) != len(e.Nodes) || slices.ContainsFunc(status.Nodes, isPending) {
 			return fmt.Errorf("the cluster is not whole: %+v", status.Nodes)
 		}
 		leaderIndex = slices.IndexFunc(e.Nodes, func(node *localcluster.Process) bool { return node.Address == status.Leader })

@@ -20,16 +20,22 @@ func TestMySQLTakeoverAndRollbackUnderFaults(t *testing.T) { runMySQLTakeovers(t
 func TestMySQLWithoutOptionFilesUnderFaults(t *testing.T) { runMySQLTakeovers(t, mysqltest.NoDefaults) }
 
 func TestExtendedMySQLTakeoverAndRollback(t *testing.T) {
-	runExtendedSeeds(t, func(t *testing.T, seed uint64, faults faultSet) {
-		server := mysqltest.Start(t)
-		source := newMySQLSource(server)
-		// MySQL's own MyISAM tables do not survive a crash.
-		source.kill = func(context.Context) error {
-			server.Shutdown()
-			return nil
-		}
-		require.NoError(t, runTakeover(t, seed, faults, source))
-	})
+	runExtendedSeeds(t, runExtendedMySQLTakeover)
+}
+
+func TestExtendedMySQLTakeoverInZones(t *testing.T) {
+	runExtendedSeeds(t, func(t *testing.T, seed uint64, faults faultSet) { runExtendedMySQLTakeover(t, seed, addZones(faults)) })
+}
+
+func runExtendedMySQLTakeover(t *testing.T, seed uint64, faults faultSet) {
+	server := mysqltest.Start(t)
+	source := newMySQLSource(server)
+	// MySQL's own MyISAM tables do not survive a crash.
+	source.kill = func(context.Context) error {
+		server.Shutdown()
+		return nil
+	}
+	require.NoError(t, runTakeover(t, seed, faults, source))
 }
 
 func runMySQLTakeovers(t *testing.T, options ...string) {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,8 @@ type faultSet struct {
 	nodeCount int
 	// isExtended selects an extendedInjector.
 	isExtended bool
+	// configure, unless nil, changes the running cluster before the takeover.
+	configure func(*environment, *testing.T)
 }
 
 var fullFaultSet = faultSet{faults: allFaults, corruptionFaults: corruptionFaults}

@@ -65,6 +65,9 @@ func startNemesis(t *testing.T, seed uint64, faults faultSet, source sourceServe
 			t.Logf("%s %s", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
 		},
 	}
+	if faults.configure != nil {
+		faults.configure(nemesis.environment, t)
+	}
 	nemesis.sourceLink = startProxy(t, nemesis.source.Address)
 	proxiedSource := nemesis.source.Endpoint
 	proxiedSource.Address = nemesis.sourceLink.Address()
