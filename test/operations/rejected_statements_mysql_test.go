@@ -57,16 +57,17 @@ func TestStatementsOfAnotherSQLModeSpareTheSource(t *testing.T) {
 		return count
 	}
 	clustertest.Execute(t, source, "CREATE TABLE stock (quantity INT UNSIGNED PRIMARY KEY, surplus INT AS (quantity - 5) STORED)", "SET sql_mode = 'NO_UNSIGNED_SUBTRACTION,ANSI_QUOTES'",
-		"CREATE DATABASE other", "RENAME TABLE stock TO other.stock", `SELECT 1 FROM sys."version", other."stock"`, "FLUSH LOCAL TABLES")
+		"CREATE DATABASE other", "RENAME TABLE stock TO other.stock", `SELECT 1 FROM other."stock", information_schema.engines`, "FLUSH LOCAL TABLES")
 	for index := range statementCount {
 		clustertest.Execute(t, source, fmt.Sprintf(`SELECT id AS column%d FROM "items"`, index))
 	}
 	connectionCount := readCounter("Connections")
-	cluster.RunCLI("migrate", "start", "--source", server.FormatURL(), "--databases", "shop")
+	cluster.RunCLI("migrate", "check", "--source", server.FormatURL(), "--databases", "shop")
 	require.Less(t, readCounter("Connections")-connectionCount, statementCount)
 	// The subtraction overflows if the check has opened the table without the global mode.
 	clustertest.Execute(t, source, "INSERT INTO other.stock (quantity) VALUES (1)")
 
+	cluster.RunCLI("migrate", "start", "--source", server.FormatURL())
 	cluster.RunCLI("migrate", "wait")
 	preparationCount := readCounter("Com_prepare_sql")
 	cluster.RunCLI("migrate", "cutover")
