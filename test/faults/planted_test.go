@@ -220,7 +220,7 @@ func TestPlantedSpilledTransactionIsPartial(t *testing.T) {
 }
 
 func TestPlantedOldDisksCountEachOther(t *testing.T) {
-	useMutatedBinary(t, mutation{"internal/consensus/old_disk.go", "case silentCount > 0:", "case silentCount < 0:"})
+	useMutatedBinary(t, mutation{"internal/consensus/old_disk.go", "case len(polled.awaitedMembers) > 0:", "case false:"})
 	require.ErrorContains(t, checkDecidingOldDisk(t, injection.restoreTwoDecidingOldDisks), "is missing, but")
 }
 
