@@ -85,12 +85,14 @@ func queryValue(t *testing.T, queryer sqlclient.Queryer, query string) string {
 type takeover struct {
 	*testing.T
 	source, cluster *server
+	sourceURL       string
 }
 
 // newTakeover returns a source with the table shop.notes and the effects of statements, and an empty cluster.
 func newTakeover(t *testing.T, statements ...string) takeover {
 	t.Parallel()
-	k := takeover{t, startServer(t), startServer(t)}
+	k := takeover{T: t, source: startServer(t), cluster: startServer(t)}
+	k.sourceURL = k.source.endpoint.FormatURL()
 	clustertest.Execute(t, clustertest.Connect(t, k.source.endpoint, ""), "CREATE DATABASE shop",
 		"CREATE TABLE shop.notes (id INT AUTO_INCREMENT PRIMARY KEY, note VARCHAR(20), KEY (note))", "INSERT INTO shop.notes (note) VALUES ('first')")
 	k.source.execute(statements...)
@@ -122,7 +124,7 @@ func requireRejection[Request, Response any](k takeover, operation admin.Operati
 }
 
 func (k takeover) newStartRequest() migration.StartRequest {
-	return migration.StartRequest{SourceURL: k.source.endpoint.FormatURL()}
+	return migration.StartRequest{SourceURL: k.sourceURL}
 }
 
 func (k takeover) startFollowing() {
