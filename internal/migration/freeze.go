@@ -15,7 +15,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/unlogged"
 	"github.com/transload/transload/internal/mysql/gtid"
-	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -106,7 +106,7 @@ func (c *leaderController) commitCutover(current state.Record, final gtid.Set, s
 		return state.CutoverCompleted{
 			FinalGTIDSet: final, PreparedXIDs: stream.ListPreparedXIDs(applied), ReverseStreamError: reverse.RejectClusterOnlyTables(applied),
 			ReversePassword: reverse.GeneratePassword(), SourceStart: snapshot.ServerStart,
-			AccountsDigest: reverse.ComputeAccountsDigest(applied, transaction.Records...), Settings: engine.ExportSettings(applied, transaction.Records...),
+			AccountsDigest: reverse.ComputeAccountsDigest(applied, transaction.Records...), Settings: sessionvar.ExportSettings(applied, transaction.Records...),
 		}, err
 	})
 }

@@ -3,7 +3,7 @@ package server
 import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
-	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -24,7 +24,7 @@ func (s *Server) getDefaultClientCollation() catalog.Collation {
 // getLoginCollation returns the collation for that of a handshake. Like MySQL, it ignores one that is unknown or whose
 // character set does not extend ASCII.
 func (s *Server) getLoginCollation(requested catalog.Collation) (catalog.Collation, error) {
-	if s.config.Engine.GetGlobalNumber(engine.ClientHandshakeVariable) == 0 {
+	if s.config.Engine.GetGlobalNumber(sessionvar.ClientHandshakeVariable) == 0 {
 		return s.getDefaultClientCollation(), nil
 	}
 	if characterSet := unsupportedCollations[requested]; characterSet != "" {

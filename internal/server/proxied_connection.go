@@ -13,7 +13,7 @@ import (
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/server/proxy"
 	"github.com/transload/transload/internal/sql/accounts"
-	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/sessionvar"
 )
 
 // proxyState is the part of a connection that serves the migration's proxy.
@@ -69,7 +69,7 @@ func (c *connection) openProxiedSession(account *accounts.Account) (err error) {
 			return err
 		},
 	}
-	if c.server.config.Engine.GetGlobalNumber(engine.ClientHandshakeVariable) == 0 {
+	if c.server.config.Engine.GetGlobalNumber(sessionvar.ClientHandshakeVariable) == 0 {
 		login.Collation = uint16(c.loginCollation)
 	}
 	c.credential = nil

@@ -6,7 +6,7 @@ import (
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/accounts"
-	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -22,7 +22,7 @@ type carriedAccountsRecord struct {
 
 // ServerState holds the global settings and accounts of the source, and tells which of them the cluster cannot have.
 type ServerState struct {
-	Settings engine.SettingsImport
+	Settings sessionvar.SettingsImport
 	// AccountNames lists every account of the source. It is empty if the migration's account may not read them.
 	AccountNames []accounts.Name
 	// AccountFailures has the cause for each account that is not carried, except for reserved ones.
@@ -51,7 +51,7 @@ func (s *ServerState) ReadSettings(ctx context.Context, conn *source.Conn) (*Ser
 		return nil, err
 	}
 	server := *s
-	if server.Settings = engine.ImportSettings(globals); !conn.Capabilities().HasServerOptions {
+	if server.Settings = sessionvar.ImportSettings(globals); !conn.Capabilities().HasServerOptions {
 		// Its other variables have no effect there either.
 		server.Settings.Unsupported, server.Settings.Unclassified = nil, nil
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
-	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -24,7 +23,7 @@ const EventSchedulerVariable = "event_scheduler"
 
 // ListChangedSettings returns, by name, the cluster's global values that differ from those at the cutover.
 func ListChangedSettings(r *state.ReverseStream, applied *statemachine.State) map[string]string {
-	settings := engine.ExportSettings(applied)
+	settings := sessionvar.ExportSettings(applied)
 	maps.DeleteFunc(settings, func(name, value string) bool {
 		original, exists := r.CutoverSettings[name]
 		return exists && original == value
@@ -39,7 +38,7 @@ func planSettingsForSource(ctx context.Context, conn *source.Conn, changed map[s
 	}
 	globals, err := conn.ReadSettings(ctx)
 	planned := maps.Clone(changed)
-	for _, imported := range engine.ImportSettings(globals).Records {
+	for _, imported := range sessionvar.ImportSettings(globals).Records {
 		if name := strings.TrimPrefix(imported.Name, sessionvar.RecordPrefix); planned[name] == string(imported.Value) {
 			delete(planned, name)
 		}

@@ -13,7 +13,7 @@ type ReverseStream struct {
 	Password string `json:"password"`
 	// Skipped are the cluster's own transactions from before the cutover, which the source must not execute.
 	Skipped gtid.Set `json:"skipped"`
-	// CutoverSettings is the result of engine.ExportSettings at the cutover. If it is nil, every setting counts as changed.
+	// CutoverSettings is the result of sessionvar.ExportSettings at the cutover. If it is nil, every setting counts as changed.
 	CutoverSettings map[string]string `json:"cutover_settings,omitempty"`
 	// Restrictions are read whenever the stream starts.
 	Restrictions SourceRestrictions `json:"restrictions,omitzero"`

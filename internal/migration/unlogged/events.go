@@ -12,8 +12,8 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/sql/ddl"
-	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/events"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -28,7 +28,7 @@ type sourceEvents struct {
 func (h sourceEvents) addToTransaction(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record, isSchedulerOn bool) error {
 	followsLostCluster := slices.ContainsFunc(h.states, func(event source.EventState) bool { return isDisabledByLostCluster(applied, current, event) })
 	if current.Fence.StopsEventScheduler || followsLostCluster && isSchedulerOn {
-		transaction.Records = append(transaction.Records, engine.ImportSettings(map[string]string{"event_scheduler": "ON"}).Records...)
+		transaction.Records = append(transaction.Records, sessionvar.ImportSettings(map[string]string{"event_scheduler": "ON"}).Records...)
 	}
 	removal := &catalog.Change{BaseVersion: applied.Catalog.Version}
 	for _, event := range applied.Catalog.ListEvents() {

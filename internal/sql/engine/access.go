@@ -138,4 +138,4 @@ func (s *Session) checkSessionVariableAccess(name string) error {
 }
 
 // ReadsLocally reports whether transload_read_consistency is local.
-func (s *Session) ReadsLocally() bool { return s.settings.readsLocally }
+func (s *Session) ReadsLocally() bool { return s.settings.ReadsLocally }

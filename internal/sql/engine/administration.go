@@ -51,5 +51,5 @@ func (s *Session) executeFlush(ctx *expression.Context, command *ast.Flush) erro
 	if err := s.checkAccess(func(access *accounts.Access) error { return access.CheckGlobal(accounts.Reload, "FLUSH_TABLES") }); err != nil || !command.ReadLock {
 		return err
 	}
-	return s.locks.AcquireGlobalReadLock(ctx, s.settings.metadataLockTimeout)
+	return s.locks.AcquireGlobalReadLock(ctx, s.settings.MetadataLockTimeout)
 }

@@ -44,7 +44,7 @@ func estimatePlanSize(query *ast.Query, bound *binder.Statement) int {
 }
 
 func (e *environment) AllowsMerging() bool {
-	return !e.session.settings.mayDisableMerging && (e.target == nil || !e.target.query.HasMergeHint)
+	return !e.session.settings.MayDisableMerging && (e.target == nil || !e.target.query.HasMergeHint)
 }
 
 func (e *environment) BindParameter(index int) expression.Expression {

@@ -37,7 +37,7 @@ func (s *Session) RecordCharacteristics(statement *Statement, inTransaction bool
 			return
 		}
 	}
-	if s.chain = (chainState{s.settings.isolation, !s.isNextTransactionReadOnly()}); s.next.Isolation != nil {
+	if s.chain = (chainState{s.settings.Isolation, !s.isNextTransactionReadOnly()}); s.next.Isolation != nil {
 		s.chain.isolation = *s.next.Isolation
 	}
 }
@@ -45,12 +45,12 @@ func (s *Session) RecordCharacteristics(statement *Statement, inTransaction bool
 // SplitChain handles a statement that ends the open transaction and starts a read-write one. It returns the text that only ends the
 // former, or "" for any other statement. After that text and prepareBegin, a plain BEGIN completes the statement.
 func (s *Session) SplitChain(statement *Statement) (endText string, prepareBegin func()) {
-	if s.settings.readOnly || !s.chain.isRepeatable || !statement.Effects.IsPlainBegin() && !statement.Effects.Chains {
+	if s.settings.ReadOnly || !s.chain.isRepeatable || !statement.Effects.IsPlainBegin() && !statement.Effects.Chains {
 		return "", nil
 	}
 	isolation := s.chain.isolation
 	return generic.IfElse(statement.Effects.Kind == effects.KindRollback, "ROLLBACK", "COMMIT"), func() {
-		if isolation != s.settings.isolation {
+		if isolation != s.settings.Isolation {
 			s.next.Isolation = &isolation
 			s.stateVersion++
 		}

@@ -139,13 +139,13 @@ type evaluator struct{ engine *Engine }
 // newSession returns a session that reads no table and takes no lock, and so needs no closing.
 func (e evaluator) newSession(settings ddl.Session) *Session {
 	session := e.engine.NewSession(SessionOptions{})
-	session.variables["sql_mode"] = settings.SQLMode
-	session.variables["collation_connection"] = cmp.Or(settings.Collation, catalog.CollationDefault).Name()
-	if session.variables["time_zone"] = "UTC"; settings.TimeZone != nil {
-		session.variables["time_zone"] = settings.TimeZone.String()
+	session.variables.Values["sql_mode"] = settings.SQLMode
+	session.variables.Values["collation_connection"] = cmp.Or(settings.Collation, catalog.CollationDefault).Name()
+	if session.variables.Values["time_zone"] = "UTC"; settings.TimeZone != nil {
+		session.variables.Values["time_zone"] = settings.TimeZone.String()
 	}
 	session.refreshSettings()
-	session.values.TimeZone, session.settings.fixedTime = cmp.Or(settings.TimeZone, session.values.TimeZone), settings.Time
+	session.values.TimeZone, session.settings.FixedTime = cmp.Or(settings.TimeZone, session.values.TimeZone), settings.Time
 	session.values.DivisionScaleIncrement = *cmp.Or(settings.DivisionScaleIncrement, &session.values.DivisionScaleIncrement)
 	session.values.DefaultWeekFormat, session.values.CheckTimeZone = settings.DefaultWeekFormat, settings.CheckTimeZone
 	session.values.BlockEncryptionMode = cmp.Or(settings.BlockEncryptionMode, session.values.BlockEncryptionMode)

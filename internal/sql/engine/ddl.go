@@ -17,12 +17,12 @@ import (
 )
 
 func (s *Session) newDDLSession(ctx *expression.Context) ddl.Session {
-	serverCollation, _ := catalog.LookupCollation(s.getText("collation_server"))
+	serverCollation, _ := catalog.LookupCollation(s.variables.GetText("collation_server"))
 	return ddl.Session{
-		Database: s.database, SQLMode: s.settings.sqlMode, Collation: s.values.Collation, ServerCollation: serverCollation, NameCase: s.GetNameCase(),
-		DisableForeignKeyChecks: !s.settings.writes.ForeignKeyChecks, LegacyTimestampDefaults: s.getNumber("explicit_defaults_for_timestamp") == 0,
-		TimeZone: s.values.TimeZone, TimeZoneName: s.getText("time_zone"), Time: ctx.Now, User: s.account.User, Host: s.account.Host,
-		AutoIncrementIncrement: s.settings.writes.AutoIncrementIncrement, AutoIncrementOffset: s.settings.writes.AutoIncrementOffset,
+		Database: s.database, SQLMode: s.settings.SQLMode, Collation: s.values.Collation, ServerCollation: serverCollation, NameCase: s.GetNameCase(),
+		DisableForeignKeyChecks: !s.settings.Writes.ForeignKeyChecks, LegacyTimestampDefaults: s.variables.GetNumber("explicit_defaults_for_timestamp") == 0,
+		TimeZone: s.values.TimeZone, TimeZoneName: s.variables.GetText("time_zone"), Time: ctx.Now, User: s.account.User, Host: s.account.Host,
+		AutoIncrementIncrement: s.settings.Writes.AutoIncrementIncrement, AutoIncrementOffset: s.settings.Writes.AutoIncrementOffset,
 		DivisionScaleIncrement: new(s.values.DivisionScaleIncrement), OverridesDivisionScale: s.overridesGlobal(ctx, "div_precision_increment"),
 		DefaultWeekFormat: s.values.DefaultWeekFormat, OverridesWeekFormat: s.overridesGlobal(ctx, "default_week_format"),
 		BlockEncryptionMode: s.values.BlockEncryptionMode, OverridesEncryptionMode: s.overridesGlobal(ctx, "block_encryption_mode"),
@@ -42,7 +42,7 @@ func (s *Session) FindDDLTarget(statement *Statement) (target ddl.Name, isFound 
 	if !isDDL {
 		return target, false
 	}
-	classification, err := ddl.Classify(ddl.Session{Database: s.database, SQLMode: s.settings.sqlMode, NameCase: s.GetNameCase()}, command.Text)
+	classification, err := ddl.Classify(ddl.Session{Database: s.database, SQLMode: s.settings.SQLMode, NameCase: s.GetNameCase()}, command.Text)
 	if err != nil || !classification.NamesTables() || len(classification.Targets) == 0 {
 		return target, false
 	}
@@ -51,7 +51,7 @@ func (s *Session) FindDDLTarget(statement *Statement) (target ddl.Name, isFound 
 
 // ExcludeGlobalReadLock waits for FLUSH TABLES WITH READ LOCK and excludes it until release, for a commit outside the engine.
 func (s *Session) ExcludeGlobalReadLock(ctx context.Context) (release func(), err error) {
-	return s.locks.LockForSchemaChange(ctx, nil, s.settings.metadataLockTimeout)
+	return s.locks.LockForSchemaChange(ctx, nil, s.settings.MetadataLockTimeout)
 }
 
 // bindDefinitionQuery binds a query that a DDL statement contains. program may be nil.

@@ -26,8 +26,8 @@ func (s *Session) newDDLExecutor(f *frame) *ddlexec.Executor {
 	return &ddlexec.Executor{
 		Host: &ddlHost{s, *f}, Pipeline: config.Pipeline, Transactions: config.Transactions, Evaluator: s.engine.NewEvaluator(), CheckSourceSyntax: config.CheckSourceSyntax,
 		ConnectionID: s.options.ConnectionID, Account: s.account, Locks: s.locks, LockedTables: &s.lockedTables, UsedTables: s.usedTables,
-		SQLMode: s.settings.sqlMode, MySQLVersion: s.values.MySQLVersion, RequiresPrimaryKey: s.getNumber("sql_require_primary_key") != 0,
-		RowLockTimeout: s.settings.rowLockTimeout, MetadataLockTimeout: s.settings.metadataLockTimeout,
+		SQLMode: s.settings.SQLMode, MySQLVersion: s.values.MySQLVersion, RequiresPrimaryKey: s.variables.GetNumber("sql_require_primary_key") != 0,
+		RowLockTimeout: s.settings.RowLockTimeout, MetadataLockTimeout: s.settings.MetadataLockTimeout,
 	}
 }
 
@@ -37,7 +37,7 @@ func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.D
 }
 
 func (s *Session) getSchemaLocks() ddlexec.SchemaLocks {
-	return ddlexec.SchemaLocks{Owner: s.locks, Timeout: s.settings.metadataLockTimeout}
+	return ddlexec.SchemaLocks{Owner: s.locks, Timeout: s.settings.MetadataLockTimeout}
 }
 
 func (h *ddlHost) IsReadOnly() bool {

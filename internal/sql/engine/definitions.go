@@ -54,7 +54,7 @@ func (b definitionBinder) listFields(view *catalog.Object, text string) ([]*wire
 
 func (b definitionBinder) useViewSettings(view *catalog.Object) {
 	b.session.SetCurrentDatabase(view.DefaultDatabase)
-	b.session.variables["sql_mode"] = view.SQLMode
+	b.session.variables.Values["sql_mode"] = view.SQLMode
 	b.session.refreshSettings()
 	b.session.isViewDefinition = true
 }

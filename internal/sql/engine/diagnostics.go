@@ -23,10 +23,10 @@ func (s *Session) reportWarning(warning sqlvalue.Warning) {
 
 func (s *Session) addCondition(added program.Condition) {
 	d := &s.diagnostics
-	if added.Level == "Note" && !s.settings.recordsNotes {
+	if added.Level == "Note" && !s.settings.RecordsNotes {
 		return
 	}
-	if d.Count++; uint64(len(d.Warnings)) < min(s.getNumber("max_error_count"), maxWarnings) {
+	if d.Count++; uint64(len(d.Warnings)) < min(s.variables.GetNumber("max_error_count"), maxWarnings) {
 		d.Warnings = append(d.Warnings, added)
 	}
 	s.stateVersion++

@@ -42,7 +42,7 @@ func (s *Session) RunEvent(ctx context.Context, event *catalog.Object, hook txn.
 	if _, isValid := sqlvalue.ParseTimeZone(event.Schedule.TimeZone); !isValid {
 		return sqlerror.NewUnsupported("an event in the time zone %s", event.Schedule.TimeZone)
 	}
-	s.locks.CommitHook, s.variables["time_zone"] = hook, event.Schedule.TimeZone
+	s.locks.CommitHook, s.variables.Values["time_zone"] = hook, event.Schedule.TimeZone
 	s.refreshSettings()
 	sqlContext := s.NewContext(ctx)
 	return s.runRecovering(func() error {

@@ -72,7 +72,7 @@ func newField(column *binder.Column, resultCollation catalog.Collation) *wire.Fi
 func (s *Session) encodeFields(fields []*wire.Field) []*wire.Field {
 	collation := s.values.ResultCollation
 	isBinary := collation == catalog.CollationBinary
-	if collation == catalog.CollationDefault || isBinary && s.getText("character_set_results") == "" || strings.HasPrefix(collation.CharsetName(), "utf8") {
+	if collation == catalog.CollationDefault || isBinary && s.variables.GetText("character_set_results") == "" || strings.HasPrefix(collation.CharsetName(), "utf8") {
 		return fields
 	}
 	encoded := make([]*wire.Field, len(fields))

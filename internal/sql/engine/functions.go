@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -140,7 +141,7 @@ func normalizeLockName(name string) (string, error) {
 // parseTimeout returns a negative duration for a negative number of seconds.
 func parseTimeout(text string) time.Duration {
 	seconds, _ := strconv.ParseFloat(text, 64)
-	return time.Duration(max(min(seconds, maxTimeoutSeconds), -1) * float64(time.Second))
+	return time.Duration(max(min(seconds, sessionvar.MaxTimeoutSeconds), -1) * float64(time.Second))
 }
 
 func acquireNamedLock(ctx *expression.Context, s *Session, arguments []string) (any, error) {

@@ -33,7 +33,7 @@ func (s *Session) RunClientStatement(execute func() error) error {
 	switch {
 	case !IsInterruption(err):
 	// No handler of a procedure has seen err, so none has rolled back.
-	case s.transaction != transaction && (transaction != nil || s.settings.autocommit):
+	case s.transaction != transaction && (transaction != nil || s.settings.Autocommit):
 		s.rollback()
 	case s.transaction != nil:
 		s.transaction.UndoClientStatement()

@@ -23,11 +23,11 @@ func NewMultipleStatementsError() error {
 }
 
 // GetLexerMode returns the session's quoting mode.
-func (s *Session) GetLexerMode() lexer.Mode { return s.settings.syntaxMode.Mode }
+func (s *Session) GetLexerMode() lexer.Mode { return s.settings.SyntaxMode.Mode }
 
 func (s *Session) getSyntaxMode() parser.Mode {
-	mode := s.settings.syntaxMode
-	mode.NameCase, mode.RejectsSpacedCalls = s.GetNameCase(), !strings.Contains(s.settings.sqlMode, "IGNORE_SPACE")
+	mode := s.settings.SyntaxMode
+	mode.NameCase, mode.RejectsSpacedCalls = s.GetNameCase(), !strings.Contains(s.settings.SQLMode, "IGNORE_SPACE")
 	return mode
 }
 
@@ -51,7 +51,7 @@ func (s *Session) Parse(text string) (statement *Statement, remainder string, er
 // Prepare returns the handle of text, which is one statement and may have placeholders.
 func (s *Session) Prepare(text string) (*Statement, error) {
 	if shared := s.engine.statements.FindPrepared(text, s.getSyntaxMode()); shared != nil {
-		return s.newHandle(newStatement(shared, s.settings.sqlMode)), nil
+		return s.newHandle(newStatement(shared, s.settings.SQLMode)), nil
 	}
 	statement, remainder, err := s.parse(text)
 	if remainder != "" {
@@ -77,7 +77,7 @@ func newStatement(parsed *parser.Statement, sqlMode string) *Statement {
 
 // parse does not use the cache.
 func (s *Session) parse(text string) (statement *Statement, remainder string, err error) {
-	return s.parseInMode(text, s.settings.sqlMode, s.getSyntaxMode())
+	return s.parseInMode(text, s.settings.SQLMode, s.getSyntaxMode())
 }
 
 // parseInMode requires mode to be the parsed form of sqlMode.

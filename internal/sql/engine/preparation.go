@@ -20,14 +20,14 @@ type Preparation struct{ SQLMode, Database string }
 
 // GetPreparation returns the settings that a statement would keep if it were prepared now.
 func (s *Session) GetPreparation() Preparation {
-	return Preparation{SQLMode: s.settings.sqlMode, Database: s.database}
+	return Preparation{SQLMode: s.settings.SQLMode, Database: s.database}
 }
 
 // EnterPreparation makes Parse and newHandle use the settings of preparation. The session must not execute a statement
 // until restore is called.
 func (s *Session) EnterPreparation(preparation Preparation) (restore func()) {
 	settings, database := s.settings, s.database
-	s.settings.sqlMode, s.settings.syntaxMode, s.database = preparation.SQLMode, parser.ParseMode(preparation.SQLMode, s.GetNameCase()), preparation.Database
+	s.settings.SQLMode, s.settings.SyntaxMode, s.database = preparation.SQLMode, parser.ParseMode(preparation.SQLMode, s.GetNameCase()), preparation.Database
 	return func() { s.settings, s.database = settings, database }
 }
 

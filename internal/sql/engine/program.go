@@ -112,7 +112,7 @@ func (s *Session) runProgram(ctx *expression.Context, call *program.Invocation, 
 		depth += generic.IfElse[uint64](other.Key() == object.Key(), 1, 0)
 	}
 	switch {
-	case depth > 0 && object.Kind == catalog.ObjectProcedure && depth > s.getNumber("max_sp_recursion_depth"):
+	case depth > 0 && object.Kind == catalog.ObjectProcedure && depth > s.variables.GetNumber("max_sp_recursion_depth"):
 		return sqlerror.New(sqlerror.RoutineRecursionLimit, "Recursive limit %d (as set by the max_sp_recursion_depth variable) was exceeded for routine %s", depth-1, object.Name)
 	case depth > 0 && object.Kind != catalog.ObjectProcedure:
 		return sqlerror.New(sqlerror.RoutineNoRecursion, "Recursive stored functions and triggers are not allowed.")
@@ -123,7 +123,7 @@ func (s *Session) runProgram(ctx *expression.Context, call *program.Invocation, 
 	}
 	defer s.restoreConnectionSettings(s.enterCollation(object.Collation))
 	defer s.setStrictState(s.strict)
-	database, account, sqlMode, running, counters := s.database, s.account, s.settings.sqlMode, s.running, s.counters
+	database, account, sqlMode, running, counters := s.database, s.account, s.settings.SQLMode, s.running, s.counters
 	hasAssignedInsertID := s.statement.hasAssignedInsertID
 	defer func() {
 		s.statement.hasAssignedInsertID = hasAssignedInsertID
@@ -144,8 +144,8 @@ func (s *Session) runProgram(ctx *expression.Context, call *program.Invocation, 
 }
 
 func (s *Session) setSQLMode(sqlMode string) {
-	if sqlMode != s.settings.sqlMode {
-		s.variables["sql_mode"] = sqlMode
+	if sqlMode != s.settings.SQLMode {
+		s.variables.Values["sql_mode"] = sqlMode
 		s.refreshSettings()
 	}
 }

@@ -37,7 +37,7 @@ func (c *commandChecker) checkProgramBody(object *catalog.Object) error {
 		return err
 	}
 	defer c.session.SetCurrentDatabase(c.session.database)
-	defer c.session.setSQLMode(c.session.settings.sqlMode)
+	defer c.session.setSQLMode(c.session.settings.SQLMode)
 	c.session.SetCurrentDatabase(object.Database)
 	c.session.setSQLMode(object.SQLMode)
 	call := &program.Invocation{Program: compiled}

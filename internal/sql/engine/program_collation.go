@@ -20,7 +20,7 @@ func isRestoredByProgram(name string) bool {
 // trigger, so it avoids refreshSettings.
 func (s *Session) enterCollation(collation catalog.Collation) connectionSettings {
 	previous := connectionSettings{
-		s.settings.clientCharacterSet, s.getText("character_set_connection"), s.getText("collation_connection"),
+		s.settings.ClientCharacterSet, s.variables.GetText("character_set_connection"), s.variables.GetText("collation_connection"),
 		s.values.Collation, s.values.ResultCollation,
 	}
 	if collation != 0 {
@@ -31,15 +31,15 @@ func (s *Session) enterCollation(collation catalog.Collation) connectionSettings
 }
 
 func (s *Session) setConnectionVariables(characterSet, collationName string) {
-	if s.getText("collation_connection") != collationName {
-		s.variables["character_set_connection"], s.variables["collation_connection"] = characterSet, collationName
+	if s.variables.GetText("collation_connection") != collationName {
+		s.variables.Values["character_set_connection"], s.variables.Values["collation_connection"] = characterSet, collationName
 	}
 }
 
 func (s *Session) restoreConnectionSettings(previous connectionSettings) {
 	s.setConnectionVariables(previous.characterSet, previous.collationName)
-	if s.settings.clientCharacterSet != previous.clientCharacterSet || s.values.ResultCollation != previous.resultCollation {
-		s.variables["character_set_client"] = previous.clientCharacterSet
+	if s.settings.ClientCharacterSet != previous.clientCharacterSet || s.values.ResultCollation != previous.resultCollation {
+		s.variables.Values["character_set_client"] = previous.clientCharacterSet
 		s.refreshSettings()
 	}
 	s.values.Collation = previous.collation
@@ -51,9 +51,9 @@ func (s *Session) GetConnectionCollation() catalog.Collation { return s.values.C
 // SetNames is SET NAMES with COLLATE.
 func (s *Session) SetNames(collation catalog.Collation) {
 	characterSet := collation.CharsetName()
-	if collation != s.values.Collation || characterSet != s.settings.clientCharacterSet || characterSet != s.getText("character_set_results") {
+	if collation != s.values.Collation || characterSet != s.settings.ClientCharacterSet || characterSet != s.variables.GetText("character_set_results") {
 		s.setConnectionVariables(characterSet, collation.Name())
-		s.variables["character_set_client"], s.variables["character_set_results"] = characterSet, characterSet
+		s.variables.Values["character_set_client"], s.variables.Values["character_set_results"] = characterSet, characterSet
 		s.refreshSettings()
 	}
 }

@@ -113,9 +113,9 @@ func (s *Session) locksSubqueries(query *ast.Query) bool {
 	case s.statement.isRunning:
 		return s.scans.Writes || s.scans.DefaultLock == txn.LockShared
 	case s.transaction == nil:
-		return !s.settings.autocommit && (!s.isNextTransactionReadOnly() || !s.settings.readsLocally)
+		return !s.settings.Autocommit && (!s.isNextTransactionReadOnly() || !s.settings.ReadsLocally)
 	}
-	return s.InTransaction() && (!s.current.ReadOnly || !s.settings.readsLocally)
+	return s.InTransaction() && (!s.current.ReadOnly || !s.settings.ReadsLocally)
 }
 
 func isLockingExpression(query *ast.Query) bool {
@@ -176,11 +176,11 @@ func (s *Session) executeQuery(ctx *expression.Context, f *frame, query *ast.Que
 }
 
 func (s *Session) runWrite(ctx *expression.Context, planned *queryPlan) (Result, error) {
-	if s.settings.requiresKeys && slices.ContainsFunc(planned.trees, func(tree executor.Operator) bool { return executor.ScansWholeTarget(ctx, tree) }) {
+	if s.settings.RequiresKeys && slices.ContainsFunc(planned.trees, func(tree executor.Operator) bool { return executor.ScansWholeTarget(ctx, tree) }) {
 		return Result{}, sqlerror.New(sqlerror.UpdateWithoutKeyInSafeMode, "You are using safe update mode and you tried to update a table without a WHERE that uses a KEY column.")
 	}
 
-	writer := dml.Writer{Settings: s.settings.writes, Host: writeHost{s}, Transaction: s.transaction, Catalog: s.statement.catalog}
+	writer := dml.Writer{Settings: s.settings.Writes, Host: writeHost{s}, Transaction: s.transaction, Catalog: s.statement.catalog}
 	writer.CountsFoundRows = s.options.Client.Capabilities&mysql.CLIENT_FOUND_ROWS != 0
 	writer.CountsAllRows = planned.query.CountsAllRows
 	if s.strict.ignoresErrors = planned.write.IgnoresErrors(); s.strict.ignoresErrors && s.strict.scope == strictNowhere {
@@ -250,7 +250,7 @@ func (s *Session) getSelectLimit(planned *queryPlan) uint64 {
 	if planned.root.HasLimit || len(s.running) > 0 {
 		return math.MaxUint64
 	}
-	return s.settings.selectLimit
+	return s.settings.SelectLimit
 }
 
 // sendRows streams the result of a query. The columns are sent with the first row, so that an early error replaces them.

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/replicarules"
-	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -21,12 +19,7 @@ type replicaHost struct{ *Session }
 
 func (h replicaHost) GetGlobalSQLMode() string { return h.engine.GetGlobalText("sql_mode") }
 
-func (h replicaHost) GetGlobalTimeZone() *time.Location { return h.engine.getGlobalTimeZone() }
-
-func (e *Engine) getGlobalTimeZone() *time.Location {
-	zone, _ := sqlvalue.ParseTimeZone(cmp.Or(string(e.config.Pipeline.Machine().State().Record(sessionvar.RecordPrefix+"time_zone")), "UTC"))
-	return zone
-}
+func (h replicaHost) GetGlobalTimeZone() *time.Location { return h.engine.getGlobals().GetTimeZone() }
 
 func (h replicaHost) GetState() *statemachine.State {
 	return h.engine.config.Pipeline.Machine().State()

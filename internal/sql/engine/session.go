@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/replicarules"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -54,10 +55,10 @@ type Session struct {
 	// account is the connection's, or the definer's while a stored program runs.
 	account accounts.Name
 	// roles is nil until SET ROLE.
-	roles *[]accounts.Name
-	// variables holds the session variables that differ from the built-in defaults, and settings what is derived from them.
-	variables     map[string]any
-	settings      settings
+	roles     *[]accounts.Name
+	variables sessionvar.System
+	// settings are derived from variables by refreshSettings.
+	settings      sessionvar.Settings
 	userVariables map[string]sqlvalue.Value
 	// originalVariableNames has the name in the first assignment of each user variable, unless it is in lowercase.
 	originalVariableNames map[string]string
@@ -133,7 +134,7 @@ func (s *Session) Close() {
 
 // NewContext returns the context of one statement, and sets its time.
 func (s *Session) NewContext(ctx context.Context) *expression.Context {
-	if s.values.Now, s.values.RowNumber = s.settings.fixedTime, 1; s.values.Now.IsZero() {
+	if s.values.Now, s.values.RowNumber = s.settings.FixedTime, 1; s.values.Now.IsZero() {
 		s.values.Now = time.Now().Truncate(time.Microsecond)
 	}
 	return &expression.Context{Context: ctx, State: &s.values}
@@ -150,15 +151,15 @@ func (s *Session) GetCurrentDatabase() string { return s.database }
 // SetCurrentDatabase sets the default database without checking it.
 func (s *Session) SetCurrentDatabase(name string) {
 	s.database = name
-	s.resetDatabaseVariables()
+	s.variables.ResetDatabaseVariables()
 	s.stateVersion++
 }
 
 // SQLMode returns sql_mode.
-func (s *Session) SQLMode() string { return s.settings.sqlMode }
+func (s *Session) SQLMode() string { return s.settings.SQLMode }
 
 // ClientCharacterSet returns character_set_client.
-func (s *Session) ClientCharacterSet() string { return s.settings.clientCharacterSet }
+func (s *Session) ClientCharacterSet() string { return s.settings.ClientCharacterSet }
 
 // GetLockSession returns the owner of the session's transactions and locks.
 func (s *Session) GetLockSession() *txn.Session { return s.locks }

@@ -3,35 +3,18 @@ package engine
 import (
 	"maps"
 
-	"github.com/go-mysql-org/go-mysql/mysql"
-
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// ClientHandshakeVariable stands for MySQL's option --character-set-client-handshake.
-const ClientHandshakeVariable = "transload_character_set_client_handshake"
-
-// mysqlVersionVariable holds sqlvalue.Settings.MySQLVersion.
-const mysqlVersionVariable = "transload_mysql_version"
-
 // resetVariables gives the variables the values of a new session.
 func (s *Session) resetVariables() {
-	s.variables = readSettings(s.engine.config.Pipeline.Machine().State())
-	delete(s.variables, ClientHandshakeVariable) // A leader of a release without it could not import the session.
-	delete(s.variables, mysqlVersionVariable)
-	s.values.MySQLVersion = int(s.engine.getDefault(sysvar.Lookup(mysqlVersionVariable)).(int64))
-	s.resetDatabaseVariables()
-	capabilities := wire.Capabilities(s.options.Client.Capabilities)
-	if capabilities.Has(mysql.CLIENT_INTERACTIVE) {
-		s.variables["wait_timeout"] = s.getVariable("interactive_timeout")
-	}
-	if capabilities.Has(mysql.CLIENT_IGNORE_SPACE) {
-		s.variables["sql_mode"], _ = parseVariable("sql_mode", s.getText("sql_mode")+",IGNORE_SPACE") // Each member is valid.
-	}
+	s.variables.Globals, s.values.MySQLVersion = s.engine.getGlobals(), s.engine.getGlobals().GetDefaultMySQLVersion()
+	s.variables.Reset(wire.Capabilities(s.options.Client.Capabilities))
 }
 
 // unconfirmedDefaults describes a session that may have inherited outdated global values.
@@ -43,7 +26,7 @@ type unconfirmedDefaults struct {
 
 // MarkDefaultsUnconfirmed says that the new session may have inherited outdated global values.
 func (s *Session) MarkDefaultsUnconfirmed() {
-	s.unconfirmed = &unconfirmedDefaults{inherited: maps.Clone(s.variables), isAssigned: map[string]bool{
+	s.unconfirmed = &unconfirmedDefaults{inherited: maps.Clone(s.variables.Values), isAssigned: map[string]bool{
 		"character_set_client": true, "character_set_results": true, "character_set_connection": true, "collation_connection": true,
 	}}
 }
@@ -53,12 +36,12 @@ func (s *Session) HasUnconfirmedDefaults() bool { return s.unconfirmed != nil }
 
 // ConfirmDefaults gives each variable that the session has not assigned its global value. This node must be current.
 func (s *Session) ConfirmDefaults() {
-	assigned := s.variables
+	assigned := s.variables.Values
 	maps.DeleteFunc(assigned, func(name string, value any) bool {
 		return !s.unconfirmed.isAssigned[name] && value == s.unconfirmed.inherited[name]
 	})
 	s.resetVariables()
-	maps.Copy(s.variables, assigned)
+	maps.Copy(s.variables.Values, assigned)
 	s.unconfirmed = nil
 	s.refreshSettings()
 }
@@ -66,7 +49,7 @@ func (s *Session) ConfirmDefaults() {
 // storeVariable sets the session's value. The caller refreshes the settings.
 func (s *Session) storeVariable(name string, value any) {
 	s.saveSystemVariable(name)
-	if s.variables[name] = value; s.unconfirmed != nil {
+	if s.variables.Values[name] = value; s.unconfirmed != nil {
 		s.unconfirmed.isAssigned[name] = true
 	}
 	if s.reported != nil {
@@ -79,14 +62,14 @@ func (s *Session) readSessionDefault(ctx *expression.Context, definition *sysvar
 	switch name := definition.Name; {
 	case name == "insert_id", name == "last_insert_id", name == "identity":
 		return nil, sqlerror.New(sqlerror.NoDefault, "Variable '%s' doesn't have a default value", name)
-	case hasGlobalEffect(name):
+	case sessionvar.HasGlobalEffect(name):
 		state, err := s.getCurrentState(ctx)
 		if err != nil {
 			return nil, err
 		}
-		if global, isSet := readSettings(state)[name]; isSet {
+		if global, isSet := sessionvar.ReadGlobals(state)[name]; isSet {
 			return global, nil
 		}
 	}
-	return s.engine.getDefault(definition), nil
+	return s.engine.getGlobals().GetDefault(definition), nil
 }

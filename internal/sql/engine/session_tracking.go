@@ -30,7 +30,7 @@ type assignedMarker struct{}
 // EnableStateTracking makes TakeStateChanges report later changes. A repeated call has no effect.
 func (s *Session) EnableStateTracking() {
 	if s.reported == nil {
-		s.reported = &reportedState{version: s.stateVersion, database: s.database, variables: maps.Clone(s.variables)}
+		s.reported = &reportedState{version: s.stateVersion, database: s.database, variables: maps.Clone(s.variables.Values)}
 	}
 }
 
@@ -40,23 +40,23 @@ func (s *Session) TakeStateChanges() (changes wire.StateChanges) {
 	if reported == nil || reported.version == s.stateVersion {
 		return nil
 	}
-	if !maps.Equal(reported.variables, s.variables) {
-		names := slices.AppendSeq(slices.Collect(maps.Keys(s.variables)), maps.Keys(reported.variables))
+	if !maps.Equal(reported.variables, s.variables.Values) {
+		names := slices.AppendSeq(slices.Collect(maps.Keys(s.variables.Values)), maps.Keys(reported.variables))
 		names = slices.DeleteFunc(names, func(name string) bool {
 			previous, wasSet := reported.variables[name]
-			current, isSet := s.variables[name]
+			current, isSet := s.variables.Values[name]
 			return wasSet == isSet && previous == current || !s.isTrackedVariable(name)
 		})
 		slices.Sort(names)
 		for _, name := range slices.Compact(names) {
-			changes = changes.AppendVariable(name, sysvar.Lookup(name).Format(s.getVariable(name)))
+			changes = changes.AppendVariable(name, sysvar.Lookup(name).Format(s.variables.Get(name)))
 		}
-		reported.variables = maps.Clone(s.variables)
+		reported.variables = maps.Clone(s.variables.Values)
 	}
-	if reported.database != s.database && s.getNumber("session_track_schema") != 0 {
+	if reported.database != s.database && s.variables.GetNumber("session_track_schema") != 0 {
 		changes = changes.AppendDatabase(s.database)
 	}
-	if (reported.hasStateChange || reported.database != s.database) && s.getNumber("session_track_state_change") != 0 {
+	if (reported.hasStateChange || reported.database != s.database) && s.variables.GetNumber("session_track_state_change") != 0 {
 		changes = changes.AppendChangeFlag()
 	}
 	reported.version, reported.database, reported.hasStateChange = s.stateVersion, s.database, false
@@ -64,7 +64,7 @@ func (s *Session) TakeStateChanges() (changes wire.StateChanges) {
 }
 
 func (s *Session) isTrackedVariable(name string) bool {
-	for listed := range strings.SplitSeq(s.getText("session_track_system_variables"), ",") {
+	for listed := range strings.SplitSeq(s.variables.GetText("session_track_system_variables"), ",") {
 		if listed = strings.TrimSpace(listed); listed == "*" || strings.EqualFold(listed, name) {
 			return sysvar.Lookup(name) != nil
 		}
@@ -84,7 +84,7 @@ const (
 
 // GetGTIDTracking returns session_track_gtids.
 func (s *Session) GetGTIDTracking() GTIDTracking {
-	return GTIDTracking(s.getText("session_track_gtids"))
+	return GTIDTracking(s.variables.GetText("session_track_gtids"))
 }
 
 // trackedEvents are what statements have done since the last TrackStatement. They move between nodes with the session.
@@ -99,7 +99,7 @@ const (
 )
 
 func (s *Session) recordEvents(events trackedEvents) {
-	if !s.settings.tracksEvents {
+	if !s.settings.TracksEvents {
 		return
 	}
 	if events == eventUnlockTables {

@@ -30,7 +30,7 @@ func (s *Session) saveSystemVariable(name string) {
 	if !s.statement.isRunning || isRestoredByProgram(name) {
 		return
 	}
-	previous, wasSet := s.variables[name]
+	previous, wasSet := s.variables.Values[name]
 	if _, isSaved := s.undo.systemVariables[name]; isSaved {
 		return
 	}
@@ -67,8 +67,8 @@ func (s *Session) endUndo(ctx context.Context, err error) {
 	}
 	s.recountUserVariables()
 	for name, previous := range undo.systemVariables {
-		if delete(s.variables, name); previous != nil {
-			s.variables[name] = *previous
+		if delete(s.variables.Values, name); previous != nil {
+			s.variables.Values[name] = *previous
 		}
 		s.refreshSettings()
 	}

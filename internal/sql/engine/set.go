@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -12,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -74,11 +74,11 @@ func (s *Session) prepareAssignment(ctx *expression.Context, f *frame, assignmen
 	case definition.Name == "session_track_gtids" && s.InTransaction():
 		return nil, sqlerror.New(sqlerror.VariableNotSettableInTransaction, "The system variable %s cannot be set when there is an ongoing transaction.", target.Name)
 	}
-	definition, value = resolveCollationID(definition, value)
+	definition, value = sessionvar.ResolveCollationID(definition, value)
 	target.Name = definition.Name
-	normalized := s.engine.getDefault(definition)
+	normalized := s.engine.getGlobals().GetDefault(definition)
 	if !isWord || !strings.EqualFold(assignment.Word, "DEFAULT") {
-		normalized, err = convertVariable(ctx, definition, value)
+		normalized, err = sessionvar.ConvertValue(ctx, definition, value)
 	} else if !isGlobal {
 		normalized, err = s.readSessionDefault(ctx, definition)
 	}
@@ -86,31 +86,6 @@ func (s *Session) prepareAssignment(ctx *expression.Context, f *frame, assignmen
 		return func() error { return s.setGlobalVariable(ctx, definition, normalized) }, err
 	}
 	return func() error { return s.setSessionVariable(ctx, target, normalized) }, cmp.Or(s.checkSessionVariableAccess(target.Name), err)
-}
-
-func convertVariable(ctx *expression.Context, definition *sysvar.Definition, value sqlvalue.Value) (sqlvalue.Datum, error) {
-	if value.IsNull() && definition.Name == "character_set_results" {
-		return nil, nil
-	} else if value.IsNull() {
-		return nil, sysvar.NewWrongValueError(definition.Name, "NULL")
-	} else if class := value.Type.Class(); acceptsCollationID(definition) && (class == sqlvalue.ClassDecimal || class == sqlvalue.ClassDouble) {
-		return nil, &sqlerror.Error{Number: sqlerror.WrongTypeForVariable, SQLState: "42000", Message: "Incorrect argument type to variable '" + definition.Name + "'"}
-	}
-	text, err := expression.ToText(ctx, value.Datum, value.Type)
-	if err != nil {
-		return nil, err
-	}
-	converted, isClamped, err := definition.Parse(text)
-	if isClamped {
-		expression.Warn(ctx, sqlerror.New(sqlerror.IncorrectValue, "Truncated incorrect %s value: '%.128s'", definition.Name, text))
-	}
-	if definition.Name == "sql_mode" && err == nil {
-		if mode := sqlvalue.ParseMode(fmt.Sprint(converted)); mode.NoZeroDate != mode.Strict || mode.NoZeroInDate != mode.Strict || mode.ErrorForDivisionByZero != mode.Strict {
-			ctx.Advise(sqlerror.SQLModeMerged, "'NO_ZERO_DATE', 'NO_ZERO_IN_DATE' and 'ERROR_FOR_DIVISION_BY_ZERO' sql modes should be used with strict mode. "+
-				"They will be merged with strict mode in a future release.")
-		}
-	}
-	return converted, err
 }
 
 func (s *Session) assignAll(ctx *expression.Context, f *frame, targets []ast.Variable, values []sqlvalue.Value) error {
@@ -143,7 +118,7 @@ func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variabl
 		if s.stateVersion++; name == "transaction_read_only" {
 			s.next.ReadOnly = new(number != 0)
 		} else {
-			s.next.Isolation = new(isolationLevels[fmt.Sprint(value)])
+			s.next.Isolation = new(sessionvar.IsolationLevels[fmt.Sprint(value)])
 		}
 		return nil
 	case name == "last_insert_id", name == "identity":
@@ -151,7 +126,7 @@ func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variabl
 		return nil
 	case name == "autocommit" && s.statement.isRunning:
 		return sqlerror.New(sqlerror.RoutineCannotSetAutocommit, "Not allowed to set autocommit from a stored function or trigger")
-	case name == "autocommit" && number != 0 && !s.settings.autocommit:
+	case name == "autocommit" && number != 0 && !s.settings.Autocommit:
 		if err := s.commitTransaction(ctx); err != nil {
 			return err
 		}
@@ -163,7 +138,7 @@ func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variabl
 	if s.storeVariable(target.Name, value); target.Name != "session_track_state_change" {
 		s.recordEvents(eventStateChange)
 	}
-	if companion, companionValue := getCompanion(target.Name, value); companion != "" {
+	if companion, companionValue := sessionvar.GetCompanion(target.Name, value); companion != "" {
 		s.storeVariable(companion, companionValue)
 	}
 	s.refreshSettings()
@@ -183,34 +158,25 @@ func (s *Session) setGlobalVariable(ctx *expression.Context, definition *sysvar.
 		return s.setReadOnly(ctx, name, isOn != 0)
 	}
 	if definition.IsFixed() {
-		return nil // normalizeVariable accepts only the value that is in effect.
+		return nil // ConvertValue accepts only the value that is in effect.
 	}
 	if name == "event_scheduler" && value == "DISABLED" { // Only a source that was started so has that value.
 		return sysvar.NewWrongValueError(name, "DISABLED")
 	}
-	if !hasGlobalEffect(name) {
-		return validateGlobalVariable(definition)
+	if !sessionvar.HasGlobalEffect(name) {
+		return sessionvar.ValidateGlobal(definition)
 	}
 	epoch, err := s.engine.config.Pipeline.Epoch()
 	if err != nil {
 		return err
 	}
-	records := []logentry.RecordWrite{newSettingRecord(name, value)}
-	if companion, companionValue := getCompanion(name, value); companion != "" {
-		records = append(records, newSettingRecord(companion, companionValue))
+	records := []logentry.RecordWrite{sessionvar.NewRecord(name, value)}
+	if companion, companionValue := sessionvar.GetCompanion(name, value); companion != "" {
+		records = append(records, sessionvar.NewRecord(companion, companionValue))
 	}
 	err = epoch.Commit(ctx, &logentry.Transaction{Records: records})
 	s.hasCommitted = s.hasCommitted || err == nil
 	return err
-}
-
-// validateGlobalVariable rejects a variable for which SET GLOBAL supports no value.
-func validateGlobalVariable(definition *sysvar.Definition) error {
-	// A dump of all databases sets innodb_stats_auto_recalc. The cluster keeps no statistics.
-	if name := definition.Name; !definition.IsFixed() && !hasGlobalEffect(name) && !slices.Contains([]string{"read_only", "super_read_only", "innodb_stats_auto_recalc"}, name) {
-		return sqlerror.NewUnsupported("SET GLOBAL %s", name)
-	}
-	return nil
 }
 
 // setReadOnly fences or unfences the cluster. The gate is ordered after every commit in flight, so when it returns, those are

@@ -33,7 +33,7 @@ type planSettings struct {
 }
 
 func (s *Session) getPlanSettings() planSettings {
-	settings := planSettings{s.values.Settings, s.values.TimeZone.String(), s.values.ResultCollation, s.settings.mayDisableMerging}
+	settings := planSettings{s.values.Settings, s.values.TimeZone.String(), s.values.ResultCollation, s.settings.MayDisableMerging}
 	settings.values.TimeZone = nil
 	return settings
 }

@@ -183,10 +183,10 @@ func (s *Session) describeDefinition(ctx *expression.Context, show *ast.ShowCrea
 
 // adaptDefinition gives the text of SHOW CREATE TABLE the form that it has under ANSI_QUOTES and ANSI.
 func (s *Session) adaptDefinition(text string) string {
-	if !s.settings.syntaxMode.ANSIQuotes {
+	if !s.settings.SyntaxMode.ANSIQuotes {
 		return text
 	}
-	if start := strings.LastIndex(text, "\n) "); start >= 0 && slices.Contains(strings.Split(s.settings.sqlMode, ","), "ANSI") {
+	if start := strings.LastIndex(text, "\n) "); start >= 0 && slices.Contains(strings.Split(s.settings.SQLMode, ","), "ANSI") {
 		text = text[:start+len("\n)")]
 	}
 	var adapted strings.Builder

@@ -26,7 +26,7 @@ type ParsingSettings struct{ Database, SQLMode, Collation string }
 func (s *Session) DescribeState() StateDescription {
 	description := StateDescription{SystemVariables: map[string]string{}, UserVariables: slices.Collect(maps.Keys(s.userVariables)), NamedStatements: map[string]string{}}
 	description.NamedSettings, description.HasNextTransaction = map[string]ParsingSettings{}, s.next != characteristics{}
-	for name, value := range s.variables {
+	for name, value := range s.variables.Values {
 		description.SystemVariables[name] = fmt.Sprintf("%#v", value)
 	}
 	for name, statement := range s.prepared {

@@ -60,7 +60,7 @@ type Statement struct {
 
 // IsAutocommitRead reports whether the statement reads tables from a linearizable snapshot of its own, without locks.
 func (s *Session) IsAutocommitRead(statement *Statement) bool {
-	return statement.Effects.ReadsWithoutLocks() && s.transaction == nil && s.settings.autocommit && !s.settings.readsLocally
+	return statement.Effects.ReadsWithoutLocks() && s.transaction == nil && s.settings.Autocommit && !s.settings.ReadsLocally
 }
 
 // resolveExecute returns the prepared statement that an EXECUTE names, or else statement.
@@ -147,7 +147,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 // getExecutionTimeout returns the limit of max_execution_time, which applies only to SELECT, or 0.
 func (s *Session) getExecutionTimeout(statement *Statement) time.Duration {
 	if query, isQuery := s.resolveExecute(statement).command.(*ast.Query); isQuery && !query.Writes && !query.DiscardsRows {
-		return cmp.Or(query.Timeout, s.settings.executionTimeout)
+		return cmp.Or(query.Timeout, s.settings.ExecutionTimeout)
 	}
 	return 0
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/effects"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -224,6 +225,6 @@ func (c *commandChecker) checkAssignment(assignment ast.Assignment) {
 		return err
 	})
 	if definition := sysvar.Lookup(assignment.Name); definition != nil && assignment.Scope == ast.ScopeGlobal {
-		c.checkSupport(func() error { return validateGlobalVariable(definition) })
+		c.checkSupport(func() error { return sessionvar.ValidateGlobal(definition) })
 	}
 }

@@ -33,7 +33,7 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 		}
 	}
 	locks = s.expandTableLocks(locks)
-	err := s.locks.LockTables(ctx, locks, s.settings.metadataLockTimeout)
+	err := s.locks.LockTables(ctx, locks, s.settings.MetadataLockTimeout)
 	if err == nil {
 		s.lockedTables = locks
 		s.recordEvents(eventLockTables)
@@ -175,7 +175,7 @@ func (e *lockExpansion) visitTree(tree ast.Node, database string, isExclusive bo
 // lockForRead takes the metadata locks of a statement's plain reads. One that writes or locks rows only waits for LOCK TABLES here.
 func (s *Session) lockForRead(ctx *expression.Context, planned *queryPlan) error {
 	// A local read must not depend on the leader.
-	if !s.statement.hasBegun || s.settings.readsLocally && !s.locks.IsUsingSnapshot() && (s.current.Autocommit || s.current.ReadOnly) {
+	if !s.statement.hasBegun || s.settings.ReadsLocally && !s.locks.IsUsingSnapshot() && (s.current.Autocommit || s.current.ReadOnly) {
 		return nil
 	}
 	names := make([]txn.TableLock, 0, 4)

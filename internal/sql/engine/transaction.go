@@ -62,12 +62,12 @@ type statementState struct {
 func (s *Session) InTransaction() bool { return s.transaction != nil && !s.current.Autocommit }
 
 // Autocommit is SERVER_STATUS_AUTOCOMMIT.
-func (s *Session) Autocommit() bool { return s.settings.autocommit }
+func (s *Session) Autocommit() bool { return s.settings.Autocommit }
 
 // GetTransactionState returns the state of the session on this node.
 func (s *Session) GetTransactionState() effects.TransactionState {
 	return effects.TransactionState{
-		IsOpen: s.transaction != nil, IsReadOnly: s.InTransaction() && s.current.ReadOnly, IsNextReadOnly: s.isNextTransactionReadOnly(), Autocommit: s.settings.autocommit,
+		IsOpen: s.transaction != nil, IsReadOnly: s.InTransaction() && s.current.ReadOnly, IsNextReadOnly: s.isNextTransactionReadOnly(), Autocommit: s.settings.Autocommit,
 	}
 }
 
@@ -79,13 +79,13 @@ func (s *Session) isNextTransactionReadOnly() bool {
 	if s.next.ReadOnly != nil {
 		return *s.next.ReadOnly
 	}
-	return s.settings.readOnly
+	return s.settings.ReadOnly
 }
 
 func (s *Session) begin(isAutocommit bool) {
 	s.current = txn.Options{
-		Session: s.locks, Autocommit: isAutocommit, Isolation: s.settings.isolation, ReadOnly: s.isNextTransactionReadOnly(),
-		LocalReads: s.settings.readsLocally || s.isReadConfirmed, RejectsSnapshotReads: s.next.RejectsSnapshotReads,
+		Session: s.locks, Autocommit: isAutocommit, Isolation: s.settings.Isolation, ReadOnly: s.isNextTransactionReadOnly(),
+		LocalReads: s.settings.ReadsLocally || s.isReadConfirmed, RejectsSnapshotReads: s.next.RejectsSnapshotReads,
 	}
 	s.isReadConfirmed = false
 	if s.next.Isolation != nil {
@@ -140,12 +140,12 @@ func (s *Session) getCatalog(ctx *expression.Context) (_ *catalog.Catalog, err e
 		return nil, errors.New("catalog requested outside a statement")
 	}
 	if s.transaction == nil {
-		s.begin(s.settings.autocommit)
+		s.begin(s.settings.Autocommit)
 	}
 	if !s.statement.hasBegun {
 		s.statement.hasBegun, s.scans.Transaction = true, s.transaction
-		s.transaction.SetLockWaitTimeout(s.settings.rowLockTimeout)
-		s.transaction.SetMetadataLockTimeout(s.settings.metadataLockTimeout)
+		s.transaction.SetLockWaitTimeout(s.settings.RowLockTimeout)
+		s.transaction.SetMetadataLockTimeout(s.settings.MetadataLockTimeout)
 		if err := s.transaction.BeginStatement(); err != nil {
 			return nil, err
 		}
@@ -323,7 +323,7 @@ func (s *Session) executeSavepoint(command *ast.Savepoint) error {
 	if s.statement.isRunning {
 		return errSavepointInStatement
 	}
-	if s.transaction == nil && !s.settings.autocommit && command.Operation == ast.SavepointCreate {
+	if s.transaction == nil && !s.settings.Autocommit && command.Operation == ast.SavepointCreate {
 		s.begin(false)
 	}
 	switch {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/effects"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -33,7 +34,7 @@ func (s *Session) recordTableAccess(planned *queryPlan) {
 
 // TrackStatement follows each statement of the client, on whichever node it ran. statement is nil after an error.
 func (s *Session) TrackStatement(statement *Statement, inTransaction, hasResultSet bool) {
-	if s.reported == nil || !s.settings.tracksEvents {
+	if s.reported == nil || !s.settings.TracksEvents {
 		return
 	}
 	reported, transaction, events := s.reported, &s.reported.transaction, s.events
@@ -50,7 +51,7 @@ func (s *Session) TrackStatement(statement *Statement, inTransaction, hasResultS
 		return
 	}
 	transaction.applyBoundary(executed)
-	transaction.isOpen, transaction.isExplicit = true, transaction.isExplicit || s.settings.autocommit
+	transaction.isOpen, transaction.isExplicit = true, transaction.isExplicit || s.settings.Autocommit
 	transaction.hasRead = transaction.hasRead || events&eventRead != 0
 	transaction.hasWritten = transaction.hasWritten || events&eventWrite != 0
 	transaction.hasResultSet = transaction.hasResultSet || hasResultSet
@@ -104,8 +105,8 @@ func (t *trackedTransaction) formatCharacteristics() string {
 }
 
 func formatIsolationLevel(level txn.Isolation) string {
-	for _, name := range slices.Sorted(maps.Keys(isolationLevels)) { // READ-COMMITTED precedes its alias.
-		if isolationLevels[name] == level {
+	for _, name := range slices.Sorted(maps.Keys(sessionvar.IsolationLevels)) { // READ-COMMITTED precedes its alias.
+		if sessionvar.IsolationLevels[name] == level {
 			return strings.ReplaceAll(name, "-", " ")
 		}
 	}
@@ -114,7 +115,7 @@ func formatIsolationLevel(level txn.Isolation) string {
 
 func (s *Session) appendTransactionChanges(changes wire.StateChanges) wire.StateChanges {
 	const idleState = "________"
-	reported, tracking := s.reported, wire.TransactionTracking(s.getText(wire.TransactionTrackingVariable))
+	reported, tracking := s.reported, wire.TransactionTracking(s.variables.GetText(wire.TransactionTrackingVariable))
 	if tracking == wire.TrackNoTransactions {
 		reported.transactionState, reported.characteristics = "", nil
 		return changes

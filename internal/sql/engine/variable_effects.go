@@ -1,32 +1,21 @@
 package engine
 
 import (
-	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/transload/transload/internal/sql/accounts"
-	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/sessionvar"
-	"github.com/transload/transload/internal/sql/sysvar"
 )
 
-// GetGlobalNumber returns a numeric or Boolean global variable from the state that this node has applied.
-func (e *Engine) GetGlobalNumber(name string) int {
-	number, err := strconv.ParseUint(string(e.config.Pipeline.Machine().State().Record(sessionvar.RecordPrefix+name)), 10, 64)
-	if err != nil {
-		number, _ = expression.ToUnsigned(sysvar.Lookup(name).Default)
-	}
-	return int(number)
+func (e *Engine) getGlobals() sessionvar.Globals {
+	return sessionvar.Globals{Machine: e.config.Pipeline.Machine(), SlowQueryThreshold: e.config.SlowQueryThreshold, HasMySQL57Source: e.config.HasMySQL57Source}
 }
 
-// GetGlobalText returns the global value of a text variable in this node's state.
-func (e *Engine) GetGlobalText(name string) string {
-	if stored := e.config.Pipeline.Machine().State().Record(sessionvar.RecordPrefix + name); stored != nil {
-		return string(stored)
-	}
-	return fmt.Sprint(sysvar.Lookup(name).Default)
-}
+// GetGlobalNumber is sessionvar.Globals.GetNumber.
+func (e *Engine) GetGlobalNumber(name string) int { return e.getGlobals().GetNumber(name) }
+
+// GetGlobalText is sessionvar.Globals.GetText.
+func (e *Engine) GetGlobalText(name string) string { return e.getGlobals().GetText(name) }
 
 // GetPasswordDefaults returns the global password policy.
 func (e *Engine) GetPasswordDefaults() accounts.PasswordDefaults {
@@ -36,19 +25,8 @@ func (e *Engine) GetPasswordDefaults() accounts.PasswordDefaults {
 	}
 }
 
-// getDefault returns the value of a variable that was never set.
-func (e *Engine) getDefault(definition *sysvar.Definition) any {
-	if definition.Name == "long_query_time" && e.config.SlowQueryThreshold > 0 {
-		return e.config.SlowQueryThreshold.Seconds()
-	}
-	if hasSource := e.config.HasMySQL57Source; definition.Name == mysqlVersionVariable && hasSource != nil && hasSource(e.config.Pipeline.Machine().State()) {
-		return int64(50700)
-	}
-	return definition.Default
-}
-
 // GetSlowQueryThreshold returns long_query_time, or zero if it was never set.
-func (s *Session) GetSlowQueryThreshold() time.Duration { return s.settings.slowQueryThreshold }
+func (s *Session) GetSlowQueryThreshold() time.Duration { return s.settings.SlowQueryThreshold }
 
 // listInitialRoles returns the roles that are active for a new session or for a definer. Nil stands for the default roles.
 func (e *Engine) listInitialRoles(name accounts.Name) *[]accounts.Name {

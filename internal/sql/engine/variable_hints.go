@@ -6,6 +6,7 @@ import (
 
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/sessionvar"
 )
 
 // hintedVariables are those that take effect here and that MySQL lets SET_VAR change.
@@ -20,10 +21,10 @@ func (s *Session) applyVariableHints(ctx *expression.Context, hints []ast.Settin
 		if _, isRepeated := previous[hint.Name]; isRepeated || !slices.Contains(hintedVariables, hint.Name) {
 			continue
 		}
-		if value, err := parseVariable(hint.Name, hint.Value); err != nil {
+		if value, err := sessionvar.ParseValue(hint.Name, hint.Value); err != nil {
 			expression.Warn(ctx, toSQLError(err))
 		} else {
-			previous[hint.Name], s.variables[hint.Name] = s.variables[hint.Name], value
+			previous[hint.Name], s.variables.Values[hint.Name] = s.variables.Values[hint.Name], value
 		}
 	}
 	// A prepared statement has its own collation.
@@ -31,13 +32,13 @@ func (s *Session) applyVariableHints(ctx *expression.Context, hints []ast.Settin
 		s.refreshSettings()
 		s.values.Collation = collation
 	}
-	if refresh(); !s.settings.fixedTime.IsZero() {
-		s.values.Now = s.settings.fixedTime
+	if refresh(); !s.settings.FixedTime.IsZero() {
+		s.values.Now = s.settings.FixedTime
 	}
 	return func() {
 		for name, value := range previous {
-			if s.variables[name] = value; value == nil {
-				delete(s.variables, name)
+			if s.variables.Values[name] = value; value == nil {
+				delete(s.variables.Values, name)
 			}
 		}
 		refresh()

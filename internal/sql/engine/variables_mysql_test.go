@@ -11,7 +11,6 @@ import (
 
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/mysql/sqlerror"
-	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/engine/enginetest"
 	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
@@ -43,15 +42,15 @@ func TestEveryGlobalVariableOfMySQLIsClassified(t *testing.T) {
 	}))
 	require.Greater(t, len(globals), 500)
 	globals["time_zone"], globals["require_secure_transport"], globals["variable_of_a_later_version"] = "+00:00", "ON", "1"
-	imported := engine.ImportSettings(globals)
+	imported := sessionvar.ImportSettings(globals)
 	require.Equal(t, []string{"variable_of_a_later_version"}, imported.Unclassified)
 	require.Empty(t, imported.Unsupported)
 	require.Contains(t, imported.Records, logentry.RecordWrite{Name: sessionvar.RecordPrefix + "require_secure_transport", Value: []byte("1")})
 
-	require.Empty(t, engine.ImportSettings(map[string]string{"tls_version": ""}).Unsupported, "a source without TLS")
+	require.Empty(t, sessionvar.ImportSettings(map[string]string{"tls_version": ""}).Unsupported, "a source without TLS")
 
 	unsupported := map[string]string{"collation_server": "gbk_chinese_ci", "max_allowed_packet": "2147483648", "max_join_size": "1", "time_zone": "SYSTEM"}
-	imported = engine.ImportSettings(unsupported)
+	imported = sessionvar.ImportSettings(unsupported)
 	require.Len(t, imported.Unsupported, len(unsupported))
 	require.Empty(t, imported.Records)
 }

@@ -1,4 +1,4 @@
-package engine
+package sessionvar
 
 import (
 	"fmt"
@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -62,9 +61,9 @@ func ImportSettings(globals map[string]string) SettingsImport {
 func ExportSettings(state *statemachine.State, writes ...logentry.RecordWrite) map[string]string {
 	settings := map[string]string{}
 	for _, name := range migratedVariables {
-		value := state.Record(sessionvar.RecordPrefix + name)
+		value := state.Record(RecordPrefix + name)
 		for _, write := range writes {
-			if write.Name == sessionvar.RecordPrefix+name {
+			if write.Name == RecordPrefix+name {
 				value = write.Value
 			}
 		}
@@ -85,10 +84,6 @@ func (i *SettingsImport) addValue(name, text string) {
 	} else if isClamped {
 		i.addUnsupported(name, fmt.Sprintf("it is %s, and the nearest supported value is %v", text, value))
 	} else if !slices.Contains(optInVariables, name) || value != sysvar.Lookup(name).Default {
-		i.Records = append(i.Records, newSettingRecord(name, value))
+		i.Records = append(i.Records, NewRecord(name, value))
 	}
-}
-
-func newSettingRecord(name string, value any) logentry.RecordWrite {
-	return logentry.RecordWrite{Name: sessionvar.RecordPrefix + name, Value: fmt.Append([]byte{}, value)}
 }

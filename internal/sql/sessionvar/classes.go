@@ -1,4 +1,4 @@
-package engine
+package sessionvar
 
 import (
 	"slices"
@@ -19,8 +19,8 @@ var migratedVariables = strings.Fields(`activate_all_roles_on_login auto_increme
 	require_secure_transport session_track_gtids sql_mode sql_notes sql_require_primary_key sql_safe_updates sql_select_limit time_zone transaction_isolation
 	transaction_read_only transload_character_set_client_handshake transload_mysql_version wait_timeout`)
 
-// hasGlobalEffect reports whether the global value of a variable changes what the cluster does.
-func hasGlobalEffect(name string) bool {
+// HasGlobalEffect reports whether the global value of a variable changes what the cluster does.
+func HasGlobalEffect(name string) bool {
 	return slices.Contains(migratedVariables, name) || name == "character_set_server" || strings.HasPrefix(name, "transload_")
 }
 

@@ -1,4 +1,4 @@
-package engine
+package sessionvar
 
 import (
 	"math"
@@ -10,8 +10,8 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// getCompanion returns the variable that changes together with a character set or collation, and its new value.
-func getCompanion(name string, value any) (companion, companionValue string) {
+// GetCompanion returns the variable that changes together with a character set or collation, and its new value.
+func GetCompanion(name string, value any) (companion, companionValue string) {
 	text, _ := value.(string)
 	switch prefix, subject, _ := strings.Cut(strings.Replace(name, "character_set", "charset", 1), "_"); {
 	case subject != "connection" && subject != "server" && subject != "database":
@@ -29,9 +29,9 @@ func acceptsCollationID(definition *sysvar.Definition) bool {
 	return strings.HasPrefix(definition.Name, "character_set_") || strings.Contains(definition.Name, "collation_")
 }
 
-// resolveCollationID returns the assignment by name that is equivalent to one of a collation's ID, as mysqlbinlog writes it, to a
+// ResolveCollationID returns the assignment by name that is equivalent to one of a collation's ID, as mysqlbinlog writes it, to a
 // character set or collation variable. It returns any other assignment unchanged.
-func resolveCollationID(definition *sysvar.Definition, value sqlvalue.Value) (*sysvar.Definition, sqlvalue.Value) {
+func ResolveCollationID(definition *sysvar.Definition, value sqlvalue.Value) (*sysvar.Definition, sqlvalue.Value) {
 	id, isNumber := expression.ToUnsigned(value.Datum)
 	collation := catalog.Collation(id)
 	if !acceptsCollationID(definition) || !isNumber || value.Type.Class() != sqlvalue.ClassInteger || id > math.MaxUint16 || !collation.IsSupported() {
@@ -39,7 +39,7 @@ func resolveCollationID(definition *sysvar.Definition, value sqlvalue.Value) (*s
 	}
 	name := collation.Name()
 	if strings.HasPrefix(definition.Name, "character_set_") {
-		if companion, _ := getCompanion(definition.Name, collation.CharsetName()); companion != "" {
+		if companion, _ := GetCompanion(definition.Name, collation.CharsetName()); companion != "" {
 			definition = sysvar.Lookup(companion)
 		} else {
 			name = collation.CharsetName()
