@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -104,12 +105,29 @@ func (p *readLockPeers) AcquireReadLocks(ctx context.Context, request txn.ReadLo
 	if cancel(); ctx.Err() != nil {
 		return txn.ReadGrant{}, context.Cause(ctx)
 	}
-	for _, rejection := range []error{txn.ErrLockNotAvailable, txn.ErrLockWaitTimeout, txn.ErrDeadlock} {
-		if errors.Is(err, transport.RemoteError(rejection.Error())) {
-			return txn.ReadGrant{}, rejection
+	return txn.ReadGrant{}, decodeReadLockError(err)
+}
+
+// readLockErrors has the error of each code on readLockService. The codes are the messages of release 637b8e9, and stay as they
+// are when a message changes. MySQL's numbers cannot serve as codes, because a leader change is also 1213.
+var readLockErrors = map[transport.RemoteError]error{
+	"ERROR 1205 (HY000): Lock wait timeout exceeded; try restarting transaction":                                 txn.ErrLockWaitTimeout,
+	"ERROR 1213 (40001): Deadlock found when trying to get lock; try restarting transaction":                     txn.ErrDeadlock,
+	"ERROR 3572 (HY000): Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set.": txn.ErrLockNotAvailable,
+}
+
+func encodeReadLockError(err error) error {
+	for code, rejection := range readLockErrors {
+		if errors.Is(err, rejection) {
+			return code
 		}
 	}
-	return txn.ReadGrant{}, consensus.ErrNotLeader
+	return err
+}
+
+func decodeReadLockError(err error) error {
+	code, _ := errors.AsType[transport.RemoteError](err)
+	return cmp.Or(readLockErrors[code], consensus.ErrNotLeader)
 }
 
 // requestReadLocks keeps its stream open until ctx ends. It calls cancel if the leader changes during the wait.
@@ -149,7 +167,7 @@ func (s *Server) holdReadLocks(stream net.Conn, request txn.ReadLockRequest) {
 		_, _ = io.Copy(io.Discard, stream) // Any end of the stream ends the request.
 	}()
 	granted, err := s.config.Transactions.AcquireReadLocks(ctx, request)
-	_ = transport.WriteResult(stream, granted.IsUnlocked, err) // A broken stream cancels ctx.
+	_ = transport.WriteResult(stream, granted.IsUnlocked, encodeReadLockError(err)) // A broken stream cancels ctx.
 	if err == nil {
 		_ = poll.Sleep(ctx, readLockTimeout) // The follower normally closes the stream first.
 		granted.Release()
