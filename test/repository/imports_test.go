@@ -51,6 +51,18 @@ func findRank(order []string, name string) int {
 	return -1
 }
 
+func TestDiagramNamesExistingPackages(t *testing.T) {
+	sections := strings.Split(readFile(t, "docs/architecture.md"), "```")
+	require.Len(t, sections, 3, "expected one diagram")
+	matches := regexp.MustCompile(`\[(.+?)]`).FindAllStringSubmatch(sections[1], -1)
+	require.NotEmpty(t, matches)
+	for _, match := range matches {
+		files, err := fs.Glob(root, path.Join("internal", match[1], "*.go"))
+		require.NoError(t, err)
+		assert.NotEmpty(t, files, "the diagram names %s", match[1])
+	}
+}
+
 // Files are parsed instead of listed with `go list`, so that every build tag is covered.
 func TestImportsFollowTheDocumentedOrder(t *testing.T) {
 	order := readPackageOrder(t)
