@@ -1,23 +1,19 @@
 package storage
 
 import (
-	"encoding/binary"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/coocood/freecache"
 )
 
 const (
 	// rowCacheDivisor sets the part of Options.MemoryBudget that the rowCache takes from the block cache.
 	rowCacheDivisor = 6
 	// bytesPerWriteSlot is the memory of a rowCache for each of its write slots.
-	bytesPerWriteSlot = 256
+	bytesPerWriteSlot, writeSlotSize = 256, 8
 	// maxCachedValueSize excludes the rows that fill a block of the block cache by themselves.
 	maxCachedValueSize = 16 << 10
-	versionSize        = 8
 	// mayBeCachedFlag marks a write slot of which a key has been cached. Versions are even.
 	mayBeCachedFlag = 1
 )
@@ -28,30 +24,24 @@ const (
 // Invariant: before a write becomes visible, its version is in the slot of each of its keys, or in clearedVersion, and cached rows
 // that it changes are replaced. So a key has had one value from getStableVersion through every existing snapshot.
 type rowCache struct {
-	// rows maps a key to the version from which its value is valid, followed by that value, which may be compressed.
-	rows *freecache.Cache
+	// records has the value of a row, which may be compressed, with the version from which it is valid.
+	records ringCache
 	// writeSlots holds, by the hash of a key, the version of the last write and mayBeCachedFlag.
 	writeSlots []atomic.Uint64
 	// clearedVersion is that of the last write of unknown keys.
 	clearedVersion atomic.Uint64
-	// stripes order the changes of rows, by the index of the key's slot.
-	stripes [64]rowCacheStripe
-	gaps    insertionGaps
-}
-
-type rowCacheStripe struct {
-	sync.Mutex
-	buffer []byte
+	gaps           insertionGaps
 }
 
 func newRowCache(size int64) *rowCache {
-	// The rest is for the slots and the hash table of rows.
-	return &rowCache{rows: freecache.NewCache(int(size - size/5)), writeSlots: make([]atomic.Uint64, size/bytesPerWriteSlot+1)}
+	slotCount := size/bytesPerWriteSlot + 1
+	return &rowCache{records: newRingCache(size - slotCount*writeSlotSize), writeSlots: make([]atomic.Uint64, slotCount)}
 }
 
-func (c *rowCache) locateKey(key []byte) (*atomic.Uint64, *rowCacheStripe) {
-	index := xxhash.Sum64(key) % uint64(len(c.writeSlots))
-	return &c.writeSlots[index], &c.stripes[index%uint64(len(c.stripes))]
+func newCacheKey(kind recordKind, key []byte) cacheKey { return cacheKey{kind, key, xxhash.Sum64(key)} }
+
+func (c *rowCache) getWriteSlot(hash uint64) *atomic.Uint64 {
+	return &c.writeSlots[selectIndex(hash, len(c.writeSlots))]
 }
 
 func (c *rowCache) getStableVersion(slotValue uint64) uint64 {
@@ -66,18 +56,11 @@ func (c *rowCache) readKey(snapshot pebbleReader, search searchFunction, dst, ke
 	if c == nil {
 		return search(dst, key)
 	}
-	// The only error is that of an absent entry.
-	_ = c.rows.GetFn(key, func(entry []byte) error {
-		if version := binary.LittleEndian.Uint64(entry); version <= snapshot.version && version >= c.clearedVersion.Load() {
-			value, err = appendValue(dst, key, entry[versionSize:])
-			found = true
-		}
-		return nil
-	})
-	if found {
+	rowKey := newCacheKey(recordOfRow, key)
+	if value, found, err = c.readCachedRow(snapshot.version, dst, rowKey); found {
 		return value, err == nil, err
 	}
-	slot, stripe := c.locateKey(key)
+	slot := c.getWriteSlot(rowKey.hash)
 	if gap := c.gaps.findGap(key); gap != nil && c.getStableVersion(slot.Load()) <= min(gap.version, snapshot.version) {
 		return dst, false, nil
 	}
@@ -85,57 +68,74 @@ func (c *rowCache) readKey(snapshot pebbleReader, search searchFunction, dst, ke
 	case err == nil && !found:
 		err = c.gaps.recordAbsentKey(snapshot, key)
 	case err == nil && len(value)-len(dst) <= maxCachedValueSize:
-		stripe.Lock()
-		defer stripe.Unlock()
-		// A write that follows the flag also follows the insertion, because it then waits for the stripe.
+		shard := c.records.lockShard(rowKey)
+		defer shard.Unlock()
+		// A write that follows the flag also follows the insertion, because it then waits for the shard.
 		if version := c.getStableVersion(slot.Or(mayBeCachedFlag)); version <= snapshot.version {
-			c.storeRow(stripe, key, value[len(dst):], version)
+			shard.storeRecord(rowKey, version, value[len(dst):])
 		}
+	}
+	return value, found, err
+}
+
+func (c *rowCache) readCachedRow(snapshotVersion uint64, dst []byte, key cacheKey) (value []byte, found bool, err error) {
+	shard := c.records.lockShard(key)
+	defer shard.Unlock()
+	record := shard.findRecord(key)
+	if found = record != nil && record.version() <= snapshotVersion && record.version() >= c.clearedVersion.Load(); found {
+		value, err = appendValue(dst, key.bytes, record.value())
 	}
 	return value, found, err
 }
 
 // containsKey also accepts a nil c.
 func (c *rowCache) containsKey(key []byte) bool {
-	return c != nil && c.rows.PeekFn(key, func([]byte) error { return nil }) == nil
-}
-
-// storeRow requires the lock of stripe.
-func (c *rowCache) storeRow(stripe *rowCacheStripe, key, value []byte, version uint64) {
-	stripe.buffer = append(binary.LittleEndian.AppendUint64(stripe.buffer[:0], version), value...)
-	if c.rows.Set(key, stripe.buffer, 0) != nil { // The row is too large for a cache of this size.
-		c.rows.Del(key)
+	if c == nil {
+		return false
 	}
+	rowKey := newCacheKey(recordOfRow, key)
+	shard := c.records.lockShard(rowKey)
+	defer shard.Unlock()
+	return shard.containsKey(rowKey)
 }
 
 // recordBatch precedes the commit of batch, after which the database has version. c may be nil.
 func (c *rowCache) recordBatch(batch *pebble.Batch, version uint64) error {
-	for reader := batch.Reader(); c != nil && len(reader) > 0; {
+	if c == nil {
+		return nil
+	}
+	for reader := batch.Reader(); len(reader) > 0; {
 		kind, _, _, _, err := reader.Next()
 		if err != nil || kind == pebble.InternalKeyKindRangeDelete {
 			c.recordUnknownKeys(version)
 			return err
 		}
 	}
-	for reader := batch.Reader(); c != nil && len(reader) > 0; {
+	for reader := batch.Reader(); len(reader) > 0; {
 		kind, key, value, _, _ := reader.Next()
-		slot, stripe := c.locateKey(key)
-		previous := slot.Load()
-		for !slot.CompareAndSwap(previous, version|previous&mayBeCachedFlag) {
-			previous = slot.Load()
-		}
-		if previous&mayBeCachedFlag == 0 {
+		rowKey := newCacheKey(recordOfRow, key)
+		if !c.markWritten(rowKey.hash, version) {
 			continue
 		}
-		stripe.Lock()
+		shard := c.records.lockShard(rowKey)
 		if kind != pebble.InternalKeyKindSet || len(value) > maxCachedValueSize {
-			c.rows.Del(key)
-		} else if c.containsKey(key) {
-			c.storeRow(stripe, key, value, version)
+			shard.removeRecord(rowKey)
+		} else if shard.containsKey(rowKey) {
+			shard.storeRecord(rowKey, version, value)
 		}
-		stripe.Unlock()
+		shard.Unlock()
 	}
 	return nil
+}
+
+// markWritten sets the version of the write slot of hash.
+func (c *rowCache) markWritten(hash, version uint64) (mayBeCached bool) {
+	slot := c.getWriteSlot(hash)
+	previous := slot.Load()
+	for !slot.CompareAndSwap(previous, version|previous&mayBeCachedFlag) {
+		previous = slot.Load()
+	}
+	return previous&mayBeCachedFlag != 0
 }
 
 // recordUnknownKeys is recordBatch for a write that may change any key.

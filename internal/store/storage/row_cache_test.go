@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -77,7 +78,7 @@ func TestCachedLookupsEqualUncachedOnesInEverySnapshot(t *testing.T) {
 		})
 	}
 	readers.Wait()
-	require.Positive(t, db.rows.Load().rows.HitCount())
+	require.True(t, slices.ContainsFunc([]int{990, 991, 992, 993}, func(number int) bool { return db.rows.Load().containsKey(encodeNumberedKey(number)) }))
 	require.NotEmpty(t, db.rows.Load().gaps.listGaps())
 	require.NoError(t, db.Close())
 }
