@@ -13,7 +13,7 @@ import (
 const (
 	// gapSampleInterval is the number of lookups of absent keys for each search for a gap.
 	gapSampleInterval = 64
-	maxGapCount       = 128
+	maxGapCount       = 1024
 	// maxKeysBeforeGap allows for concurrent inserts that commit out of key order.
 	maxKeysBeforeGap = 8
 	// minGapSuffixSize is the least number of trailing key bytes that a gap spans.

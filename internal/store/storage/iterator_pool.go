@@ -15,8 +15,8 @@ const (
 	poolPrefixSize = 5
 	// maxIdleIterators bounds the blocks that a pool keeps in memory.
 	maxIdleIterators = 16
-	// maxCachedGetCount keeps the lookups of a report from replacing the row cache.
-	maxCachedGetCount = 1024
+	// maxCachedReadCount keeps the lookups of a report from replacing the row cache.
+	maxCachedReadCount = 1024
 )
 
 // IteratorPool is a Reader for many short reads. It keeps Pebble's iterators open, so that the next read of the same index finds
@@ -27,9 +27,9 @@ type IteratorPool struct {
 
 	reader Reader
 	// snapshot is nil if reader is no Snapshot, and after Close. The pool then only passes the calls on.
-	snapshot *Snapshot
-	idle     []*pooledIterator
-	getCount int
+	snapshot  *Snapshot
+	idle      []*pooledIterator
+	readCount int
 	// searchedPrefixHash is the hash of the last key that the row cache lacked, without its last byte.
 	searchedPrefixHash uint64
 }
@@ -73,10 +73,10 @@ func (i *pooledIterator) Close() error {
 
 // Get implements Reader.
 func (p *IteratorPool) Get(dst, key []byte) ([]byte, bool, error) {
-	switch p.getCount++; {
+	switch p.readCount++; {
 	case p.snapshot == nil:
 		return p.reader.Get(dst, key)
-	case p.getCount > maxCachedGetCount:
+	case p.readCount > maxCachedReadCount:
 		return p.seekKey(dst, key)
 	}
 	return p.snapshot.rows.Load().readKey(p.snapshot.pebbleReader, p.searchKey, dst, key)
@@ -113,12 +113,19 @@ func (p *IteratorPool) seekKey(dst, key []byte) (_ []byte, found bool, err error
 
 // NewIterator implements Reader.
 func (p *IteratorPool) NewIterator(lower, upper []byte) (Iterator, error) {
-	return p.openIterator(lower, upper, false)
+	return p.openCachedIterator(lower, upper, false)
 }
 
 // NewReverseIterator implements Reader.
 func (p *IteratorPool) NewReverseIterator(lower, upper []byte) (Iterator, error) {
-	return p.openIterator(lower, upper, true)
+	return p.openCachedIterator(lower, upper, true)
+}
+
+func (p *IteratorPool) openCachedIterator(lower, upper []byte, reverse bool) (Iterator, error) {
+	if p.readCount++; p.snapshot == nil || p.readCount > maxCachedReadCount {
+		return p.openIterator(lower, upper, reverse)
+	}
+	return p.snapshot.rows.Load().openIterator(p, p.snapshot.version, lower, upper, reverse)
 }
 
 func (p *IteratorPool) openIterator(lower, upper []byte, reverse bool) (Iterator, error) {

@@ -18,8 +18,8 @@ const (
 	mayBeCachedFlag = 1
 )
 
-// rowCache answers point lookups without a search of every sorted run. It holds the newest version of recently read rows, and
-// ranges in which new keys are being inserted.
+// rowCache serves lookups and short scans without a search of every sorted run. It holds the newest version of recently read rows and
+// spans, and ranges in which new keys are being inserted.
 //
 // Invariant: before a write becomes visible, its version is in the slot of each of its keys, or in clearedVersion, and cached rows
 // that it changes are replaced. So a key has had one value from getStableVersion through every existing snapshot.
@@ -31,6 +31,7 @@ type rowCache struct {
 	// clearedVersion is that of the last write of unknown keys.
 	clearedVersion atomic.Uint64
 	gaps           insertionGaps
+	prefixes       watchedPrefixes
 }
 
 func newRowCache(size int64) *rowCache {
@@ -104,6 +105,9 @@ func (c *rowCache) recordBatch(batch *pebble.Batch, version uint64) error {
 	if c == nil {
 		return nil
 	}
+	c.prefixes.mutex.Lock()
+	defer c.prefixes.mutex.Unlock()
+	c.prefixes.recordedVersion = version
 	for reader := batch.Reader(); len(reader) > 0; {
 		kind, _, _, _, err := reader.Next()
 		if err != nil || kind == pebble.InternalKeyKindRangeDelete {
@@ -113,6 +117,7 @@ func (c *rowCache) recordBatch(batch *pebble.Batch, version uint64) error {
 	}
 	for reader := batch.Reader(); len(reader) > 0; {
 		kind, key, value, _, _ := reader.Next()
+		c.markPrefixes(key, version)
 		rowKey := newCacheKey(recordOfRow, key)
 		if !c.markWritten(rowKey.hash, version) {
 			continue
