@@ -27,6 +27,7 @@ func TestStatementsShareTree(t *testing.T) {
 			"WITH q AS (SELECT a FROM t WHERE b = 5) SELECT (SELECT c FROM u WHERE d = 6) FROM q JOIN v ON e = 7 HAVING COUNT(*) > 8", "5 6 7 8",
 		},
 		{"UPDATE t SET a = a -1.5 WHERE id = UUID_TO_BIN('x', 1)", "UPDATE t SET a = a -2.25 WHERE id = UUID_TO_BIN('y', 1)", "2.25 y"},
+		{"UPDATE t SET j = JSON_SET(j, '$.a', 1, '$.b', JSON_OBJECT('k', 'x'))", "UPDATE t SET j = JSON_SET(j, '$.a', 22, '$.b', JSON_OBJECT('k', 'y'))", "22 y"},
 		{"INSERT t VALUES (1, _binary'a', 0x41, 1e0, NULL)", "INSERT t VALUES (9223372036854775807, _binary 'b', x'42', 2e1, NULL)", "9223372036854775807 b B 2e1"},
 	} {
 		cache := NewStatements(1 << 20)

@@ -33,6 +33,7 @@ var (
 		"SELECT id FROM t WHERE @ LIKE # ORDER BY id", "SELECT id FROM t WHERE # IS NULL OR @ = LOWER(#) ORDER BY id", "UPDATE t SET @ = UNHEX(#)",
 		"SELECT (SELECT MAX(id) FROM t WHERE @ < #)", "SELECT id FROM t GROUP BY id HAVING MAX(@) >= # ORDER BY id",
 		"WITH q AS (SELECT @ AS v FROM t) SELECT COUNT(v) FROM t LEFT JOIN q ON v = #", "SELECT id FROM t WHERE # BETWEEN @ AND @ ORDER BY id",
+		"UPDATE t SET @ = JSON_SET('{}', '$.a', #)", "UPDATE t SET document = JSON_ARRAY(#, JSON_OBJECT('k', #)), name = JSON_TYPE(document->'$[0]')",
 	}
 )
 

@@ -158,6 +158,27 @@ func (a *shapeAnalyzer) releaseOperands(operands ...ast.Expression) {
 			if operand.Database == "" && len(operand.Arguments) > 0 && slices.Contains(conversionFunctions, operand.Name) {
 				a.releaseOperands(operand.Arguments[0])
 			}
+			a.releaseJSONValues(operand)
+		}
+	}
+}
+
+// jsonValueArguments locates the arguments that a function stores in a document, as opposed to paths and member names.
+var jsonValueArguments = map[string]struct{ first, step int }{
+	"json_set": {2, 2}, "json_insert": {2, 2}, "json_replace": {2, 2}, "json_array_append": {2, 2}, "json_object": {1, 2}, "json_array": {0, 1},
+}
+
+// releaseJSONValues releases integers and text. The type of any other literal becomes a part of the document.
+func (a *shapeAnalyzer) releaseJSONValues(call *ast.Call) {
+	values, storesValues := jsonValueArguments[call.Name]
+	for i := values.first; storesValues && call.Database == "" && i < len(call.Arguments); i += values.step {
+		switch value := call.Arguments[i].(type) {
+		case *ast.Literal:
+			if value.Kind == ast.LiteralInteger || value.Kind == ast.LiteralString && value.Collation == 0 {
+				a.releaseLiteral(value)
+			}
+		case *ast.Call:
+			a.releaseJSONValues(value)
 		}
 	}
 }
