@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
-
-	"github.com/transload/transload/internal/store/commit"
 )
 
 // tableLocks prevents phantoms in the indexes of one table. Uncommitted rows are private to their
@@ -25,7 +23,7 @@ type tableLocks struct {
 	intents btree.Map[string, intent]
 	gaps    []*gapSet
 	// lastGapCommit is the last commit that released a gap. It is the predecessor of later inserts.
-	lastGapCommit *commit.Future
+	lastGapCommit commitReference
 }
 
 // intent is an uncommitted index entry. Its scope holds an exclusive lock on primaryKey.
@@ -187,7 +185,7 @@ func (s *lockScope) addIntents(state *tableState, keys []string, primaryKey []by
 			}
 		}
 	}
-	s.predecessor = commit.SelectLater(s.predecessor, table.lastGapCommit)
+	s.predecessor.advanceTo(table.lastGapCommit)
 	for _, key := range keys {
 		if _, replaced := table.intents.Set(key, intent{s, primaryKey}); !replaced {
 			s.intents = append(s.intents, intentReference{table, key, primaryKey})
@@ -229,7 +227,7 @@ func (s *lockScope) removeGaps() {
 		table := gaps.table
 		table.mutex.Lock()
 		table.gaps = slices.DeleteFunc(table.gaps, func(other *gapSet) bool { return other == gaps })
-		table.lastGapCommit = commit.SelectLater(table.lastGapCommit, s.future)
+		table.lastGapCommit.advanceTo(newCommitReference(s.future))
 		table.mutex.Unlock()
 	}
 	s.gapSets = nil

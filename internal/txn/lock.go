@@ -23,9 +23,9 @@ const (
 // lock grants requests in arrival order, except that a session that holds it already goes first, and
 // that a free row goes to the request that blocks the most others; see promoteWaiter and addWaiter.
 type lock struct {
-	// key is empty and history is nil for a lockScope.completion, which is not in shard.locks.
+	// key is empty and slot is nil for a lockScope.completion, which no lookup finds.
 	key     string
-	history *releaseHistory
+	slot    *lockSlot
 	shard   *lockShard
 	holders []holder
 	waiters []*waiter
@@ -78,9 +78,10 @@ type lockScope struct {
 	// spilledCount is the number of locks that have moved from held to spilled.
 	spilledCount int
 	// predecessor is the last commit that released a lock that conflicts with one of the scope, and future is the
-	// scope's own commit. Either may be nil.
-	predecessor, future *commit.Future
-	releaseMutex        sync.Mutex
+	// scope's own commit. Either may be absent.
+	predecessor  commitReference
+	future       *commit.Future
+	releaseMutex sync.Mutex
 	// isGlobalReader is true while the scope is a part of table.globalReadLockCount.
 	isGlobalReader bool
 	// isRevoked is set before the stream of a migration writes despite the scope's locks.
@@ -143,8 +144,8 @@ type grant struct {
 
 // acquire locks key for the scope. A timeout of 0 returns ErrLockNotAvailable instead of waiting.
 func (s *lockScope) acquire(ctx context.Context, key []byte, mode modeSet, timeout time.Duration) (grant, error) {
-	shard, history := s.table.locateKey(key)
-	if granted, isGranted := s.acquireUncontended(shard, history, key, mode); isGranted {
+	shard, slot := s.table.locateKey(key)
+	if granted, isGranted := s.acquireUncontended(shard, slot, key, mode); isGranted {
 		return granted, nil
 	}
 	spilledHolders, err := s.lockTableForKey(key, mode)
@@ -156,7 +157,7 @@ func (s *lockScope) acquire(ctx context.Context, key []byte, mode modeSet, timeo
 		return grant{}, ErrLockNotAvailable
 	}
 	shard.mutex.Lock()
-	l := shard.getLock(key, history)
+	l := shard.getLock(key, slot)
 	for _, h := range spilledHolders {
 		l.addSpilledHolder(h.scope, h.modes)
 	}
@@ -164,13 +165,13 @@ func (s *lockScope) acquire(ctx context.Context, key []byte, mode modeSet, timeo
 }
 
 // acquireUncontended is tryAcquire without the table's mutex. It does nothing if the lock has waiters or may be spilled.
-func (s *lockScope) acquireUncontended(shard *lockShard, history *releaseHistory, key []byte, mode modeSet) (_ grant, isGranted bool) {
+func (s *lockScope) acquireUncontended(shard *lockShard, slot *lockSlot, key []byte, mode modeSet) (_ grant, isGranted bool) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if spills := s.table.spills.Load(); spills != nil && len(*spills) > 0 {
 		return grant{}, false
 	}
-	if l := shard.getLock(key, history); len(l.waiters) == 0 {
+	if l := shard.getLock(key, slot); len(l.waiters) == 0 {
 		return s.tryAcquire(l, mode)
 	}
 	return grant{}, false
@@ -271,7 +272,7 @@ func (t *lockTable) grantWaiters(l *lock) {
 	})
 	l.updateBlockedCounts()
 	if len(l.holders)+len(l.waiters) == 0 {
-		delete(l.shard.locks, l.key)
+		l.unregister()
 	}
 }
 
@@ -279,8 +280,8 @@ func (t *lockTable) grantWaiters(l *lock) {
 // and maintains s.held.
 func (s *lockScope) setModes(l *lock, modes modeSet) {
 	index := l.findHolder(s)
-	if s.future != nil && l.history != nil {
-		l.history.recordRelease(l.holders[index].modes, s.future)
+	if s.future != nil && l.slot != nil {
+		l.slot.history.recordRelease(l.holders[index].modes, s.future)
 	}
 	if l.setHolderModes(index, modes); modes == 0 {
 		l.removeHolder(index)

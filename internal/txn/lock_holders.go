@@ -3,8 +3,6 @@ package txn
 import (
 	"math/bits"
 	"slices"
-
-	"github.com/transload/transload/internal/store/commit"
 )
 
 // maxUnindexedHolderCount is the number of holders up to which a scan is faster than a holderIndex.
@@ -56,8 +54,8 @@ func (l *lock) hasConflictingHolder(session *Session, conflicts modeSet) bool {
 }
 
 func (l *lock) addHolder(scope *lockScope, mode modeSet) {
-	if l.history != nil {
-		scope.predecessor = commit.SelectLater(scope.predecessor, l.history.findPredecessor(mode))
+	if l.slot != nil {
+		scope.predecessor.advanceTo(l.slot.history.findPredecessor(mode))
 	}
 	l.addModes(scope, mode)
 }

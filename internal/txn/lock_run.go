@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"sort"
 
-	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/storage"
 )
 
@@ -62,10 +61,10 @@ func (s *lockScope) lockInRun(key []byte, mode modeSet, maxLength int) (isLocked
 		return false, err
 	}
 	historyIndex := getHistoryIndex(key)
-	shard, history := s.table.locateHistory(historyIndex)
+	shard, slot := s.table.locateSlot(historyIndex)
 	shard.mutex.Lock()
-	if isLocked = len(spilledHolders) == 0 && shard.locks[string(key)] == nil; isLocked {
-		s.predecessor = commit.SelectLater(s.predecessor, history.findPredecessor(mode))
+	if isLocked = len(spilledHolders) == 0 && shard.findLock(key, slot) == nil; isLocked {
+		s.predecessor.advanceTo(slot.history.findPredecessor(mode))
 		s.spilled.historyModes[historyIndex] |= mode
 		run.mode, run.keys = mode, append(run.keys, key...)
 		run.ends = append(run.ends, len(run.keys))

@@ -179,9 +179,9 @@ func (l *lock) addSpilledHolder(scope *lockScope, modes modeSet) {
 // releaseSpill releases the spilled locks, which the caller then closes.
 func (s *lockScope) releaseSpill() {
 	for index, modes := range &s.spilled.historyModes {
-		shard, history := s.table.locateHistory(uint64(index))
+		shard, slot := s.table.locateSlot(uint64(index))
 		shard.mutex.Lock()
-		history.recordRelease(modes, s.future)
+		slot.history.recordRelease(modes, s.future)
 		shard.mutex.Unlock()
 	}
 	s.table.mutex.Lock()

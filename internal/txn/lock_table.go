@@ -2,6 +2,7 @@ package txn
 
 import (
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -30,8 +31,8 @@ type lockTable struct {
 	globalReadLockCount atomic.Int64
 
 	shards [lockShardCount]lockShard
-	// Each of releaseHistories is protected by the shard that locateHistory returns with it.
-	releaseHistories [releaseHistoryCount]releaseHistory
+	// Each of slots is protected by the shard that locateSlot returns with it.
+	slots [releaseHistoryCount]lockSlot
 
 	// mutex protects the fields below, and every waiter.
 	mutex latch
@@ -45,7 +46,16 @@ type lockTable struct {
 type lockShard struct {
 	_     cpu.CacheLinePad
 	mutex latch
+	// locks has the named locks, and those whose slot was occupied.
 	locks map[string]*lock
+}
+
+// lockSlot is what the keys with one hash share. Most requests read nothing else.
+type lockSlot struct {
+	// occupant may be nil. overflowCount counts the slot's locks in lockShard.locks.
+	occupant      *lock
+	overflowCount int
+	history       releaseHistory
 }
 
 func newLockTable(epoch *commit.Epoch) *lockTable {
@@ -56,12 +66,12 @@ func newLockTable(epoch *commit.Epoch) *lockTable {
 	return t
 }
 
-func (t *lockTable) locateKey(key []byte) (*lockShard, *releaseHistory) {
-	return t.locateHistory(getHistoryIndex(key))
+func (t *lockTable) locateKey(key []byte) (*lockShard, *lockSlot) {
+	return t.locateSlot(getHistoryIndex(key))
 }
 
-func (t *lockTable) locateHistory(historyIndex uint64) (*lockShard, *releaseHistory) {
-	return &t.shards[historyIndex%lockShardCount], &t.releaseHistories[historyIndex]
+func (t *lockTable) locateSlot(historyIndex uint64) (*lockShard, *lockSlot) {
+	return &t.shards[historyIndex%lockShardCount], &t.slots[historyIndex]
 }
 
 // newUnlistedLock returns a lock that no lookup finds. keyPrefix, which is not a whole key, determines its LockKind.
@@ -69,27 +79,55 @@ func (t *lockTable) newUnlistedLock(keyPrefix string) *lock {
 	return &lock{key: keyPrefix, shard: &t.shards[0]}
 }
 
+// findLock returns the lock of key, or nil. The caller holds s.mutex.
+func (s *lockShard) findLock(key []byte, slot *lockSlot) *lock {
+	switch {
+	case slot.occupant != nil && slot.occupant.key == string(key):
+		return slot.occupant
+	case slot.overflowCount == 0:
+		return nil
+	}
+	return s.locks[string(key)]
+}
+
 // getLock adds the lock of key if there is none. The caller holds s.mutex, and adds a holder or waiter.
-func (s *lockShard) getLock(key []byte, history *releaseHistory) *lock {
-	l := s.locks[string(key)]
+func (s *lockShard) getLock(key []byte, slot *lockSlot) *lock {
+	l := s.findLock(key, slot)
 	if l != nil {
 		return l
 	}
-	if l = (&lock{shard: s, history: history}); len(key) > len(l.shortKey) {
+	if l = (&lock{shard: s, slot: slot}); len(key) > len(l.shortKey) {
 		l.key = string(key)
 	} else {
 		l.key = unsafe.String(&l.shortKey[0], copy(l.shortKey[:], key))
 	}
-	s.locks[l.key] = l
+	if slot.occupant == nil && !strings.HasPrefix(l.key, namedLockPrefix) {
+		slot.occupant = l
+	} else {
+		s.locks[l.key] = l
+		slot.overflowCount++
+	}
 	return l
+}
+
+// unregister undoes getLock, if l is still registered. The caller holds the mutex of its shard.
+func (l *lock) unregister() {
+	switch {
+	case l.slot == nil:
+	case l.slot.occupant == l:
+		l.slot.occupant = nil
+	case l.shard.locks[l.key] == l:
+		delete(l.shard.locks, l.key)
+		l.slot.overflowCount--
+	}
 }
 
 // inspectLock calls inspect with the lock of key, if that has a holder, under the mutex of its shard.
 func (t *lockTable) inspectLock(key []byte, inspect func(*lock)) {
-	shard, _ := t.locateKey(key)
+	shard, slot := t.locateKey(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if l := shard.locks[string(key)]; l != nil && len(l.holders) > 0 {
+	if l := shard.findLock(key, slot); l != nil && len(l.holders) > 0 {
 		inspect(l)
 	}
 }

@@ -19,21 +19,37 @@ import (
 const releaseHistoryCount = 1 << 14
 
 // releaseHistory holds, for the bit of each mode, the last commit that released a lock in that mode.
-type releaseHistory [4]*commit.Future
+type releaseHistory [4]commitReference
+
+// commitReference orders commits without reading them, since most have long left the processor's cache. Its zero value is no commit.
+type commitReference struct {
+	future   *commit.Future
+	sequence uint64
+}
+
+func newCommitReference(future *commit.Future) commitReference {
+	return commitReference{future, future.Sequence()}
+}
+
+// advanceTo replaces r with other if that is later.
+func (r *commitReference) advanceTo(other commitReference) {
+	if other.sequence > r.sequence {
+		*r = other
+	}
+}
 
 func getHistoryIndex(key []byte) uint64 { return xxhash.Sum64(key) % releaseHistoryCount }
 
 func (h *releaseHistory) recordRelease(modes modeSet, future *commit.Future) {
 	for ; modes != 0; modes &= modes - 1 {
-		last := &h[bits.TrailingZeros8(uint8(modes))]
-		*last = commit.SelectLater(*last, future)
+		h[bits.TrailingZeros8(uint8(modes))].advanceTo(newCommitReference(future))
 	}
 }
 
 // findPredecessor returns the last commit that released a mode that conflicts with mode, or nil.
-func (h *releaseHistory) findPredecessor(mode modeSet) (predecessor *commit.Future) {
+func (h *releaseHistory) findPredecessor(mode modeSet) (predecessor commitReference) {
 	for conflicts := mode.getConflicts(); conflicts != 0; conflicts &= conflicts - 1 {
-		predecessor = commit.SelectLater(predecessor, h[bits.TrailingZeros8(uint8(conflicts))])
+		predecessor.advanceTo(h[bits.TrailingZeros8(uint8(conflicts))])
 	}
 	return predecessor
 }
@@ -53,6 +69,6 @@ func (t *Transaction) dependOnPredecessor() (isPending bool) {
 	if t.scope == nil {
 		return false
 	}
-	t.dependency = commit.SelectLater(t.dependency, t.scope.predecessor)
+	t.dependency = commit.SelectLater(t.dependency, t.scope.predecessor.future)
 	return !t.dependency.IsCommitted()
 }

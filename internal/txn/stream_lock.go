@@ -92,10 +92,10 @@ func (s *lockScope) revokeMovedHolders(key []byte, database string) {
 func (s *lockScope) revokeHolders(key []byte) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	shard, history := s.table.locateKey(key)
+	shard, slot := s.table.locateKey(key)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	l := shard.getLock(key, history)
+	l := shard.getLock(key, slot)
 	for i := range l.holders {
 		l.revokeHolder(i)
 	}
