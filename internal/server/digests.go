@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/transload/transload/internal/sql/plancache"
 	"github.com/transload/transload/internal/sql/systemtable"
@@ -51,6 +52,17 @@ type digestTable struct {
 	// entries maps a digestKey to *digestEntry.
 	entries    sync.Map
 	entryCount atomic.Int64
+	// recent is indexed by the address of a digest text. The executions of a cached or prepared statement share it, so they find
+	// their entry without reading the text.
+	recent [recentDigestCount]atomic.Pointer[recentDigest]
+}
+
+// recentDigestCount is prime, because addresses are aligned.
+const recentDigestCount = 4093
+
+type recentDigest struct {
+	key   digestKey
+	entry *digestEntry
 }
 
 func (s *statement) getDigestText() string {
@@ -64,6 +76,16 @@ func (s *statement) getDigestText() string {
 }
 
 func (t *digestTable) getEntry(key digestKey) *digestEntry {
+	slot := &t.recent[uintptr(unsafe.Pointer(unsafe.StringData(key.text)))%recentDigestCount]
+	recent := slot.Load()
+	if recent == nil || recent.key != key {
+		recent = &recentDigest{digestKey{strings.Clone(key.database), key.text}, t.findOrAddEntry(key)}
+		slot.Store(recent)
+	}
+	return recent.entry
+}
+
+func (t *digestTable) findOrAddEntry(key digestKey) *digestEntry {
 	entry, exists := t.entries.Load(key)
 	if !exists && t.entryCount.Load() >= maxDigestCount {
 		key = digestKey{}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -58,6 +59,11 @@ func (m *memoryChanges) removeChange(key []byte) { m.tree.Delete(change{key: key
 func (m *memoryChanges) freeze() frozenChanges { return &memoryChanges{tree: m.tree.Copy()} }
 
 func (m *memoryChanges) appendRecord(record changeRecord) {
+	const typicalChangeCount = 24
+	// Most transactions have either one change or some dozens.
+	if len(m.log) == 2 {
+		m.log, m.undo = slices.Grow(m.log, typicalChangeCount), slices.Grow(m.undo, typicalChangeCount)
+	}
 	m.log, m.undo = append(m.log, record.RowChange), append(m.undo, record.undoRecord)
 }
 

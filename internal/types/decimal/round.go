@@ -77,23 +77,29 @@ func (d Decimal) Float64() (number float64, isFinite bool) {
 
 // StringFixed returns the text of d.Round(scale).
 func (d Decimal) StringFixed(scale int32) string {
+	var buffer [48]byte
+	return string(d.AppendFixed(buffer[:0], scale))
+}
+
+// AppendFixed appends the result of StringFixed to text.
+func (d Decimal) AppendFixed(text []byte, scale int32) []byte {
 	rounded := d.Round(scale)
 	if rounded.large != nil || scale < 0 {
-		return rounded.widen().StringFixed(scale)
+		return append(text, rounded.widen().StringFixed(scale)...)
 	}
-	var buffer [48]byte
-	text, digits := buffer[:0], strconv.FormatUint(getMagnitude(rounded.coefficient), 10)
+	var buffer [20]byte
+	digits := strconv.AppendUint(buffer[:0], getMagnitude(rounded.coefficient), 10)
 	if rounded.coefficient < 0 {
 		text = append(text, '-')
 	}
 	integerLength := len(digits) - int(scale)
 	if integerLength <= 0 {
-		return string(append(append(append(text, "0."...), strings.Repeat("0", -integerLength)...), digits...))
+		return append(append(append(text, "0."...), strings.Repeat("0", -integerLength)...), digits...)
 	}
 	if text = append(text, digits[:integerLength]...); scale > 0 {
 		text = append(append(text, '.'), digits[integerLength:]...)
 	}
-	return string(text)
+	return text
 }
 
 // String returns the text of d without trailing zeros after its point.

@@ -3,6 +3,7 @@ package sqlvalue
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,12 +29,14 @@ func ViewString(data []byte) string { return unsafe.String(unsafe.SliceData(data
 
 // IsASCII reports whether every byte of text is below 0x80.
 func IsASCII(text string) bool {
-	for i := range len(text) {
-		if text[i] >= 0x80 {
-			return false
-		}
+	var highBits uint64
+	for ; len(text) >= 8 && highBits == 0; text = text[8:] {
+		highBits = binary.LittleEndian.Uint64(ViewBytes(text)) & 0x8080808080808080
 	}
-	return true
+	for i := 0; i < len(text) && highBits == 0; i++ {
+		highBits = uint64(text[i] & 0x80)
+	}
+	return highBits == 0
 }
 
 // IsWide reports whether ASCII characters take more than one byte in the collation's character set.

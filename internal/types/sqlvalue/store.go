@@ -208,7 +208,7 @@ func (s storer) appendDecimal(dst []byte, v Value) []byte {
 	case isTruncated || !rounded.Equal(number):
 		s.noteDataTruncated()
 	}
-	encoded, _, err := scalar.AppendDecimal(dst, []byte(rounded.StringFixed(int32(t.Scale))), t.Precision, t.Scale)
+	encoded, _, err := scalar.AppendDecimal(dst, rounded.AppendFixed(make([]byte, 0, 32), int32(t.Scale)), t.Precision, t.Scale)
 	s.FailWith(err)
 	return encoded
 }
