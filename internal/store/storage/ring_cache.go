@@ -20,6 +20,8 @@ const (
 	recordAlignment = 16
 	// maxRecordSize fits the 16-bit sizes of a record's header.
 	maxRecordSize = 32 << 10
+	// initialLapCount makes the offset 0 older than any record.
+	initialLapCount = 2
 )
 
 // ringCache maps keys to versioned values, and evicts approximately the least recently used. A lookup reads one bucket and one
@@ -29,7 +31,7 @@ type ringCache []ringShard
 // ringShard appends its records to a ring. Each of its methods requires its lock.
 type ringShard struct {
 	sync.Mutex
-	// endOffset only grows. The record at an offset exists while endOffset is at most len(ring) above it, which is never so for 0.
+	// endOffset only grows. The record at an offset exists while endOffset is at most len(ring) above it.
 	endOffset uint64
 	ring      []byte
 	// buckets hold references to records.
@@ -77,7 +79,7 @@ func newRingCache(size int64) ringCache {
 	for i := range cache {
 		shard := &cache[i]
 		shard.buckets, shard.ring = make([][bucketSize / 8]uint64, bucketCount), make([]byte, bucketCount*(bytesPerBucket-bucketSize))
-		shard.endOffset = 2 * uint64(len(shard.ring))
+		shard.endOffset = initialLapCount * uint64(len(shard.ring))
 	}
 	return cache
 }
@@ -94,6 +96,13 @@ func selectIndex(hash uint64, count int) uint64 {
 	index, _ := bits.Mul64(hash, uint64(count))
 	return index
 }
+
+// hasFreeSpace reports whether a quarter of the ring was never used.
+func (s *ringShard) hasFreeSpace() bool {
+	return s.endOffset < initialLapCount*uint64(len(s.ring))+s.getRenewalAge()
+}
+
+func (s *ringShard) getRenewalAge() uint64 { return uint64(len(s.ring)) * 3 / 4 }
 
 func (s *ringShard) getAge(reference uint64) uint64 {
 	return s.endOffset - reference&offsetMask*recordAlignment
@@ -131,7 +140,7 @@ func (s *ringShard) allocateRecord(key cacheKey, reference *uint64, size int) ca
 // findRecord returns the record of key or nil, and protects it from eviction.
 func (s *ringShard) findRecord(key cacheKey) cacheRecord {
 	record, reference := s.locateRecord(key)
-	if record != nil && s.getAge(*reference) > uint64(len(s.ring))*3/4 {
+	if record != nil && s.getAge(*reference) > s.getRenewalAge() {
 		moved := s.allocateRecord(key, reference, len(record))
 		copy(moved, record)
 		return moved

@@ -29,9 +29,10 @@ type rowCache struct {
 	// writeSlots holds, by the hash of a key, the version of the last write and mayBeCachedFlag.
 	writeSlots []atomic.Uint64
 	// clearedVersion is that of the last write of unknown keys.
-	clearedVersion atomic.Uint64
-	gaps           insertionGaps
-	prefixes       watchedPrefixes
+	clearedVersion   atomic.Uint64
+	gaps             insertionGaps
+	prefixes         watchedPrefixes
+	readAroundScores [indexSlotCount]atomic.Int32
 }
 
 func newRowCache(size int64) *rowCache {
@@ -69,14 +70,24 @@ func (c *rowCache) readKey(snapshot pebbleReader, search searchFunction, dst, ke
 	case err == nil && !found:
 		err = c.gaps.recordAbsentKey(snapshot, key)
 	case err == nil && len(value)-len(dst) <= maxCachedValueSize:
-		shard := c.records.lockShard(rowKey)
-		defer shard.Unlock()
-		// A write that follows the flag also follows the insertion, because it then waits for the shard.
-		if version := c.getStableVersion(slot.Or(mayBeCachedFlag)); version <= snapshot.version {
-			shard.storeRecord(rowKey, version, value[len(dst):])
+		if hasUsedFreeSpace := c.addRow(snapshot.version, rowKey, value[len(dst):]); hasUsedFreeSpace && len(value)-len(dst) <= maxAdjacentRowSize {
+			err = c.loadAdjacentRows(snapshot, key)
 		}
 	}
-	return value, found, err
+	return value, found && err == nil, err
+}
+
+// addRow caches the value that key has in the snapshot at snapshotVersion, unless it may have changed since.
+func (c *rowCache) addRow(snapshotVersion uint64, key cacheKey, value []byte) (hasUsedFreeSpace bool) {
+	shard := c.records.lockShard(key)
+	defer shard.Unlock()
+	// A write that follows the flag also follows the insertion, because it then waits for the shard.
+	version := c.getStableVersion(c.getWriteSlot(key.hash).Or(mayBeCachedFlag))
+	if version > snapshotVersion {
+		return false
+	}
+	shard.storeRecord(key, version, value)
+	return shard.hasFreeSpace()
 }
 
 func (c *rowCache) readCachedRow(snapshotVersion uint64, dst []byte, key cacheKey) (value []byte, found bool, err error) {

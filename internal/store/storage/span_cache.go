@@ -15,8 +15,8 @@ import (
 // valid while a watched prefix of its own is unmarked.
 
 const (
-	// watchedIndexCount is the number of watchedLengths, which the indexes share by their ID.
-	watchedIndexCount = 1 << 14
+	// indexSlotCount is the length of the arrays whose elements the indexes share by their ID.
+	indexSlotCount = 1 << 14
 	// From preferredLengthCount watched lengths on, an index gains only shorter ones. Each costs every write a mark.
 	preferredLengthCount = 4
 	maxWatchedLength     = poolPrefixSize + 63
@@ -27,7 +27,7 @@ type watchedPrefixes struct {
 	// mutex is held while a batch is recorded, and while a length is added. recordedVersion is that of the last batch.
 	mutex           sync.Mutex
 	recordedVersion uint64
-	indexes         [watchedIndexCount]watchedLengths
+	indexes         [indexSlotCount]watchedLengths
 }
 
 type watchedLengths struct {
@@ -35,9 +35,11 @@ type watchedLengths struct {
 	mask, version atomic.Uint64
 }
 
-// getLengths requires a key of at least poolPrefixSize bytes.
+// getIndexSlot requires a key of at least poolPrefixSize bytes.
+func getIndexSlot(key []byte) uint32 { return binary.BigEndian.Uint32(key[1:]) % indexSlotCount }
+
 func (w *watchedPrefixes) getLengths(key []byte) *watchedLengths {
-	return &w.indexes[binary.BigEndian.Uint32(key[1:])%watchedIndexCount]
+	return &w.indexes[getIndexSlot(key)]
 }
 
 // markPrefixes requires c.prefixes.mutex.
