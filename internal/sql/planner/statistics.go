@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -212,6 +213,9 @@ func (s *Statistics) estimateRanges(table *catalog.Table, index *catalog.Index, 
 
 // estimateSpan counts a short span. It remembers the estimate of a long one, since the common values of a column recur.
 func (s *Statistics) estimateSpan(table *catalog.Table, index *catalog.Index, span keyrange.Span) (float64, error) {
+	if index.Unique && len(span.Values) >= len(index.Parts) && !slices.ContainsFunc(span.Values, func(value rowcodec.Value) bool { return value == nil }) {
+		return 1, nil
+	}
 	key := estimateKey{indexID: index.ID, lowerHash: xxhash.Sum64(span.Lower), upperHash: xxhash.Sum64(span.Upper)}
 	if rowCount, isValid := s.findEstimate(key); isValid {
 		return rowCount, nil
