@@ -252,8 +252,9 @@ func (t *Transaction) waitForDependency(ctx context.Context) error {
 
 // handleError converts err for the client, and rolls the transaction back if err requires it.
 func (t *Transaction) handleError(err error) error {
-	if err == nil {
-		return nil
+	// REPLACE and its relatives meet a duplicate for each row, and the checks below are slow.
+	if _, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate || err == nil {
+		return err
 	}
 	if t.scope != nil && errors.Is(err, commit.ErrNotLeader) {
 		err = ErrLeaderChanged
