@@ -15,6 +15,8 @@ const (
 	// Another worker starts from activationBacklog queued tasks for each worker, and flush is called up to flushBacklog.
 	activationBacklog = 4
 	flushBacklog      = 2
+	// tasksPerTurn is the number of tasks after which a worker parks while more than Loop.maxSteadyCount are active.
+	tasksPerTurn = 16
 	// defaultStallTimeout is how long all workers may be inside tasks before another one takes over.
 	defaultStallTimeout = time.Millisecond
 	// monitorIdleCount is the number of stallTimeouts without an active worker after which the monitor ends.
@@ -29,8 +31,9 @@ type Loop struct {
 	sockets      sync.Map
 	flush        func()
 	stallTimeout time.Duration
-	// maxActiveCount leaves processors to the other goroutines.
-	maxActiveCount int32
+	// Up to processorCount workers are active. Beyond maxSteadyCount they park in turn, because Go runs the other goroutines and
+	// polls their sockets only on a processor that becomes free.
+	processorCount, maxSteadyCount int32
 	// wake passes the current generation to an idle worker. It is closed with the loop.
 	wake chan uint64
 
@@ -68,7 +71,7 @@ func newLoop(flush func(), stallTimeout time.Duration) (*Loop, error) {
 	}
 	l := &Loop{
 		events: events, flush: flush, stallTimeout: stallTimeout,
-		maxActiveCount: int32(processorCount * 3 / 4), wake: make(chan uint64, processorCount), referenceCount: 1,
+		processorCount: int32(processorCount), maxSteadyCount: int32(processorCount * 3 / 4), wake: make(chan uint64, processorCount), referenceCount: 1,
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -139,7 +142,7 @@ func (l *Loop) takeTask() (task func()) {
 	}
 	task, l.tasks[0], l.tasks = l.tasks[0], nil, l.tasks[1:]
 	activeCount := l.activeCount.Load()
-	if l.queuedCount.Add(-1) >= activationBacklog*activeCount && activeCount < l.maxActiveCount && l.spinningCount.Load() == 0 {
+	if l.queuedCount.Add(-1) >= activationBacklog*activeCount && activeCount < l.processorCount && l.spinningCount.Load() == 0 {
 		l.activateWorker()
 	}
 	return task

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,7 +36,7 @@ func receiveValue[T any](t *testing.T, channel <-chan T) (value T) {
 // requireBlockedTasksStart submits more tasks than the loop has workers. Each calls prepare and then blocks.
 func requireBlockedTasksStart(t *testing.T, loop *Loop, prepare func()) {
 	started := make(chan bool)
-	for range 2*loop.maxActiveCount + 2 {
+	for range 2*loop.processorCount + 2 {
 		loop.Submit(func() {
 			prepare()
 			started <- true
@@ -52,6 +53,20 @@ func TestMonitorReplacesStalledWorkers(t *testing.T) {
 func TestReplaceWorkersNeedsNoStallTimeout(t *testing.T) {
 	loop := startLoop(t, time.Hour)
 	requireBlockedTasksStart(t, loop, loop.ReplaceWorkers)
+}
+
+func TestBacklogUsesEveryProcessor(t *testing.T) {
+	loop, started := startLoop(t, time.Hour), make(chan bool)
+	loop.Submit(slices.Repeat([]func(){func() {
+		select {
+		case started <- true:
+		case <-t.Context().Done():
+		}
+		<-t.Context().Done()
+	}}, (activationBacklog+1)*int(loop.processorCount))...)
+	for range loop.processorCount {
+		receiveValue(t, started)
+	}
 }
 
 func connectSocket(t *testing.T) (socket *Socket, peer net.Conn) {

@@ -10,6 +10,8 @@ type worker struct {
 	loop *Loop
 	// generation is the one in whose activeCount this worker is included.
 	generation uint64
+	// taskCount counts the tasks since the worker last parked.
+	taskCount int
 	// spinDeadline is not zero while this worker is included in spinningCount.
 	spinDeadline   time.Time
 	events         eventBuffer
@@ -61,11 +63,17 @@ func (w *worker) run() {
 			w.stopSpinning(true)
 			task()
 			hasWork = true
+			w.taskCount++
 		}
-		if (w.generation != l.generation.Load() || !hasWork && !w.spin()) && !w.park() {
+		if (w.isSurplus() || !hasWork && !w.spin()) && !w.park() {
 			return
 		}
 	}
+}
+
+func (w *worker) isSurplus() bool {
+	l := w.loop
+	return w.generation != l.generation.Load() || w.taskCount >= tasksPerTurn && l.activeCount.Load() > l.maxSteadyCount
 }
 
 // dispatchEvents runs the handlers of the readable sockets, and reports whether there were any.
@@ -88,6 +96,7 @@ func (w *worker) dispatchEvents() bool {
 func (w *worker) park() (isNeeded bool) {
 	l := w.loop
 	w.stopSpinning(false)
+	w.taskCount = 0
 	l.flush()
 	l.mutex.Lock()
 	if w.generation == l.generation.Load() {
@@ -97,7 +106,7 @@ func (w *worker) park() (isNeeded bool) {
 	case l.referenceCount == 0:
 		l.mutex.Unlock()
 		return false
-	case len(l.tasks) > 0 && activeCount < l.maxActiveCount:
+	case len(l.tasks) > 0 && activeCount < l.maxSteadyCount:
 	case activeCount == 0 && !l.hasWatcher:
 		l.hasWatcher = true
 		l.mutex.Unlock()
