@@ -83,7 +83,7 @@ func TestPlantedAcknowledgementBeforeSync(t *testing.T) {
 
 func TestPlantedGTIDSetStoredApartFromRows(t *testing.T) {
 	requireTestFails(t, "internal/store/statemachine", "TestCrashAtEveryStepOfApplyAndIngestLeavesAPrefixOfTheLog",
-		mutation{"internal/store/statemachine/metadata.go", "after.upstream.AppendBinary(nil)", "after.upstream.Subtract(t.GTIDs).AppendBinary(nil)"})
+		mutation{"internal/store/statemachine/metadata.go", "after.sourceGTIDSet.AppendBinary(nil)", "after.sourceGTIDSet.Subtract(t.GTIDs).AppendBinary(nil)"})
 }
 
 func TestPlantedReceiptLookupBeforeTheNextTerm(t *testing.T) {
@@ -100,7 +100,7 @@ func TestPlantedReceiptLookupBeforeTheNextTerm(t *testing.T) {
 func TestPlantedGTIDSetPublishedApartFromRows(t *testing.T) {
 	useMutatedBinary(t, mutation{"internal/store/statemachine/apply.go", "m.publish(a.state)", `
 		lagging := *a.state
-		lagging.upstream = before.upstream
+		lagging.sourceGTIDSet = before.sourceGTIDSet
 		m.publish(&lagging)
 		for range 3_000_000 {
 			_ = m.State()
@@ -113,8 +113,8 @@ func TestPlantedResumeFromReadPosition(t *testing.T) {
 	// Each leader records what it has read in a file that all nodes share, and the next one starts after that.
 	const readPath = `os.Getenv("TRANSLOAD_FAILPOINT_DIRECTORY") + "/read"`
 	useMutatedBinary(t,
-		mutation{"internal/migration/stream/follower.go", "openAdaptiveStream(streamContext, &f.options, position)",
-			"openAdaptiveStream(streamContext, &f.options, position.Union(loadReadPosition()))"},
+		mutation{"internal/migration/stream/follower.go", "openAdaptiveStream(streamContext, &f.options, server, gtidSet)",
+			"openAdaptiveStream(streamContext, &f.options, server, gtidSet.Union(loadReadPosition()))"},
 		mutation{"internal/migration/stream/resolver.go", "if failpoint.Enabled {", "if saveReadPosition(transaction.GTID); failpoint.Enabled {"},
 		mutation{"internal/migration/stream/read_position.go", "", `package stream
 			import (
