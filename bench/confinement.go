@@ -9,8 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
@@ -55,13 +53,6 @@ func (s trafficSettings) countServerCores(nodeCount int) int {
 
 // buildCommandPrefixes returns, for each node, a command that confines itself and then executes its remaining arguments.
 func (c *confinement) buildCommandPrefixes(nodeCount int) ([][]string, error) {
-	status, err := readInitialStatus()
-	if err != nil {
-		return nil, err
-	}
-	if coreCount := c.countServerCores(nodeCount); coreCount > len(status.CpusAllowedList) {
-		return nil, fmt.Errorf("--leader-cores and --follower-cores take %d of %d cores", coreCount, len(status.CpusAllowedList))
-	}
 	prefixes := make([][]string, nodeCount)
 	for index := range prefixes {
 		if c.nodeMebibytes > 0 {
@@ -72,11 +63,11 @@ func (c *confinement) buildCommandPrefixes(nodeCount int) ([][]string, error) {
 			prefixes[index] = []string{"sh", "-c", `echo $$ >"$0/cgroup.procs" && exec "$@"`, directory}
 		}
 		if c.leaderCoreCount > 0 {
-			var cores []string
-			for _, core := range status.CpusAllowedList[c.countServerCores(index):c.countServerCores(index+1)] {
-				cores = append(cores, strconv.FormatUint(core, 10))
+			cores, err := formatCores(c.countServerCores(index), c.countServerCores(index+1))
+			if err != nil {
+				return nil, err
 			}
-			prefixes[index] = append(prefixes[index], "taskset", "--cpu-list", strings.Join(cores, ","))
+			prefixes[index] = append(prefixes[index], "taskset", "--cpu-list", cores)
 		}
 	}
 	return prefixes, nil

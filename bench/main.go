@@ -40,15 +40,15 @@ type settings struct {
 	skipsLeaderKill               bool
 	skipsNodeComparison           bool
 
-	roundCount, nodeCount           int
-	sourceMegabytes                 int64
-	sourceCoreCount                 int
-	tableCount, tableRows           int
-	backlog, takeoverRate           int
-	ddlRowCount                     int
-	threadCount                     int
-	duration, runTimeout            time.Duration
-	reportDuration, takeoverTimeout time.Duration
+	roundCount, nodeCount            int
+	sourceMegabytes                  int64
+	sourceCoreCount, clientCoreCount int
+	tableCount, tableRows            int
+	backlog, takeoverRate            int
+	ddlRowCount                      int
+	threadCount                      int
+	duration, runTimeout             time.Duration
+	reportDuration, takeoverTimeout  time.Duration
 
 	bufferPoolSize, redoLogCapacity string
 }
@@ -138,6 +138,7 @@ func parseSettings() (settings, error) {
 	pflag.IntVar(&s.nodeCount, "nodes", 5, "nodes of Transload and of Group Replication")
 	pflag.StringSliceVar(&s.schemas, "schemas", []string{freightSchemaName}, "databases to take over: some of "+strings.Join(schemaNames, ", "))
 	pflag.Int64Var(&s.sourceMegabytes, "source-mb", 2000, "size of each of those databases in MB")
+	pflag.IntVar(&s.clientCoreCount, "client-cores", runtime.NumCPU()/16, "cores that only the application's clients use in a takeover; 0 shares those of the nodes")
 	pflag.IntVar(&s.sourceCoreCount, "source-cores", min(4, runtime.NumCPU()/2), "cores that only the source uses")
 	pflag.DurationVar(&s.reportDuration, "report-duration", time.Hour, "length of each statement of the report that runs on the source throughout a takeover; 0 runs no report")
 	pflag.DurationVar(&s.takeoverTimeout, "takeover-timeout", 10*time.Minute, "time after which a takeover is reported as unfinished")

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -37,13 +39,18 @@ func measureTakeover(ctx context.Context, b *benchmark) error {
 	}
 	systems := b.listSystemsExcept(singlePeerName)
 	remainingRunCount := b.roundCount * len(systems)
-	return b.alternateOnNewTargets(ctx, systems, func(ctx context.Context, name string, t target) error {
+	return b.alternateOnNewTargets(ctx, systems, func(ctx context.Context, name string, t target) (err error) {
+		// Later processes inherit the affinity.
+		defer func() { err = errors.Join(err, setAffinity(os.Getpid(), b.sourceCoreCount, runtime.NumCPU())) }()
 		// Each run starts from the same data, because the traffic makes the source grow.
 		o, err := b.copyOrigin(ctx)
 		if err != nil {
 			return err
 		}
 		defer o.close()
+		if err := b.separateCores(ctx, t); err != nil {
+			return err
+		}
 		stopReport, err := o.startReport(ctx, b.reportDuration)
 		if err != nil {
 			return err
@@ -68,6 +75,23 @@ func measureTakeover(ctx context.Context, b *benchmark) error {
 		_, err = b.requireEqualData(ctx, t, o.Endpoint, workload.Database)
 		return errors.Join(err, group.Wait())
 	})
+}
+
+// separateCores keeps local nodes off the cores of the source and of the clients, whose latency would otherwise include waits for a core.
+func (b *benchmark) separateCores(ctx context.Context, t target) error {
+	local, isLocal := t.(localTarget)
+	if !isLocal {
+		return nil
+	}
+	firstNodeCore := b.sourceCoreCount + b.clientCoreCount
+	cores, err := formatCores(firstNodeCore, runtime.NumCPU())
+	if err == nil {
+		err = local.restartConfined(ctx, slices.Repeat([][]string{{"taskset", "--cpu-list", cores}}, b.nodeCount))
+	}
+	if err != nil || b.clientCoreCount == 0 {
+		return err
+	}
+	return setAffinity(os.Getpid(), b.sourceCoreCount, firstNodeCore)
 }
 
 var errTakeoverTimeout = errors.New("--takeover-timeout expired")

@@ -110,17 +110,29 @@ var readInitialStatus = sync.OnceValues(func() (procfs.ProcStatus, error) {
 	return process.NewStatus()
 })
 
-// setAffinity applies to every thread of pid. firstIndex and endIndex select from the cores that the benchmark was started with.
-func setAffinity(pid, firstIndex, endIndex int) error {
+// formatCores returns a list for taskset. firstIndex and endIndex select from the cores that the benchmark was started with.
+func formatCores(firstIndex, endIndex int) (string, error) {
 	status, err := readInitialStatus()
 	if err != nil {
-		return err
+		return "", err
+	}
+	if coreCount := len(status.CpusAllowedList); firstIndex >= coreCount || endIndex > coreCount {
+		return "", fmt.Errorf("the options reserve more than the %d available cores", coreCount)
 	}
 	var cores []string
 	for _, core := range status.CpusAllowedList[firstIndex:endIndex] {
 		cores = append(cores, strconv.FormatUint(core, 10))
 	}
-	output, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(cores, ","), strconv.Itoa(pid)).CombinedOutput()
+	return strings.Join(cores, ","), nil
+}
+
+// setAffinity confines every thread of pid to the cores of formatCores.
+func setAffinity(pid, firstIndex, endIndex int) error {
+	cores, err := formatCores(firstIndex, endIndex)
+	if err != nil {
+		return err
+	}
+	output, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", cores, strconv.Itoa(pid)).CombinedOutput()
 	if err != nil {
 		return fmt.Errorf("taskset: %w: %s", err, output)
 	}
