@@ -42,13 +42,17 @@ type fileContent struct {
 	checksum uint64
 }
 
-// RequestDerivation returns once the peer at address has the results of derivation.
+// RequestDerivation returns once the peer at address has the results of derivation, or has decided to download them.
 func (s *Store) RequestDerivation(ctx context.Context, address string, derivation Derivation, sources []Source) error {
 	_, err := transport.Call[struct{}](ctx, s.options.Dial, address, deriveService, deriveRequest{derivation, sources})
 	return err
 }
 
 func (s *Store) deriveFiles(ctx context.Context, request deriveRequest) (struct{}, error) {
+	// A download takes a tenth of the processor time of a derivation.
+	if s.linkUsage.hasSpareCapacity(time.Now()) {
+		return struct{}{}, nil
+	}
 	// One derivation at a time bounds the memory of a member that is slower than the others.
 	if !s.derivationMutex.TryLock() {
 		return struct{}{}, errors.New("an earlier derivation is still running")

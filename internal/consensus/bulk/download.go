@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -109,6 +110,7 @@ type diskError struct{ error }
 
 func (s *Store) downloadFile(download *Download, reference logentry.FileReference) error {
 	if s.storeDerivedFile(reference) {
+		s.linkUsage.recordFile(reference.Size, 0, time.Now())
 		download.publishProgress(reference.Size)
 		return nil
 	}
@@ -139,6 +141,7 @@ func (s *Store) downloadFile(download *Download, reference logentry.FileReferenc
 }
 
 func (s *Store) storeContent(download *Download, reference logentry.FileReference, content *sourceReader) error {
+	startTime := time.Now()
 	if err := content.openStream(); err != nil {
 		return err
 	}
@@ -151,6 +154,7 @@ func (s *Store) storeContent(download *Download, reference logentry.FileReferenc
 		_ = file.Close()
 		return err
 	}
+	s.linkUsage.recordFile(reference.Size, time.Since(startTime), time.Now())
 	if err = diskfile.SyncAndClose(file); err == nil {
 		err = s.options.ValidateFile(s.options.FS, path)
 	}

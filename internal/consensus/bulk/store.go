@@ -67,6 +67,8 @@ type Store struct {
 	mutex     sync.Mutex
 	downloads map[string]*Download
 
+	linkUsage linkUsage
+
 	// derivationMutex guards derivationExpiry, which removes the unused files of the last derivation.
 	derivationMutex  sync.Mutex
 	derivationExpiry *time.Timer
