@@ -6,11 +6,17 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/transload/transload/internal/base/scale"
 )
 
 const (
 	// maximumDeferredRunCount is the number of sorted runs from which compactions run during a bulk load too.
 	maximumDeferredRunCount = 48
+	// maximumSmallRunCount applies instead while L0 has less than smallLevelBytes. Each commit adds two runs of metadata,
+	// and a compaction of so little ends long before a load has to wait for it.
+	maximumSmallRunCount = 112
+	smallLevelBytes      = 4 << 30
 	// maximumIngestionGap ends the deferral when a bulk load pauses.
 	maximumIngestionGap = time.Minute
 	grantInterval       = 100 * time.Millisecond
@@ -38,7 +44,11 @@ func newCompactionScheduler() *compactionScheduler {
 
 // DeferCompactions precedes each ingestion of a bulk load.
 func (d *DB) DeferCompactions() {
-	if d.GetStatistics().ReadAmplification >= maximumDeferredRunCount {
+	metrics, runLimit := d.db.Metrics(), maximumDeferredRunCount
+	if metrics.Levels[0].TablesSize < scale.Divide[int64](smallLevelBytes) {
+		runLimit = maximumSmallRunCount
+	}
+	if metrics.ReadAmp() >= runLimit {
 		d.ResumeCompactions()
 	} else {
 		d.compactions.deferralEnd.Store(time.Now().Add(maximumIngestionGap).UnixNano())

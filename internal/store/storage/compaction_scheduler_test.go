@@ -11,7 +11,7 @@ import (
 )
 
 func TestBulkLoadDefersCompactionsUpToALimit(t *testing.T) {
-	for _, runCount := range []int{maximumDeferredRunCount / 2, maximumDeferredRunCount} {
+	for _, runCount := range []int{maximumDeferredRunCount, maximumSmallRunCount} {
 		filesystem := vfs.NewMem()
 		db, err := Open("db", Options{FS: filesystem, MemoryBudget: 16 << 20, Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) }})
 		require.NoError(t, err)
@@ -26,7 +26,7 @@ func TestBulkLoadDefersCompactionsUpToALimit(t *testing.T) {
 			require.NoError(t, db.Ingest([]string{"run.sst"}))
 		}
 		require.Equal(t, runCount, db.GetStatistics().ReadAmplification)
-		if runCount < maximumDeferredRunCount {
+		if runCount < maximumSmallRunCount {
 			db.ResumeCompactions()
 		} else {
 			db.DeferCompactions()
