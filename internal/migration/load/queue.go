@@ -17,6 +17,8 @@ const (
 	// A commit holds the work of at most 1/commitIntervalDivisor of the time that the load has run under this leader, which
 	// is what a change of the leader loses. Fewer commits make longer sorted runs; see journal/load-indexes.md.
 	commitIntervalDivisor = 8
+	// Until the interval has reached shortCommitInterval, it is half of that time.
+	shortCommitInterval   = time.Second
 	maximumCommitInterval = 30 * time.Second
 	maximumCommitBytes    = 1 << 30
 	// maximumReplicationCount is the number of files that may be in transit to a member.
@@ -24,7 +26,8 @@ const (
 )
 
 func (l *loader) getCommitInterval() time.Duration {
-	return min(time.Since(l.startTime)/commitIntervalDivisor, maximumCommitInterval)
+	elapsed := time.Since(l.startTime)
+	return max(min(elapsed/2, shortCommitInterval), min(elapsed/commitIntervalDivisor, maximumCommitInterval))
 }
 
 // queueMemory bounds the memory of uncommitted chunks. It has room for one commit in progress and one that is being collected.
