@@ -36,7 +36,8 @@ func (c *Comparer) StartCopyCheck(ctx context.Context, current state.Record) (ch
 
 func (c *Comparer) newCopyChecker(ctx context.Context, current state.Record) *copycheck.Checker {
 	return copycheck.New(ctx, copycheck.Options{
-		Source: current.Source, Databases: current.Databases, Machine: c.store.Machine, Feed: &c.Feed, MemoryBudget: c.config.MemoryBudget, Logger: c.store.Logger,
+		Source: current.Source, Databases: current.Databases, Machine: c.store.Machine, Feed: &c.Feed, Members: c.config.Members,
+		MemoryBudget: c.config.MemoryBudget, Logger: c.store.Logger,
 		Progress: c.store.Machine.State().Record(copyCheckRecordName),
 		SaveProgress: func(progress []byte) {
 			// A failure only means that more rows are compared later.

@@ -34,6 +34,11 @@ type tableProgress struct {
 	// Segments together are the compared keys.
 	Segments []scan.RangeSet `json:"segments,omitempty"`
 	Prefix   equalPrefix     `json:"prefix,omitzero"`
+	indexProgress
+}
+
+// indexProgress is the state of the check of a table's secondary indexes.
+type indexProgress struct {
 	// CheckedVersion is the catalog.Table.Version at which the indexes were checked, or zero. That check found DifferingIndexes.
 	CheckedVersion   uint32          `json:"checked_version,omitempty"`
 	DifferingIndexes []string        `json:"differing_indexes,omitempty"`
@@ -48,15 +53,17 @@ type EqualRanges struct {
 	Ranges    scan.RangeSet `json:"ranges"`
 	RowCount  int64         `json:"row_count"`
 	ByteCount int64         `json:"byte_count"`
+	// indexProgress is set by StartIndexChecks.
+	indexProgress indexProgress
 }
 
-// EncodeEqualRanges returns the Options.Progress with which Run compares only the other rows. It still checks all indexes.
+// EncodeEqualRanges returns the Options.Progress with which Run compares only the other rows. It completes the checks of all indexes.
 func EncodeEqualRanges(tables []*EqualRanges) ([]byte, error) {
 	v := &verifier{startTime: time.Now()}
 	for _, table := range tables {
 		v.comparisons = append(v.comparisons, &tableComparison{indexID: table.IndexID, tableProgress: tableProgress{
 			findings: findings{Result: TableResult{SourceRows: table.RowCount, ClusterRows: table.RowCount}, ByteCount: table.ByteCount},
-			Revision: table.Revision, Segments: []scan.RangeSet{table.Ranges},
+			Revision: table.Revision, Segments: []scan.RangeSet{table.Ranges}, indexProgress: table.indexProgress,
 		}})
 	}
 	return v.encodeProgress()

@@ -47,6 +47,8 @@ type Options struct {
 	Machine   *statemachine.Machine
 	// Feed is that of the stream.
 	Feed *source.Feed
+	// Members is verify.Options.Members.
+	Members verify.Members
 	// GetRevision returns the value of table in verify.Options.Revisions, or "" if it needs a full comparison in any case.
 	GetRevision func(applied *statemachine.State, table *catalog.Table) string
 	// EstimateLoadBytes returns the expected size of all rows.

@@ -41,7 +41,7 @@ func (c *Checker) Finish(ctx context.Context, viewAt verify.ViewOpener) ([]byte,
 func (c *Checker) compareAtSnapshot(ctx context.Context, viewAt verify.ViewOpener) (tables []*verify.EqualRanges, _ error) {
 	startTime := time.Now()
 	snapshot, view, err := viewAt.OpenSnapshot(ctx, c.options.Source, source.SnapshotOptions{
-		ConnectionCount: lookupConnectionCount, Databases: c.options.Databases, Feed: c.options.Feed,
+		ConnectionCount: finalLookupConnectionCount, Databases: c.options.Databases, Feed: c.options.Feed,
 	})
 	if err != nil {
 		return nil, err
@@ -52,6 +52,8 @@ func (c *Checker) compareAtSnapshot(ctx context.Context, viewAt verify.ViewOpene
 	if err != nil {
 		return nil, err
 	}
+	defer verify.StartIndexChecks(ctx, c.options.Members, view.State, c.record.Tables)()
+	lookupTime := time.Now()
 	isMismatched, err := keyComparer{view, snapshot.Connections, snapshot.FinishRead}.findMismatches(ctx, due)
 	if err != nil {
 		return nil, err
@@ -67,7 +69,8 @@ func (c *Checker) compareAtSnapshot(ctx context.Context, viewAt verify.ViewOpene
 			tables, rowCount = append(tables, checked), rowCount+checked.RowCount
 		}
 	}
-	c.options.Logger.Info("copied rows checked", "table_count", len(tables), "rows", rowCount, "last_changed_rows", due.countKeys(), "duration", time.Since(startTime))
+	c.options.Logger.Info("copied rows checked", "table_count", len(tables), "rows", rowCount, "last_changed_rows", due.countKeys(),
+		"duration", time.Since(startTime), "lookup_duration", time.Since(lookupTime))
 	return tables, nil
 }
 

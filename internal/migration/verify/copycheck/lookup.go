@@ -17,8 +17,10 @@ import (
 
 const (
 	lookupConnectionCount = 4
+	// finalLookupConnectionCount applies after the load. A lookup mostly waits for the source's disk.
+	finalLookupConnectionCount = 8
 	// lookupTaskKeyCount is the number of keys that a connection takes at once.
-	lookupTaskKeyCount = 2000
+	lookupTaskKeyCount = 400
 )
 
 // keysByTable are rows to compare with the source.
