@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,19 @@ const (
 type Layout struct {
 	NodeCount int `json:"nodes"`
 	BasePort  int `json:"base_port"`
+	// FirstHost, if valid, is the address of node 0, and each other node has the next one. Otherwise all have 127.0.0.1.
+	FirstHost netip.Addr `json:"-"`
+}
+
+func (l Layout) formatAddress(index, portOffset int) string {
+	host, port := l.FirstHost, l.BasePort+portOffset+index
+	if !host.IsValid() {
+		return ports.FormatAddress(port)
+	}
+	for range index {
+		host = host.Next()
+	}
+	return netip.AddrPortFrom(host, uint16(port)).String()
 }
 
 // Validate checks that the layout fits the port range.
@@ -59,16 +73,16 @@ func (l Layout) CheckPortsAreFree() error {
 }
 
 // GetSQLAddress returns the address on which node index serves clients.
-func (l Layout) GetSQLAddress(index int) string { return ports.FormatAddress(l.BasePort + index) }
+func (l Layout) GetSQLAddress(index int) string { return l.formatAddress(index, 0) }
 
 // GetPeerAddress returns the address on which node index serves other nodes.
 func (l Layout) GetPeerAddress(index int) string {
-	return ports.FormatAddress(l.BasePort + peerPortOffset + index)
+	return l.formatAddress(index, peerPortOffset)
 }
 
 // GetHTTPAddress returns the address of the status page, health checks and metrics of node index.
 func (l Layout) GetHTTPAddress(index int) string {
-	return ports.FormatAddress(l.BasePort + httpPortOffset + index)
+	return l.formatAddress(index, httpPortOffset)
 }
 
 // Cluster is a set of node processes under one directory.

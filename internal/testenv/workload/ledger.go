@@ -33,6 +33,8 @@ type Record struct {
 
 // Ledger assigns transaction ids and records outcomes. Several runs on one database share a Ledger.
 type Ledger struct {
+	// Timeout is that of each transaction. It must not change during a run.
+	Timeout time.Duration
 	firstID int64
 
 	mutex             sync.Mutex
@@ -41,7 +43,9 @@ type Ledger struct {
 }
 
 // NewLedger returns an empty ledger for generator.
-func NewLedger(generator Generator) *Ledger { return &Ledger{firstID: generator.FirstTransactionID()} }
+func NewLedger(generator Generator) *Ledger {
+	return &Ledger{Timeout: TransactionTimeout, firstID: generator.FirstTransactionID()}
+}
 
 func (l *Ledger) begin(address string, start time.Time) int64 {
 	l.mutex.Lock()

@@ -141,7 +141,7 @@ func (r *Run) takeDueTime() time.Time {
 // Execute runs and records the next transaction of generator. It takes no context, so that the end of a run adds no
 // unknown outcomes.
 func (l *Ledger) Execute(generator Generator, pool *sql.DB, address string, dueTime time.Time) Record {
-	ctx, cancel := context.WithTimeout(context.Background(), TransactionTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), l.Timeout)
 	defer cancel()
 	id, commitStart := l.begin(address, dueTime), time.Time{}
 	outcome, err := ExecuteTransaction(ctx, pool, "BEGIN", func(connection *sql.Conn) error {
