@@ -22,6 +22,8 @@ const (
 	diskComparisonWindow relativeDuration = 2
 	// slowDiskFactor is the ratio of latencies that justifies a handover.
 	slowDiskFactor = 4
+	// probeWakeCount bounds how often a probe waits for a processor, which is no fault of the disk.
+	probeWakeCount = 8
 	// slowLeaderPeriod is how long the latency at which a member handed over counts against it as a successor.
 	slowLeaderPeriod relativeDuration = 1200
 	// bulkActivityPeriod is how long after a bulk file the leader's disk is expected to be busier than the others.
@@ -58,10 +60,14 @@ func (r *replica) monitorLeaderDisk() error {
 
 // getSlowDiskLatency returns the latency below which the leader's disk is never a reason to hand over.
 func (n *Node) getSlowDiskLatency() time.Duration {
-	if time.Since(n.uploads.getLastFileTime()) < bulkActivityPeriod.scale(n.config.ElectionTimeout) {
+	if n.hasRecentBulkFile() {
 		return n.config.ElectionTimeout
 	}
-	return n.getIdleSlowDiskLatency()
+	return min(max(n.getIdleSlowDiskLatency(), probeWakeCount*n.getHealth().schedulingDelay), n.config.ElectionTimeout)
+}
+
+func (n *Node) hasRecentBulkFile() bool {
+	return time.Since(n.uploads.getLastFileTime()) < bulkActivityPeriod.scale(n.config.ElectionTimeout)
 }
 
 func (n *Node) getIdleSlowDiskLatency() time.Duration { return n.config.ElectionTimeout / 10 }
@@ -129,11 +135,12 @@ func (r *replica) transferToFasterDisk(current *view, ownLatency time.Duration, 
 	node.logger.Warn("handing leadership over, because this node's disk is much slower than a quorum's", "sync_latency", ownLatency,
 		"successor_sync_latency", peerLatencies[successor].Median)
 	node.slowDiskHandover.Store(&slowDiskHandover{time.Now(), ownLatency})
-	transfer := node.transferLeadership
 	if isStalled { // No transaction could finish first.
-		transfer = node.transferLeadershipNow
+		err = r.endLeadership(current.term)
+	} else {
+		err = node.transferLeadership(r.ctx, successor)
 	}
-	if err := transfer(r.ctx, successor); err != nil && r.ctx.Err() == nil {
+	if err != nil && r.ctx.Err() == nil {
 		node.logger.Warn("leadership handover failed", "error", err)
 	}
 }

@@ -54,7 +54,7 @@ func (r *replica) monitorLeaderZone() error {
 // listHealthyVoterIDs returns the other voters that report no problem, and have applied commitIndex.
 func (n *Node) listHealthyVoterIDs(commitIndex uint64) (ids []uint64) {
 	for _, other := range n.listReachablePeers() {
-		if !other.Learner && !other.isPinning && !other.hasCompactionDebt && other.diskLevel == diskspace.LevelAmple && other.appliedIndex >= commitIndex {
+		if !other.Learner && !other.isPinning && !other.hasCompactionDebt && other.health.level < healthSlow && other.diskLevel == diskspace.LevelAmple && other.appliedIndex >= commitIndex {
 			ids = append(ids, other.ID)
 		}
 	}
@@ -74,11 +74,7 @@ func (n *Node) transferToPreferredZone(current *view, successorID uint64, histor
 	ctx, endAttempt := context.WithCancel(n.ctx)
 	defer endAttempt()
 	successor, _ := current.configuration.FindByID(successorID)
-	err := n.validateSuccessorDisk(current.leadership, successor)
-	if err == nil {
-		err = n.config.PrepareOptionalTransfer(ctx)
-	}
-	if err := errors.Join(err, current.leadership.Err()); err != nil {
+	if err := n.prepareOptionalTransfer(ctx, current, successor); err != nil {
 		n.logger.Info("postponing the handover to a preferred zone", "successor", successor.PeerAddress, "cause", err)
 		delete(history.healthyTimes, successorID)
 		return
@@ -88,6 +84,15 @@ func (n *Node) transferToPreferredZone(current *view, successorID uint64, histor
 		n.logger.Warn("leadership handover failed", "error", err)
 		history.recordLoss(successorID, time.Now())
 	}
+}
+
+// prepareOptionalTransfer returns the reason to postpone a transfer that nothing urgent calls for. ctx ends with the attempt.
+func (n *Node) prepareOptionalTransfer(ctx context.Context, current *view, successor Member) error {
+	err := n.validateSuccessorDisk(current.leadership, successor)
+	if err == nil {
+		err = n.config.PrepareOptionalTransfer(ctx)
+	}
+	return errors.Join(err, current.leadership.Err())
 }
 
 // validateSuccessorDisk returns an error if monitorLeaderDisk has recently deposed successor, or might do so.

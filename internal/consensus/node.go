@@ -78,6 +78,8 @@ type Node struct {
 	wakeFlusher chan struct{}
 	// slowDiskHandover is nil if there was none.
 	slowDiskHandover atomic.Pointer[slowDiskHandover]
+	// health is nil before the first assessment.
+	health atomic.Pointer[healthAssessment]
 	// verification is nil unless the node is verifying its directory.
 	verification atomic.Pointer[pendingVerification]
 	waiver       atomic.Pointer[waiver]
@@ -126,6 +128,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	}
 	node.transport.Handle(describeService, node.storeIncarnationBefore(transport.NewCallHandler(node.describeSelf)))
 	node.transport.Handle(foundingService, transport.NewCallHandler(node.serveFoundingRequest))
+	node.transport.Handle(pingService, servePings)
 	node.transport.Handle(diskProbeService, transport.NewCallHandler(node.serveDiskProbe))
 	node.transport.Handle(barrierService, transport.NewCallHandler(node.commitBarrier))
 	node.transport.Handle(entriesService, transport.NewCallHandler(node.serveEntries))

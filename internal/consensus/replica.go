@@ -54,6 +54,8 @@ type replica struct {
 	// this node up to date; wakeFetcher follows each change.
 	requiredSnapshotIndex atomic.Uint64
 	wakeFetcher           chan struct{}
+	// wakeHandover follows each health assessment that has successors.
+	wakeHandover chan struct{}
 	// These describe the last failed downloads, for the status.
 	snapshotFailure, fileFailure atomic.Pointer[string]
 	// stagedSenderTerm is set when the replica ends with errSnapshotStaged.
@@ -86,7 +88,7 @@ func (n *Node) loadLastEntry() entryID {
 func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running := &replica{
 		node: n, id: n.identity.ID, inbox: make(chan *raftpb.Message, inboxCapacity), tasks: make(chan func()),
-		wakeApplier: make(chan struct{}, 1), wakeFetcher: make(chan struct{}, 1),
+		wakeApplier: make(chan struct{}, 1), wakeFetcher: make(chan struct{}, 1), wakeHandover: make(chan struct{}, 1),
 	}
 	running.ctx, running.stop = context.WithCancelCause(n.ctx)
 	running.peers.Store(&peerSet{})
@@ -103,6 +105,8 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.startWorker(running.flushBeforeIngestions)
 	running.startWorker(running.monitorMembership)
 	running.startWorker(running.monitorLeaderDisk)
+	running.startWorker(running.monitorHealth)
+	running.startWorker(running.handOverWhileUnhealthy)
 	running.startWorker(running.monitorLeaderZone)
 	running.startWorker(running.monitorUnexpectedPeers)
 	running.startWorker(running.maintainIdentity)

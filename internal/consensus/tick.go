@@ -120,14 +120,14 @@ func (r *replica) handleLeaderLoss(from uint64) {
 	ownRank := r.configuration.GetZoneRank(r.node.config.Zone)
 	for _, other := range r.node.listReachablePeers() {
 		campaignsEarlier := cmp.Or(cmp.Compare(r.configuration.GetZoneRank(other.Zone), ownRank), cmp.Compare(other.ID, r.id)) < 0
-		if !other.Learner && other.ID != from && campaignsEarlier {
+		if !other.Learner && other.ID != from && other.health.level < healthSlow && campaignsEarlier {
 			r.campaignTickCount += campaignStaggerTickCount
 		}
 	}
 }
 
 func (r *replica) mayCampaign() bool {
-	return r.voteFloor.Load() == nil && (r.silentTickCount > campaignDelayTickCount || !r.isPoorLeader() && !r.hasLessSpaceThanQuorum())
+	return r.voteFloor.Load() == nil && (r.silentTickCount > campaignDelayTickCount || !r.isPoorLeader() && !r.hasLessSpaceThanQuorum() && r.node.getHealth().level < healthSlow)
 }
 
 // hasLessSpaceThanQuorum reports whether this node's disk is nearly full, and those of a quorum are not.
@@ -250,8 +250,8 @@ func (r *replica) computeQuorumAppliedIndex() uint64 {
 	return indexes[len(indexes)-r.configuration.Quorum()]
 }
 
-// selectSuccessor returns the replicating voter that has applied most, or raft.None. One with a nearly full disk is the last choice.
-// A ready one in a preferred zone is the first. isEligible, unless nil, limits the candidates.
+// selectSuccessor returns the replicating voter that has applied most, or raft.None. One with a nearly full disk is the last choice,
+// after a slow one. A ready one in a preferred zone is the first. isEligible, unless nil, limits the candidates.
 func (r *replica) selectSuccessor(isEligible func(Member) bool) uint64 {
 	progress := r.rawNode.Status().Progress
 	candidates := slices.DeleteFunc(r.node.listReachablePeers(), func(candidate reachablePeer) bool {
@@ -261,7 +261,8 @@ func (r *replica) selectSuccessor(isEligible func(Member) bool) uint64 {
 		return raft.None
 	}
 	return slices.MaxFunc(candidates, func(a, b reachablePeer) int {
-		return cmp.Or(compareDiskShortage(b, a), cmp.Compare(r.getSuccessorRank(b.Member), r.getSuccessorRank(a.Member)),
+		return cmp.Or(compareDiskShortage(b, a), cmp.Compare(max(b.health.level, healthDistant), max(a.health.level, healthDistant)),
+			cmp.Compare(r.getSuccessorRank(b.Member), r.getSuccessorRank(a.Member)), cmp.Compare(b.health.level, a.health.level),
 			cmp.Compare(a.appliedIndex, b.appliedIndex), cmp.Compare(progress[a.ID].Match, progress[b.ID].Match))
 	}).ID
 }

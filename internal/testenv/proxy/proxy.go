@@ -27,6 +27,8 @@ type Condition struct {
 	Delay time.Duration
 	// ChunkSize takes effect after the next read. Its default and maximum are 64 KiB.
 	ChunkSize int
+	// MaxReadSize, unless zero, blocks a connection at a longer read, as a path does that loses large packets.
+	MaxReadSize int
 }
 
 // Proxy forwards connections to one target.
@@ -121,7 +123,7 @@ func (p *Proxy) forward(from, to net.Conn, direction Direction) {
 	for {
 		length, readError := from.Read(buffer[:cmp.Or(condition.ChunkSize, len(buffer))])
 		// The end of the stream is held back too: a partitioned peer does not learn that the other side closed.
-		condition = p.waitUntilUnblocked(from, direction)
+		condition = p.waitUntilUnblocked(from, direction, length)
 		time.Sleep(condition.Delay)
 		p.byteCounts[direction].Add(int64(length))
 		if _, err := to.Write(buffer[:length]); err != nil || readError != nil {
@@ -130,12 +132,13 @@ func (p *Proxy) forward(from, to net.Conn, direction Direction) {
 	}
 }
 
-func (p *Proxy) waitUntilUnblocked(connection net.Conn, direction Direction) Condition {
+func (p *Proxy) waitUntilUnblocked(connection net.Conn, direction Direction, length int) Condition {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for {
-		if _, isOpen := p.connections[connection]; !isOpen || !p.conditions[direction].Blocked {
-			return p.conditions[direction]
+		condition := p.conditions[direction]
+		if _, isOpen := p.connections[connection]; !isOpen || !condition.Blocked && length <= cmp.Or(condition.MaxReadSize, length) {
+			return condition
 		}
 		p.changed.Wait()
 	}
