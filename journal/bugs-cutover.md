@@ -158,7 +158,7 @@ Found by an independent model's test.
 
 **Cause.** The reverse stream added those GTIDs to the source's `gtid_purged`, which reaches no replica.
 
-**Fix.** It commits an empty transaction for each, as it did on MySQL 5.7. More than 10,000 still go to `gtid_purged`, because each may need a sync before the reverse stream starts. A tester measured over a minute for 6,000 at a round trip of 4 ms, so the limit is 100 unless a replica is connected (open: `test/repro/open/progress/cutover_breaks_disconnected_replica.py`).
+**Fix.** It commits an empty transaction for each, as it did on MySQL 5.7. More than 10,000 still go to `gtid_purged`, because each may need a sync before the reverse stream starts. A tester measured over a minute for 6,000 at a round trip of 4 ms, so the limit was 100 unless a replica is connected. That broke a disconnected replica even on a fast link (`test/repro/regression/cutover_breaks_disconnected_replica.py`). The limit is now a time: after each 100, the rest go to `gtid_purged` if they would take over 5 s at the measured rate.
 
 **Test.** `test/repro/regression/cutover_breaks_replicas_of_source.py`. **Cost.** One commit on the source for each, after the freeze.
 
@@ -577,7 +577,7 @@ Found by a model's test of the refill.
 
 **Later fixes.** [An applier](bugs-cutover.md#maintenance-lifts-source-fence) runs the repair, so a read-only database no longer refuses it (`test/repro/regression/crashed_myisam_table_in_read_only_database.py`). The check uses the source's names, and the refill includes each MyISAM table whose name the source lacks (`renamed_crashed_myisam_blocks_rollback.py`).
 
-**Still open.** Tables above 64 MiB are not checked, and none is repaired after `--external-fence`: `test/repro/open/progress/crashed_myisam_table_after_external_fence.py`.
+**Still open.** Tables above 64 MiB are not checked. After `--external-fence` the repair is tried too, and skipped if the account lacks the privileges (`test/repro/regression/crashed_myisam_table_after_external_fence.py`).
 
 **Cost.** One repair for each restart and leader.
 
@@ -1441,9 +1441,11 @@ Found by an independent model's list of promises.
 
 **Narrowed.** Every keyword was tried as a name, and 3,000 mutated program bodies, on the cluster and on MySQL 8.4. All differences were reserved words. MySQL 8.4 reserves MANUAL, PARALLEL, QUALIFY and TABLESAMPLE, but the cluster recorded such words only for MySQL 9. Table definitions never reach the source's parser, so those were accepted even while it ran. The leader now probes these words when it starts the reverse stream, and refuses them without the source (`test/repro/regression/reserved_word_stops_old_source.py`). That costs six queries.
 
-**Still accepted.** Other reserved words as a parameter or variable, and CUBE or an interval unit as an alias.
+A new stored program with a reserved word as a parameter, variable or label now gets error 1064, as in MySQL. Stored definitions still parse, since MySQL 5.7 reserves fewer words.
 
-**Test.** `test/repro/open/progress/unchecked_syntax_stops_old_source.py`.
+**Still accepted.** CUBE or an interval unit as an alias.
+
+**Test.** `test/repro/regression/unchecked_syntax_stops_old_source.py`.
 
 <a id="unfenced-events-write-on-restarted-source"></a>
 

@@ -70,9 +70,6 @@ type tableRepair struct {
 
 // planRepair returns a repair and the tables to refill after it, or nil unless one is possible now, and may end the applier's error.
 func (r *memoryResync) planRepair(ctx context.Context, current state.Record) (*tableRepair, []uint32, error) {
-	if current.Fence.IsExternal {
-		return nil, nil, nil // The account may lack the privileges.
-	}
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()
 	threads, err := r.stream.readReverseChannel(ctx, fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel})
@@ -118,7 +115,8 @@ func (r *memoryResync) repairTables(ctx context.Context, expected state.Record) 
 		if err = r.stream.stopApplier(ctx, fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel}); err == nil {
 			err = r.session.ExecuteUnderFence(ctx, repair.statement)
 		}
-		if err != nil {
+		// After --external-fence the account may lack the privileges. The applier's own error then stays in the status.
+		if err != nil && (!current.Fence.IsExternal || !source.IsAccessDenied(err)) {
 			return current, err
 		}
 	}

@@ -10,6 +10,8 @@ type Program struct {
 	IsDeterministic     bool
 	Body                Command
 	BodyText            string
+	// ReservedNameError is the syntax error of a new definition that declares a reserved word, or nil.
+	ReservedNameError error
 
 	// AllowsResults is true for a procedure or event, which may also commit and run dynamic SQL.
 	AllowsResults bool

@@ -35,6 +35,8 @@ type cursor struct {
 	mode           Mode
 	parameterCount int
 	blockDepth     int
+	// reservedNameError is for ast.Program.ReservedNameError.
+	reservedNameError error
 	// reserveTokens, if not nil, reserves the memory for the tree of tokenCount further tokens. reservedCount is their sum.
 	reserveTokens func(tokenCount int) error
 	reservedCount int

@@ -81,18 +81,28 @@ func (c *cursor) parseProgramDefinition() *ast.Program {
 	}
 	start := c.Cursor
 	program.Body = c.parseProgramStatement()
-	program.BodyText = c.GetTextSince(start)
+	program.BodyText, program.ReservedNameError = c.GetTextSince(start), c.reservedNameError
 	return program
 }
 
 func (c *cursor) parseLowercaseIdentifier() string { return strings.ToLower(c.parseIdentifier()) }
+
+// parseDeclaredName accepts a reserved word, which a stored definition may have, and records it in reservedNameError.
+func (c *cursor) parseDeclaredName() string {
+	if c.Token.IsReserved() && c.reservedNameError == nil {
+		failed := c.Cursor
+		failed.FailSyntax()
+		c.reservedNameError = failed.Err()
+	}
+	return c.parseLowercaseIdentifier()
+}
 
 func (c *cursor) parseParameter() ast.ProgramParameter {
 	parameter := ast.ProgramParameter{In: !c.Token.Is("out"), Out: c.IsAt("out", "inout")}
 	if c.IsAt("in", "out", "inout") {
 		c.Advance()
 	}
-	parameter.Name, parameter.Type = c.parseLowercaseIdentifier(), c.parseType()
+	parameter.Name, parameter.Type = c.parseDeclaredName(), c.parseType()
 	return parameter
 }
 
@@ -139,7 +149,7 @@ func (c *cursor) parseProgramStatement() ast.Command {
 	defer func() { c.blockDepth-- }()
 	label := ""
 	if c.Peek().Is(":") {
-		label = c.parseLowercaseIdentifier()
+		label = c.parseDeclaredName()
 		if c.Expect(":"); !c.IsAt("begin", "loop", "while", "repeat") {
 			c.FailSyntax()
 		}
@@ -252,7 +262,7 @@ func (c *cursor) parseDeclaration() ast.Command {
 		handler.Conditions, handler.Body = parseList(c, c.parseCondition), c.parseProgramStatement()
 		return handler
 	}
-	names := parseList(c, c.parseLowercaseIdentifier)
+	names := parseList(c, c.parseDeclaredName)
 	switch {
 	case c.Accept("condition", "for"):
 		return &ast.DeclareCondition{Name: names[0], Condition: c.parseCondition()}

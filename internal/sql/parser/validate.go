@@ -40,6 +40,7 @@ type validator struct {
 // ValidateProgram checks the names and the placement of statements in a program.
 func ValidateProgram(p *ast.Program, environment Environment) error {
 	v := validator{environment: environment, values: map[declaredName]string{}, isFunction: p.ReturnType != "", allowsResults: p.AllowsResults}
+	v.record(p.ReservedNameError)
 	for _, parameter := range p.Parameters {
 		v.declare("variable", parameter.Name, sqlerror.RoutineDuplicateParameter)
 		v.values[declaredName{"variable", parameter.Name}] = parameter.Type
