@@ -83,7 +83,7 @@ In those histories, ten writes on the source waited over 2.5 s. On 8.4 the block
 
 ## What remains
 
-- A planned transfer does not wait for a lock delegate, so a young transaction gets 1213: `open/progress/planned_transfer_fails_read_only_program.py`.
+- A planned transfer did not wait for a lock delegate, so a young transaction got 1213. Fixed later: the transfer waits for delegates, and a first locking read is repeated on the successor (`regression/planned_transfer_fails_read_only_program.py`).
 - After the cutover, `verify` reports a false difference for a view that joins two derived tables naturally on a long name, one of them a union.
 - MySQL rejects a strict update of the primary key of a row whose `REPLACE` key is too long. Transload accepts it.
 - After a rollback, MySQL 5.7's index on a virtual column missed rows, although `verify` was equal. A leader of 637b8e9 had computed their values with the other collation, which is the probable cause.

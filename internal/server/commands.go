@@ -44,7 +44,7 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	case mysql.COM_PING:
 		return c.acknowledge(c.checkLocks())
 	case mysql.COM_INIT_DB:
-		return c.acknowledge(c.selectDatabase(ctx, string(arguments)))
+		return c.acknowledge(c.closeWithoutQuorum(nil, c.selectDatabase(ctx, string(arguments))))
 	case mysql.COM_RESET_CONNECTION:
 		return c.runReset(ctx)
 	case mysql.COM_CHANGE_USER:
@@ -149,7 +149,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	})
 	if err != nil {
 		c.session.engine.TrackStatement(nil, c.inTransaction(), false)
-		return err
+		return c.closeWithoutQuorum(parsed, err)
 	}
 	c.session.engine.TrackStatement(parsed.engine, c.inTransaction(), c.encoder.Started)
 	if parsed.keyword.Is("SET") {

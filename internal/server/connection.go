@@ -114,7 +114,7 @@ func (c *connection) runLogin(readLogin func() (wire.Login, error)) error {
 	defer timer.Stop()
 	login, err := readLogin()
 	if err == nil {
-		err = c.logIn(login)
+		err = c.closeWithoutQuorum(nil, c.logIn(login))
 	}
 	if err != nil {
 		return fatalError{err}

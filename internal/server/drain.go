@@ -76,7 +76,7 @@ func (s *Server) tryPause(ctx context.Context, epoch *commit.Epoch, timeout time
 	s.pause.Store(&pause)
 	wait, cancel := context.WithTimeout(pause, timeout)
 	defer cancel()
-	if len(waitForProcesses(wait, s.processes.list(), func(p *process) bool { return p.leaderActivity.isShort(s) })) == 0 || pause.Err() != nil {
+	if len(waitForProcesses(wait, append(s.processes.list(), s.lockDelegates.list()...), func(p *process) bool { return p.leaderActivity.isShort(s) })) == 0 || pause.Err() != nil {
 		return true
 	}
 	resume()
@@ -91,15 +91,27 @@ func (s *session) waitWhilePaused(ctx context.Context) error {
 // waitUnlessBlocking is waitWhilePaused for an open READ ONLY transaction. That passes the pause while a statement waits for its
 // metadata locks, because the pause waits for that statement.
 func (s *session) waitUnlessBlocking(ctx context.Context) error {
+	return s.process.beginUnlessBlocking(ctx, s.server, s.server.lockDelegates)
+}
+
+// beginUnlessBlocking also passes the pause if that waits for another part of the same transaction, which is in otherParts.
+func (p *process) beginUnlessBlocking(ctx context.Context, s *Server, otherParts *processList) error {
 	const checkInterval = 10 * time.Millisecond
+	isOpenPart := func(other *process) bool {
+		return other.ConnectionID == p.ConnectionID && other.leaderActivity.isOpen()
+	}
+	p.leaderActivity.begin(s)
+	if pause := s.pause.Load(); pause == nil || (*pause).Err() != nil || slices.ContainsFunc(otherParts.list(), isOpenPart) {
+		return nil
+	}
 	for {
 		waitContext, cancel := context.WithTimeout(ctx, checkInterval)
-		err := s.waitWhilePaused(waitContext)
+		err := p.leaderActivity.beginAfterPause(waitContext, s, &s.pause)
 		if cancel(); err == nil || ctx.Err() != nil {
 			return err
 		}
-		if s.server.config.Transactions.IsBlockingReader(uint64(s.process.ConnectionID)) {
-			s.process.leaderActivity.begin(s.server)
+		if s.config.Transactions.IsBlockingReader(uint64(p.ConnectionID)) {
+			p.leaderActivity.begin(s)
 			return nil
 		}
 	}

@@ -33,7 +33,7 @@ type requestReceiver struct {
 
 func (s *Server) serveForwardedSession(socket net.Conn) {
 	f := &forwardedSession{}
-	f.link = newLink(s.config.Scheduler.WithTask(s.ctx), socket, f.interceptMessage)
+	f.link = s.newLink(s.config.Scheduler.WithTask(s.ctx), socket, f.interceptMessage)
 	defer f.link.close()
 	owner := &process{forwarded: f}
 	if body, err := f.receive(messageOpen); err != nil || json.Unmarshal(body, &owner.identity) != nil {

@@ -13,7 +13,7 @@ func TestForwardedSessionsAreLimited(t *testing.T) {
 	for _, expectedNumber := range []uint16{0, errorTooManyConnections} {
 		followerSocket, leaderSocket := net.Pipe()
 		server.tasks.Go(func() { server.serveForwardedSession(leaderSocket) })
-		follower := newLink(t.Context(), followerSocket, nil)
+		follower := server.newLink(t.Context(), followerSocket, nil)
 		t.Cleanup(follower.close)
 		require.NoError(t, follower.queueMessage(append(follower.beginMessage(messageOpen), "{}"...)))
 		require.NoError(t, follower.sendMessage((&request{text: "ROLLBACK"}).append(follower.beginMessage(messageRequest))))

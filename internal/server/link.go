@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 const (
@@ -40,11 +41,14 @@ type link struct {
 }
 
 // newLink starts reading. intercept, if not nil, sees each message on arrival and returns true to consume it.
-func newLink(parent context.Context, socket net.Conn, intercept func(l *link, kind messageKind) bool) *link {
+func (s *Server) newLink(parent context.Context, socket net.Conn, intercept func(l *link, kind messageKind) bool) *link {
 	l := &link{socket: socket, messages: make(chan []byte, maxQueuedMessages), writer: wire.NewWriter(socket)}
 	l.ctx, l.close = context.WithCancel(parent)
 	go l.readMessages(intercept)
-	go l.sendHeartbeats()
+	context.AfterFunc(l.ctx, func() { socket.Close() })
+	if !s.config.Pipeline.SupportsFeature(logentry.FeatureLinksWithoutHeartbeats) {
+		go l.sendHeartbeats()
+	}
 	return l
 }
 
@@ -68,9 +72,8 @@ func (l *link) readMessages(intercept func(*link, messageKind) bool) {
 	}
 }
 
-// sendHeartbeats closes the socket once ctx has ended. Release 637b8e9 closes a link that has no message for 5 s.
+// sendHeartbeats is for release 637b8e9, which closes a link that has no message for 5 s.
 func (l *link) sendHeartbeats() {
-	defer l.socket.Close()
 	ticker := time.NewTicker(heartbeatInterval)
 	defer ticker.Stop()
 	for {

@@ -111,7 +111,7 @@ func (c *connection) logIn(login wire.Login) error {
 	if err != nil {
 		c.server.failedLoginCount.Add(1)
 		if !isCurrent && login.User != accounts.Root.User && sqlerror.HasNumber(err, sqlerror.AccessDenied) {
-			return sqlerror.New(sqlerror.OptionPrevents, "This node is behind its leader or has no quorum, and its copy of the accounts does not accept the login")
+			return newNoQuorumError("This node is behind its leader or has no quorum, and its copy of the accounts does not accept the login")
 		}
 		return err
 	}
@@ -159,7 +159,7 @@ func (c *connection) selectLoginDatabase() (err error) {
 	ctx, cancel := context.WithTimeout(c.ctx, loginDatabaseTimeout)
 	defer cancel()
 	if err = c.selectDatabase(ctx, c.login.Database); err != nil && ctx.Err() != nil {
-		return sqlerror.New(sqlerror.OptionPrevents, "This node is behind its leader or has no quorum, so it cannot select the database")
+		return newNoQuorumError("This node is behind its leader or has no quorum, so it cannot select the database")
 	}
 	return err
 }

@@ -70,7 +70,7 @@ func (c *connection) confirmLogin(ctx context.Context, level confirmation) error
 		return nil
 	case len(set.List()) == 0:
 		if _, hasLeader := server.config.Cluster.Leader(); hasLeader {
-			return sqlerror.New(sqlerror.OptionPrevents, "This node has not caught up with the leader; the statement was not executed")
+			return newNoQuorumError("This node has not caught up with the leader; the statement was not executed")
 		}
 		return errNoLeader
 	}
@@ -93,7 +93,7 @@ func (c *connection) confirmLogin(ctx context.Context, level confirmation) error
 	if isCurrent {
 		c.unconfirmedAccount = nil
 	} else if level == confirmationRequired {
-		return sqlerror.New(sqlerror.OptionPrevents, "This node is behind its leader or has no quorum, so it cannot confirm the login; the statement was not executed")
+		return newNoQuorumError("This node is behind its leader or has no quorum, so it cannot confirm the login; the statement was not executed")
 	}
 	return nil
 }

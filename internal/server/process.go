@@ -32,6 +32,8 @@ type identity struct {
 	// TLSVersion and TLSCipher are empty for a connection without TLS.
 	TLSVersion string `json:"tls_version,omitempty"`
 	TLSCipher  string `json:"tls_cipher,omitempty"`
+	// MemberID is that of the client's node in a forwarded session, and otherwise zero.
+	MemberID uint64 `json:"member_id,omitempty"`
 }
 
 // process is the part of a session that other goroutines may read.

@@ -35,7 +35,7 @@ func (p *readLockPeers) OpenRemoteLocks(ctx context.Context, options txn.Delegat
 	default:
 		return nil, commit.ErrNoQuorum
 	}
-	l := newLink(p.server.ctx, stream, nil)
+	l := p.server.newLink(p.server.ctx, stream, nil)
 	go func() {
 		p.server.waitForLeaderChange(l.ctx, leader.ID, leadership)
 		l.close()
@@ -78,10 +78,17 @@ func (s *Server) serveRowLocks(socket net.Conn) { s.serveStreams(socket, s.serve
 
 func (s *Server) serveLockDelegate(stream net.Conn) {
 	var requests requestReceiver
-	requests.link = newLink(s.ctx, stream, requests.interceptMessage)
+	requests.link = s.newLink(s.ctx, stream, requests.interceptMessage)
 	defer requests.link.close()
 	var options txn.DelegateOptions
 	if body, err := requests.receive(messageOpen); err != nil || json.Unmarshal(body, &options) != nil {
+		return
+	}
+	owner := &process{identity: identity{ConnectionID: uint32(options.SessionID)}}
+	s.lockDelegates.add(owner)
+	defer s.lockDelegates.remove(owner)
+	defer owner.leaderActivity.end()
+	if owner.beginUnlessBlocking(requests.link.ctx, s, s.processes) != nil {
 		return
 	}
 	delegate := s.config.Transactions.NewLockDelegate(options)

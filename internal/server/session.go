@@ -82,6 +82,8 @@ type session struct {
 	remoteCost engine.StatementCost
 	// hasLostRemoteLocks is true once a statement has succeeded although the session on the leader ended with locks.
 	hasLostRemoteLocks bool
+	// ticket is zero unless admitTransaction has admitted the current transaction.
+	ticket admission.Ticket
 	commitIDs
 }
 
@@ -105,6 +107,7 @@ func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.
 
 func (s *session) close() {
 	s.engine.Close()
+	s.releaseTicket()
 	s.process.leaderActivity.end()
 }
 
@@ -180,7 +183,7 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 	switch {
 	case s.engine.IsPinned():
 	case s.needsLeader(parsed):
-		startsOnLeader, err = true, s.waitWhilePaused(ctx)
+		startsOnLeader, err = true, s.admitTransaction(ctx)
 	case isForwardedBegin:
 		startsOnLeader, err = true, s.waitUnlessBlocking(ctx)
 	case !s.engine.Autocommit(): // The statement may start a READ ONLY transaction.
@@ -243,6 +246,7 @@ func (s *session) runInternalStatement(text string, execute func(*statement) err
 func (s *session) endStatement(ctx context.Context) {
 	admission.EndStatement(ctx)
 	if !s.engine.IsPinned() {
+		s.releaseTicket()
 		s.process.leaderActivity.end()
 	}
 }

@@ -86,7 +86,9 @@ func (s *Server) watchConnections() {
 		case <-s.ctx.Done():
 			return
 		case now := <-ticker.C:
-			for _, p := range s.processes.list() {
+			processes := s.processes.list()
+			s.closeStalledBlockers(processes)
+			for _, p := range processes {
 				if p.client != nil && p.isAbandoned(now) {
 					p.client.close()
 				}

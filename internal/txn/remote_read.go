@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
@@ -70,13 +71,13 @@ func newRemoteRead(table *catalog.Table, index *catalog.Index, options ScanOptio
 
 // readRemotely returns the error for the client.
 func (t *Transaction) readRemotely(ctx context.Context, request RemoteRead) (response RemoteRows, err error) {
-	if t.remoteLocks == nil {
-		if t.remoteLocks, err = (*t.manager.peers.Load()).OpenRemoteLocks(ctx, DelegateOptions{t.options.Session.id, t.options.Isolation}); err != nil {
-			return response, ConvertError(err)
-		}
-	}
 	request.LockWaitTimeout, request.MetadataLockTimeout = t.options.LockWaitTimeout, t.options.MetadataLockTimeout
-	switch response, err = t.remoteLocks.Read(ctx, request); {
+	if t.remoteLocks != nil {
+		response, err = t.remoteLocks.Read(ctx, request)
+	} else if response, err = t.readWithNewDelegate(ctx, request); t.remoteLocks == nil {
+		return response, ConvertError(err)
+	}
+	switch {
 	case err != nil:
 		return response, t.loseRemoteLocks()
 	case response.Failure == nil:
@@ -98,6 +99,21 @@ func (t *Transaction) readRemotely(ctx context.Context, request RemoteRead) (res
 		view.Close()
 	}
 	return response, err
+}
+
+// readWithNewDelegate repeats request after a leader change, because the transaction has had no row lock to lose.
+func (t *Transaction) readWithNewDelegate(ctx context.Context, request RemoteRead) (response RemoteRows, err error) {
+	const retryTimeout, retryDelay = 5 * time.Second, 10 * time.Millisecond
+	for deadline := time.Now().Add(retryTimeout); ; t.remoteLocks.Close() {
+		if t.remoteLocks, err = (*t.manager.peers.Load()).OpenRemoteLocks(ctx, DelegateOptions{t.options.Session.id, t.options.Isolation}); err != nil {
+			return response, err
+		}
+		response, err = t.remoteLocks.Read(ctx, request)
+		hasLeaderChanged := err != nil || response.Failure != nil && response.Failure.Message == ErrLeaderChanged.Message
+		if !hasLeaderChanged || time.Now().After(deadline) || poll.Sleep(ctx, retryDelay) != nil {
+			return response, err
+		}
+	}
 }
 
 // loseRemoteLocks rolls the transaction back, and returns the error for the client.

@@ -294,6 +294,9 @@ func (s *Session) reportError(ctx context.Context, err error) error {
 		return txn.ConvertError(err)
 	}
 	s.counters.RowCount = -1
+	if converted.Number == sqlerror.OptionPrevents && errors.Is(err, commit.ErrNoQuorum) { // The server may close the connection instead.
+		return txn.ConvertError(err)
+	}
 	return converted
 }
 

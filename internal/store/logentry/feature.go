@@ -31,6 +31,8 @@ const (
 	FeatureArchive Feature = 10
 	// FeatureCommitIDs: every member stores Transaction.Receipt, and every leader writes it for a request with a CommitID.
 	FeatureCommitIDs Feature = 10
+	// FeatureLinksWithoutHeartbeats lets a forwarded session be silent.
+	FeatureLinksWithoutHeartbeats Feature = 10
 	// FeatureZones: every leader keeps membership.Member.Zone and membership.Configuration.PreferredZones.
 	FeatureZones Feature = 10
 	// FeatureNonVoters: every leader keeps membership.Member.NeverVotes, and does not promote such a member.

@@ -1,0 +1,155 @@
+package admission
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+)
+
+// ErrOverloaded means that a transaction has waited for about as long as its client is expected to.
+var ErrOverloaded = errors.New("the transaction was not admitted in time")
+
+const (
+	minTransactionsPerProcessor = 32
+	// The limit changes by one limitStepDivisor-th at each controlInterval. It falls if a runnable goroutine, and so also one of
+	// Raft, waits for longer than maxSchedulingDelay.
+	limitStepDivisor                    = 16
+	controlInterval, maxSchedulingDelay = 10 * time.Millisecond, 5 * time.Millisecond
+	// A transaction counts in its generation and the next, so that idle and blocked ones do not exclude others.
+	generationDuration = 500 * time.Millisecond
+)
+
+// TransactionLimiter delays new transactions while the processors are saturated, so that open ones and consensus run first.
+// Clients that wait are served in order. It rejects transactions only once clients give up, since the oldest waiter would then
+// always be about to. It is safe for concurrent use. See journal/overload.md.
+type TransactionLimiter struct {
+	minLimit               int
+	measureSchedulingDelay func() time.Duration
+
+	mutex sync.Mutex
+	limit int
+	// openCounts is indexed by the parity of the generation.
+	openCounts    [2]int
+	generation    Ticket
+	waiters       list.List // of *transactionWaiter, oldest first
+	isControlling bool
+	queueTimeout  queueTimeout
+}
+
+// Ticket is the generation of an admitted transaction. It is never zero.
+type Ticket uint64
+
+type transactionWaiter struct {
+	startTime time.Time
+	// result receives zero for a rejection.
+	result chan Ticket
+}
+
+// NewTransactionLimiter returns a limiter for processorCount processors.
+func NewTransactionLimiter(processorCount int) *TransactionLimiter {
+	minLimit := minTransactionsPerProcessor * processorCount
+	return &TransactionLimiter{minLimit: minLimit, limit: minLimit, generation: 1, measureSchedulingDelay: measureSchedulingDelay}
+}
+
+// measureSchedulingDelay passes through the global run queue, as a goroutine does that the network has woken.
+func measureSchedulingDelay() time.Duration {
+	startTime := time.Now()
+	runtime.Gosched()
+	return time.Since(startTime)
+}
+
+// Acquire returns a ticket for Release, ErrOverloaded, or the error of ctx.
+func (l *TransactionLimiter) Acquire(ctx context.Context) (Ticket, error) {
+	l.mutex.Lock()
+	if l.countOpen() < l.limit {
+		defer l.mutex.Unlock()
+		return l.issueTicket(), nil
+	}
+	w := &transactionWaiter{startTime: time.Now(), result: make(chan Ticket, 1)}
+	element := l.waiters.PushBack(w)
+	if !l.isControlling {
+		l.isControlling = true
+		go l.controlLimit()
+	}
+	l.mutex.Unlock()
+	ReleaseSlot(ctx)
+	select {
+	case ticket := <-w.result:
+		if ticket == 0 {
+			return 0, ErrOverloaded
+		}
+		return ticket, nil
+	case <-ctx.Done():
+		l.abandonWait(w, element)
+		return 0, ctx.Err()
+	}
+}
+
+func (l *TransactionLimiter) abandonWait(w *transactionWaiter, element *list.Element) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.waiters.Remove(element); len(w.result) > 0 {
+		l.releaseLocked(<-w.result)
+	}
+	l.queueTimeout.recordAbandonment(time.Since(w.startTime))
+}
+
+// Release ends the transaction of ticket.
+func (l *TransactionLimiter) Release(ticket Ticket) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.releaseLocked(ticket)
+}
+
+func (l *TransactionLimiter) releaseLocked(ticket Ticket) {
+	if ticket != 0 && ticket+1 >= l.generation {
+		l.openCounts[ticket%2]--
+		l.admitWaiters()
+	}
+}
+
+func (l *TransactionLimiter) countOpen() int { return l.openCounts[0] + l.openCounts[1] }
+
+func (l *TransactionLimiter) issueTicket() Ticket {
+	l.openCounts[l.generation%2]++
+	return l.generation
+}
+
+func (l *TransactionLimiter) resolveOldest(ticket Ticket) {
+	l.waiters.Remove(l.waiters.Front()).(*transactionWaiter).result <- ticket
+}
+
+func (l *TransactionLimiter) admitWaiters() {
+	for l.waiters.Len() > 0 && l.countOpen() < l.limit {
+		l.resolveOldest(l.issueTicket())
+	}
+}
+
+// controlLimit runs until minLimit suffices again.
+func (l *TransactionLimiter) controlLimit() {
+	for generationTime, isControlling := time.Now(), true; isControlling; {
+		time.Sleep(controlInterval)
+		isSaturated := l.measureSchedulingDelay() > maxSchedulingDelay
+		l.mutex.Lock()
+		if step := l.limit/limitStepDivisor + 1; isSaturated {
+			l.limit = max(l.minLimit, l.limit-step)
+		} else if l.waiters.Len() > 0 {
+			l.limit += step
+		}
+		if time.Since(generationTime) >= generationDuration {
+			l.generation++
+			l.openCounts[l.generation%2], generationTime = 0, time.Now()
+		}
+		l.admitWaiters()
+		for timeout := l.queueTimeout.getDuration(); l.waiters.Len() > 0 && time.Since(l.waiters.Front().Value.(*transactionWaiter).startTime) > timeout; {
+			l.resolveOldest(0)
+		}
+		if isControlling = l.countOpen() >= l.minLimit/2; !isControlling {
+			l.limit, l.isControlling = l.minLimit, false
+		}
+		l.mutex.Unlock()
+	}
+}

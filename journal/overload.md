@@ -1,0 +1,32 @@
+# Overload
+
+## Problem
+
+`bench/faults` offers three times the peak rate on 10,000 connections with timeouts of 5 s. On four cores that five nodes and the clients share, the cluster kept 51% of its peak rate, and had three elections in 23 s. Go's scheduler has no priorities, so Raft waited behind thousands of runnable sessions.
+
+## Design
+
+The leader limits the transactions that are open. The limit falls while a goroutine needs over 5 ms to pass the global run queue, and otherwise rises. Statements of open transactions never wait, since they hold locks. A transaction stops counting after a second, so idle or blocked ones cannot exclude others.
+
+| What to do with the queue | Verdict |
+|---|---|
+| Reject after a fixed wait | Clients without timeouts would get errors where they now only wait. |
+| Serve the newest first | The same, for the oldest ones. |
+| Serve in order, and skip those that have left | Each admitted client is then about to leave. |
+| The same, and move a timeout toward half of each abandoned wait | Tried. It stops just below the clients' timeout, where nobody leaves the queue any more. In a simulation, only 12% of the capacity was on time. |
+| Set the timeout to half of the mean, after a series of abandoned waits | Chosen. Over 90% in the same simulation. |
+
+A rejection has error 1213, which applications retry.
+
+## Other causes
+
+- The disk probe of an overloaded leader took 61 ms, against 7 ms on the followers, and caused a handover. Its limit now rises with the scheduling delay.
+- Each forwarded session sent a heartbeat every second, for release 637b8e9. That was 6% of the leader's processor time. It now ends once every member is upgraded.
+
+## Limits
+
+Reads outside transactions and logins are not limited.
+
+## Tests
+
+`transaction_limiter_test.go` runs on a simulated clock. `TestOverloadRejectsOnlyNewTransactions` covers local and forwarded sessions.
