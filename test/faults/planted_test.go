@@ -203,7 +203,7 @@ func TestPlantedReadBeforeTheApply(t *testing.T) {
 }
 
 func TestPlantedMutexIgnoresItsPredecessor(t *testing.T) {
-	useMutatedBinary(t, mutation{"internal/txn/predecessor.go", "t.dependency = commit.SelectLater(t.dependency, t.scope.predecessor)", ""})
+	useMutatedBinary(t, mutation{"internal/txn/predecessor.go", "t.dependency = commit.SelectLater(t.dependency, t.scope.predecessor.future)", ""})
 	requireViolation(t, `list [345]\d{3} (never had|lost)`, "kill")
 }
 
