@@ -498,13 +498,17 @@ Found by an independent model's test (`long_expression_ignores_kill.py`).
 
 # The shares of the memory budget exceed it together
 
-Open. Found by a model that checked the manual's shares, which add up to more than the whole.
+Found by a model that checked the manual's shares, which add up to more than the whole.
 
 User variables, open transactions and prepared statements [each have a limit](bugs-clients.md#sessions-exceed-memory-budget), but no common one. With 80 sessions that use all three on an empty node with 256 MiB, the peak was 275 MiB, and 312 MiB on 443ddc7, which had no such limits.
 
-No fix was tried. A common limit needs one accountant for the engine, the transactions and the storage cache; smaller shares would refuse workloads that use only one.
+**Fix.** Those shares and the running statements draw from one `memorybudget.Budget`, which is as large as the largest share. The peak is now 205 MiB.
+Smaller shares would have rejected workloads that use only one. Idle sessions cannot take the last eighth from running statements.
 
-**Test.** `test/repro/open/progress/memory_shares_exceed_budget_together.py`.
+Counting every user of memory exactly is not feasible: the catalog, connections and a load have no counter. The block cache therefore follows the live heap that the collector measures.
+It gives up as much as exceeds four fifths of the heap's limit, and at most half of its size. Commands in transit still have their own limit of 256 MiB.
+
+**Test.** `test/repro/regression/memory_shares_exceed_budget_together.py`.
 
 <a id="multibyte-connection-corrupts-binary-literal"></a>
 

@@ -16,13 +16,15 @@ const (
 // transactions in transit, and garbage.
 type memoryShares struct {
 	runtime, storage, logCache, statements, plans, uncommittedChanges int64
+	// clients bounds statements, uncommitted changes, user variables and prepared statements together.
+	clients int64
 }
 
 func divideMemory(budget int64) memoryShares {
 	// The heap passes its limit briefly while a collection runs.
 	runtime := budget - executableMemory - budget/64
 	return memoryShares{runtime: runtime, storage: (runtime - fixedHeapMemory) / 2, logCache: runtime / 32, statements: budget / 4,
-		plans: budget / 16, uncommittedChanges: budget / 16}
+		plans: budget / 16, uncommittedChanges: budget / 16, clients: min(budget/2, runtime-fixedHeapMemory)}
 }
 
 func (s memoryShares) limitRuntime() {

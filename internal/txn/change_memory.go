@@ -2,10 +2,10 @@ package txn
 
 import (
 	"context"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/transload/transload/internal/base/memorybudget"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
@@ -32,10 +32,15 @@ const (
 
 // changeMemory is the memory that the uncommitted changes of a node's transactions share.
 type changeMemory struct {
-	budget            int64
-	used, privateUsed atomic.Int64
+	budget          int64
+	shared, private memorybudget.Share
 	// reloads is held while a transaction on disk is read back for a log entry.
 	reloads *semaphore.Weighted
+}
+
+// SetClientMemory makes uncommitted changes count toward budget. It must precede the first transaction.
+func (m *Manager) SetClientMemory(budget *memorybudget.Budget) {
+	m.memory.shared.Budget, m.memory.private.Budget = budget, budget
 }
 
 // getSizeLimit bounds one transaction in memory or in a log entry.
@@ -49,8 +54,7 @@ func (m *changeMemory) reservePrivate(changes *changeSet) error {
 	if missing <= 0 {
 		return nil
 	}
-	if limit := privateBudgetFactor * max(m.budget, preferredSpillMemory); m.privateUsed.Add(missing) > limit {
-		m.privateUsed.Add(-missing)
+	if limit := privateBudgetFactor * max(m.budget, preferredSpillMemory); !m.private.TryAdd(missing, limit) {
 		return sqlerror.New(sqlerror.CapacityExceeded, "Memory capacity of %d bytes for the open transactions of this node exceeded. Retry later, or raise the node's memory budget", limit)
 	}
 	changes.privateMemory += missing
@@ -59,7 +63,7 @@ func (m *changeMemory) reservePrivate(changes *changeSet) error {
 
 func (m *changeMemory) releasePrivate(changes *changeSet) {
 	if changes.privateMemory != 0 {
-		m.privateUsed.Add(-changes.privateMemory)
+		m.private.Add(-changes.privateMemory)
 		changes.privateMemory = 0
 	}
 }
@@ -71,23 +75,26 @@ func (m *changeMemory) reserve(changes *changeSet) bool {
 	if missing <= 0 {
 		return true
 	}
+	if size > sizeLimit || !m.shared.TryAdd(missing, m.budget) {
+		return false
+	}
 	changes.reservedMemory += missing
-	return m.used.Add(missing) <= m.budget && size <= sizeLimit
+	return true
 }
 
 // reserveForSpill replaces the reservation of changes with that of their temporary database, and returns its memory.
 func (m *changeMemory) reserveForSpill(changes *changeSet) int64 {
 	m.release(changes)
-	if changes.reservedMemory = preferredSpillMemory; m.used.Add(preferredSpillMemory) <= m.budget {
+	if m.shared.TryAdd(preferredSpillMemory, m.budget) {
+		changes.reservedMemory = preferredSpillMemory
 		return preferredSpillMemory
 	}
-	m.release(changes)
 	return minimumSpillMemory
 }
 
 func (m *changeMemory) release(changes *changeSet) {
 	if changes.reservedMemory != 0 {
-		m.used.Add(-changes.reservedMemory)
+		m.shared.Add(-changes.reservedMemory)
 		changes.reservedMemory = 0
 	}
 }

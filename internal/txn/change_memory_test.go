@@ -19,5 +19,5 @@ func TestTemporaryDatabasesShareTheMemoryBudget(t *testing.T) {
 	for index := range changes {
 		memory.release(&changes[index])
 	}
-	require.Zero(t, memory.used.Load())
+	require.Zero(t, memory.shared.Used())
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/transload/transload/internal/base/memorybudget"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
@@ -46,6 +47,8 @@ type Config struct {
 	SlowQueryThreshold time.Duration
 	// MemoryLimit bounds the bytes that all running statements buffer. Zero selects 1 GiB.
 	MemoryLimit int64
+	// ClientMemory, if set, bounds statements, prepared statements and user variables together with its other shares.
+	ClientMemory *memorybudget.Budget
 	// PlanCacheSize bounds the bytes of the syntax trees and plans that sessions share. Zero selects 64 MiB.
 	PlanCacheSize int64
 	// SpillDirectory exists and takes the temporary files of sorting and grouping. If it is empty, nothing spills.
@@ -64,8 +67,8 @@ type Engine struct {
 	plans          plancache.Plans[planKey, *queryPlan]
 	planBuildCount atomic.Int64
 	handles        handleMemory
-	// userVariableSize is the sum of Session.userVariableSize, in bytes.
-	userVariableSize atomic.Int64
+	// userVariableMemory has the sum of Session.userVariableSize.
+	userVariableMemory memorybudget.Share
 	// lastQueriedTableID is the largest ID of a permanent table in any executed query, or in the catalog at the start.
 	lastQueriedTableID atomic.Uint32
 	// staleKeys maps a staleKeysCacheKey to its staleKeys. It grows only during an upgrade.
@@ -77,6 +80,8 @@ func New(config Config) *Engine {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	e := &Engine{config: config, statistics: planner.NewStatistics(config.Pipeline.Machine()), startTime: time.Now()}
 	e.memory.Limit, e.memory.SpillDirectory = cmp.Or(config.MemoryLimit, defaultMemoryLimit), config.SpillDirectory
+	e.memory.Share.Budget, e.memory.Share.IsTransient = config.ClientMemory, true
+	e.handles.share.Budget, e.userVariableMemory.Budget = config.ClientMemory, config.ClientMemory
 	cacheSize := cmp.Or(config.PlanCacheSize, defaultPlanCacheSize)
 	e.statements, e.plans = plancache.NewStatements(cacheSize/4), plancache.NewPlans[planKey, *queryPlan](cacheSize-cacheSize/4)
 	e.lastQueriedTableID.Store(config.Pipeline.Machine().State().Catalog.LastID)

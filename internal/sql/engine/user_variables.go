@@ -43,9 +43,12 @@ func (s *Session) SetUserVariable(ctx *expression.Context, originalName string, 
 	if size > maxUserVariableBytes {
 		return sqlerror.New(sqlerror.CapacityExceeded, "Memory capacity of %d bytes for the user variables of a session exceeded", maxUserVariableBytes)
 	}
-	previousSize, nodeLimit := s.userVariableSize, max(s.engine.memory.Limit, maxUserVariableBytes)
-	if s.setUserVariableSize(size); size > max(previousSize, guaranteedUserVariableBytes) && s.engine.userVariableSize.Load() > nodeLimit {
-		s.setUserVariableSize(previousSize)
+	nodeLimit := max(s.engine.memory.Limit, maxUserVariableBytes)
+	if size <= max(s.userVariableSize, guaranteedUserVariableBytes) {
+		s.setUserVariableSize(size)
+	} else if s.engine.userVariableMemory.TryAdd(size-s.userVariableSize, nodeLimit) {
+		s.userVariableSize = size
+	} else {
 		return sqlerror.New(sqlerror.CapacityExceeded, "Memory capacity of %d bytes for the user variables of this node's sessions exceeded", nodeLimit)
 	}
 	if _, exists := s.userVariables[name]; !exists {
@@ -64,10 +67,10 @@ func getUserVariableSize(name string, variable sqlvalue.Value) int64 {
 	return int64(len(name) + expression.EstimateRowSize(expression.Row{variable.Datum}))
 }
 
-// setUserVariableSize replaces the session's part of Engine.userVariableSize.
+// setUserVariableSize replaces the session's part of Engine.userVariableMemory.
 func (s *Session) setUserVariableSize(size int64) {
 	if size != s.userVariableSize {
-		s.engine.userVariableSize.Add(size - s.userVariableSize)
+		s.engine.userVariableMemory.Add(size - s.userVariableSize)
 		s.userVariableSize = size
 	}
 }

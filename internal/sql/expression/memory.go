@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/transload/transload/internal/base/memorybudget"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -32,8 +33,9 @@ type MemoryPool struct {
 	Limit int64
 	// SpillDirectory takes the temporary files of operators. If it is empty, nothing spills.
 	SpillDirectory string
+	Share          memorybudget.Share
 
-	used, spilled atomic.Int64
+	spilled atomic.Int64
 }
 
 // MemoryAccount is one statement's share of a MemoryPool. granted is the peak of used, and returns to the pool at Reset.
@@ -46,8 +48,7 @@ type MemoryAccount struct {
 func (a *MemoryAccount) Reserve(byteCount int) error {
 	if missing := a.used + int64(byteCount) - a.granted - memoryGrantSize; missing > 0 {
 		grant := missing + memoryGrantSize
-		if a.Pool.used.Add(grant) > a.Pool.Limit {
-			a.Pool.used.Add(-grant)
+		if !a.Pool.Share.TryAdd(grant, a.Pool.Limit) {
 			return sqlerror.New(sqlerror.CapacityExceeded, "Memory capacity of %d bytes for running statements exceeded. "+
 				"Add an index or a LIMIT, use shorter statements or values, or raise the node's memory budget", a.Pool.Limit)
 		}
@@ -62,7 +63,7 @@ func (a *MemoryAccount) Reserve(byteCount int) error {
 func (a *MemoryAccount) ReserveOrWait(ctx context.Context, byteCount int) error {
 	deadline, limit := time.Now().Add(memoryWaitTimeout), a.Pool.Limit
 	for a.granted == 0 && a.used+int64(byteCount) <= limit && time.Now().Before(deadline) {
-		if used := a.Pool.used.Load(); (used <= limit/spillDivisor || used+int64(byteCount) <= limit-limit/4) && a.Reserve(byteCount) == nil {
+		if used := a.Pool.Share.Used(); (used <= limit/spillDivisor || used+int64(byteCount) <= limit-limit/4) && a.Reserve(byteCount) == nil {
 			return nil
 		}
 		if err := poll.Sleep(ctx, memoryPollInterval); err != nil {
@@ -87,7 +88,7 @@ func (a *MemoryAccount) Check(byteCount int) error {
 // Reset returns everything to the pool at the end of a statement.
 func (a *MemoryAccount) Reset() {
 	if a.granted != 0 {
-		a.Pool.used.Add(-a.granted)
+		a.Pool.Share.Add(-a.granted)
 	}
 	a.used, a.granted = 0, 0
 }

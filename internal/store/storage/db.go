@@ -21,7 +21,9 @@ type DB struct {
 	directory   string
 	emptyRanges *emptyRangeCache
 	blockCache  *pebble.Cache
-	compactions *compactionScheduler
+	// stopCacheLimiter is nil without Options.ShrinksCache.
+	stopCacheLimiter func()
+	compactions      *compactionScheduler
 	// rows is nil without Options.CachesRows, and after ReleaseRowCache.
 	rows atomic.Pointer[rowCache]
 	// failure ends with the first background error. Pebble retries a failed flush forever.
@@ -62,6 +64,9 @@ func Open(directory string, options Options) (*DB, error) {
 	}
 	opened := &DB{pebbleReader: pebbleReader{reader: db}, db: db, emptyRanges: newEmptyRangeCache(db), filesystem: options.FS, directory: directory, failure: failure, blockCache: pebbleOptions.Cache}
 	opened.compactions = compactions
+	if options.ShrinksCache {
+		opened.stopCacheLimiter = startCacheLimiter(opened.blockCache)
+	}
 	if options.CachesRows {
 		opened.rows.Store(newRowCache(options.MemoryBudget / rowCacheDivisor))
 	}
@@ -85,7 +90,12 @@ func openForOneChange(fs vfs.FS, directory string) (*DB, error) {
 }
 
 // Close closes the database without a flush. Every Snapshot and Iterator must be closed first.
-func (d *DB) Close() error { return d.db.Close() }
+func (d *DB) Close() error {
+	if d.stopCacheLimiter != nil {
+		d.stopCacheLimiter()
+	}
+	return d.db.Close()
+}
 
 // ReleaseRowCache frees the row cache of a database that stays open only for its remaining readers.
 func (d *DB) ReleaseRowCache() { d.rows.Store(nil) }

@@ -35,6 +35,8 @@ type Options struct {
 	Logger       *slog.Logger
 	// CachesRows gives the point lookups of snapshots a cache of their own.
 	CachesRows bool
+	// ShrinksCache makes the block cache smaller while the live heap is near the memory limit of the process.
+	ShrinksCache bool
 	// Predecessor, if set, is an open database whose block cache this one shares, so that one MemoryBudget bounds both.
 	Predecessor *DB
 	// MustExist refuses to create a database.
