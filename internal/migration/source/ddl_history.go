@@ -1,6 +1,7 @@
 package source
 
 import (
+	"regexp"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -26,6 +27,9 @@ func NewDDLSession(statement *binlog.Statement, serverVersion int, nameCase cata
 // maximumDeferredAlterCount bounds the statements that wait for a catalog. Further ones count as changes.
 const maximumDeferredAlterCount = 10_000
 
+// conditionalCreatePattern matches each CREATE TABLE that can succeed although a table has its name.
+var conditionalCreatePattern = regexp.MustCompile(`(?i)EXISTS|TEMPORARY`)
+
 // ddlHistory is the effect of the DDL that the source executed after a snapshot.
 type ddlHistory struct {
 	// definitions has the snapshot's catalog with the harmless statements applied. It is nil until setCatalog.
@@ -39,6 +43,10 @@ type ddlHistory struct {
 	redefinedObjects map[ddl.Name]bool
 	// relistedDatabases gained or lost an object.
 	relistedDatabases map[string]bool
+	// relistedObjects has those objects. The value is true for a name that only CREATE TABLE and DROP TABLE have added or removed.
+	relistedObjects map[ddl.Name]bool
+	// newTables did not exist at the snapshot.
+	newTables map[ddl.Name]bool
 	// renamedDatabases had a table or column renamed, which also changes foreign keys and triggers that refer to it.
 	renamedDatabases map[string]bool
 	hasUnknownChange bool
@@ -55,7 +63,7 @@ type alterStatement struct {
 func newDDLHistory() *ddlHistory {
 	return &ddlHistory{
 		changedTables: map[ddl.Name]*gtid.Set{}, redefinedObjects: map[ddl.Name]bool{},
-		relistedDatabases: map[string]bool{}, renamedDatabases: map[string]bool{},
+		relistedDatabases: map[string]bool{}, renamedDatabases: map[string]bool{}, relistedObjects: map[ddl.Name]bool{}, newTables: map[ddl.Name]bool{},
 	}
 }
 
@@ -72,6 +80,13 @@ func (h *ddlHistory) addStatement(id gtid.GTID, session ddl.Session, sql string)
 	isRename := action == ddl.ActionRename || (action == ddl.ActionAlter && len(classification.Targets) > 1)
 	isInPlace := object == ddl.ObjectIndex || (action == ddl.ActionAlter && !isRename)
 	for _, name := range classification.Targets {
+		if action != ddl.ActionTruncate && !isInPlace {
+			wasPlainTable, isKnown := h.relistedObjects[name]
+			h.relistedObjects[name] = object == ddl.ObjectTable && !isRename && (wasPlainTable || !isKnown)
+			if !isKnown && object == ddl.ObjectTable && action == ddl.ActionCreate && !conditionalCreatePattern.MatchString(sql) {
+				h.newTables[name] = true
+			}
+		}
 		if action != ddl.ActionTruncate {
 			h.redefinedObjects[name] = true
 			h.relistedDatabases[name.Database] = h.relistedDatabases[name.Database] || !isInPlace

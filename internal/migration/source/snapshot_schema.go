@@ -17,23 +17,49 @@ import (
 
 // ListSchema returns the objects that existed at the snapshot, without their SQL, or ErrDefinitionChanged.
 func (s *Snapshot) ListSchema(ctx context.Context, selection Selection) (*Schema, error) {
+	return s.listSchemaUnless(ctx, selection, func(history *ddlHistory) bool {
+		return containsSelected(history.relistedDatabases, selection.Databases)
+	})
+}
+
+// ListCurrentTables returns at least those of names that exist now, which may be after the snapshot.
+func (s *Snapshot) ListCurrentTables(ctx context.Context, names []ddl.Name) (tables []TableSummary, _ error) {
+	byDatabase := map[string][]string{}
+	for _, name := range names {
+		byDatabase[name.Database] = append(byDatabase[name.Database], name.Name)
+	}
+	readError := s.watcher.useControl(func(control *Conn) (err error) {
+		tables, err = control.listNamedTables(ctx, slices.Sorted(maps.Keys(byDatabase)), byDatabase)
+		return err
+	})
+	return tables, s.confirmDictionaryRead(ctx, readError, func(*ddlHistory) bool { return false })
+}
+
+func (s *Snapshot) listSchemaUnless(ctx context.Context, selection Selection, isChanged func(*ddlHistory) bool) (*Schema, error) {
 	var schema *Schema
 	readError := s.watcher.useControl(func(control *Conn) (err error) {
 		schema, err = control.listSchema(ctx, selection)
 		return err
 	})
-	return schema, s.confirmDictionaryRead(ctx, readError, func(history *ddlHistory) bool {
-		return containsSelected(history.relistedDatabases, selection.Databases)
-	})
+	return schema, s.confirmDictionaryRead(ctx, readError, isChanged)
 }
 
 // ReadSchema returns the definitions as they were at the snapshot, or ErrDefinitionChanged. DDL on an
 // object whose definition has been read does no harm, so the objects in frequentlyChanged are read first.
 func (s *Snapshot) ReadSchema(ctx context.Context, selection Selection, frequentlyChanged map[ddl.Name]bool) (*Schema, error) {
-	schema, err := s.ListSchema(ctx, selection)
+	known, err := s.readVolatileTables(ctx, selection, frequentlyChanged)
 	if err != nil {
 		return nil, err
 	}
+	return s.readRemainingSchema(ctx, selection, known, frequentlyChanged)
+}
+
+func (s *Snapshot) readRemainingSchema(ctx context.Context, selection Selection, known volatileTables, frequentlyChanged map[ddl.Name]bool) (*Schema, error) {
+	schema, err := s.listSchemaUnless(ctx, selection, func(history *ddlHistory) bool { return !known.explainChanges(history, selection) })
+	if err != nil {
+		return nil, err
+	}
+	known.correctSchema(schema)
 	return schema, s.ReadDefinitions(ctx, schema, frequentlyChanged)
 }
 
@@ -41,7 +67,9 @@ func (s *Snapshot) ReadSchema(ctx context.Context, selection Selection, frequent
 func (s *Snapshot) ReadDefinitions(ctx context.Context, schema *Schema, frequentlyChanged map[ddl.Name]bool) error {
 	var early, others []*Definition
 	for i := range schema.Definitions {
-		if definition := &schema.Definitions[i]; frequentlyChanged[definition.getName()] {
+		if definition := &schema.Definitions[i]; definition.Kind == KindTable && definition.SQL != "" {
+			continue
+		} else if frequentlyChanged[definition.getName()] {
 			early = append(early, definition)
 		} else {
 			others = append(others, definition)
