@@ -336,10 +336,18 @@ func (s *scheduler) finishRangeQuery(job *Job, target *Target, rangeQuery *Range
 	job.activeCount--
 	s.activeCount--
 	if job.isDone() {
-		s.jobs = slices.DeleteFunc(s.jobs, func(other *Job) bool { return other == job })
+		s.removeJob(job)
 		s.stopIfExpired()
 	}
 	s.changed.Broadcast()
+}
+
+// removeJob moves the jobs before job, which are few, and not those after it.
+func (s *scheduler) removeJob(job *Job) {
+	if index := slices.Index(s.jobs, job); index >= 0 {
+		copy(s.jobs[1:], s.jobs[:index])
+		s.jobs = s.jobs[1:]
+	}
 }
 
 // abandonJob stops the run. The job keeps its activeCount, so it never counts as done.
@@ -347,7 +355,7 @@ func (s *scheduler) abandonJob(job *Job) {
 	s.stop()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.jobs = slices.DeleteFunc(s.jobs, func(other *Job) bool { return other == job })
+	s.removeJob(job)
 	s.activeCount--
 	s.changed.Broadcast()
 }

@@ -127,7 +127,8 @@ type Conn struct {
 	rowPacket []byte
 	cells     [][]byte
 	// isTransload is true for the built-in upstream and for another Transload cluster.
-	isTransload bool
+	isTransload   bool
+	versionNumber int
 	// beforeLargePacket, if set, receives the size of the first part of a packet that needs largePacket.
 	beforeLargePacket func(size int) error
 	// isGuarded is set by Snapshot.startGuard.
@@ -151,7 +152,7 @@ func connect(ctx context.Context, config Config, isCompressed bool) (*Conn, erro
 		return nil, err
 	}
 	conn := &Conn{
-		config: config, usage: getUsage(config), client: raw,
+		config: config, usage: getUsage(config), client: raw, versionNumber: binlog.ParseServerVersion(raw.GetServerVersion()),
 		isTransload: strings.Contains(strings.ToLower(raw.GetServerVersion()), "transload"),
 	}
 	conn.input = bufio.NewReaderSize(observedSocket{conn, raw.Conn.Conn}, readBufferSize)
@@ -174,7 +175,7 @@ func (c *Conn) Close() {
 func (c *Conn) ServerVersion() string { return c.client.GetServerVersion() }
 
 // VersionNumber returns the server's version as versioned comments write it, such as 80402.
-func (c *Conn) VersionNumber() int { return binlog.ParseServerVersion(c.ServerVersion()) }
+func (c *Conn) VersionNumber() int { return c.versionNumber }
 
 // ConnectionID returns the number by which KILL names this session.
 func (c *Conn) ConnectionID() uint32 { return c.client.GetConnectionID() }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 )
@@ -46,6 +47,9 @@ func (c *Conn) restoreFloatDefaults(ctx context.Context, definition *Definition)
 // restoreDefaults replaces the second group of each match of pattern with the value of expressionFormat for the column in the first.
 func (c *Conn) restoreDefaults(ctx context.Context, definition *Definition, pattern *regexp.Regexp, expressionFormat string) error {
 	text := definition.SQL
+	if !strings.Contains(text, " DEFAULT '") {
+		return nil
+	}
 	for _, match := range slices.Backward(pattern.FindAllStringSubmatchIndex(text, -1)) {
 		// The outer derived table keeps the column's default, and has a row even if the table is empty.
 		row, err := c.QueryRow(ctx, fmt.Sprintf("SELECT "+expressionFormat+" FROM (SELECT t.%[1]s FROM (SELECT 1) AS o "+

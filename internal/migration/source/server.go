@@ -154,6 +154,12 @@ type TableSummary struct {
 
 // ListTables returns the tables and views of databases.
 func (c *Conn) ListTables(ctx context.Context, databases []string) ([]TableSummary, error) {
+	return c.listNamedTables(ctx, databases, nil)
+}
+
+// listNamedTables may omit the tables that namesByDatabase lacks, unless that is nil. The source opens each listed table.
+func (c *Conn) listNamedTables(ctx context.Context, databases []string, namesByDatabase map[string][]string) ([]TableSummary, error) {
+	const maximumNameCount = 1000
 	if c.Capabilities().HasStorageEngines {
 		if err := c.Execute(ctx, DisableStatisticsCache); err != nil {
 			return nil, err
@@ -161,8 +167,12 @@ func (c *Conn) ListTables(ctx context.Context, databases []string) ([]TableSumma
 	}
 	var tables []TableSummary
 	for _, database := range databases {
+		condition := "TABLE_SCHEMA = " + catalog.QuoteString(database)
+		if names := namesByDatabase[database]; len(names) > 0 && len(names) <= maximumNameCount {
+			condition += " AND TABLE_NAME IN (" + FormatStringList(names) + ")"
+		}
 		rows, err := c.Query(ctx, "SELECT TABLE_NAME, TABLE_TYPE, ENGINE, TABLE_ROWS, DATA_LENGTH, INDEX_LENGTH "+
-			"FROM information_schema.TABLES WHERE TABLE_SCHEMA = "+catalog.QuoteString(database)+" ORDER BY TABLE_NAME")
+			"FROM information_schema.TABLES WHERE "+condition+" ORDER BY TABLE_NAME")
 		if err != nil {
 			return nil, err
 		}

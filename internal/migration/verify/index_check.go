@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -13,9 +14,11 @@ import (
 )
 
 const (
-	// minimumDelegatedBytes is the size from which a table's indexes are checked by an IndexService, and not within one round.
-	minimumDelegatedBytes = 16 << 20
-	maximumDelegatedCount = 8
+	// The indexes of the smallest tables, up to maximumLocalBytes together, are checked within one round. So are those of
+	// any table below minimumDelegatedBytes, which is not worth a call. An IndexService checks the others.
+	maximumLocalBytes     = 16 << 20
+	minimumDelegatedBytes = 128 << 10
+	maximumDelegatedCount = 16
 	indexCallTimeout      = 5 * indexPollDuration
 )
 
@@ -32,32 +35,35 @@ type indexAssignment struct {
 	Request  IndexRequest `json:"request"`
 }
 
-// listUncheckedTables returns the comparisons that still need a check of their indexes, by a member or else in the current view.
-func (v *verifier) listUncheckedTables(isDelegated bool) []*tableComparison {
-	return slices.DeleteFunc(slices.Clone(v.comparisons), func(c *tableComparison) bool {
-		isLarge := v.options.Members != nil && c.estimatedBytes >= scale.Divide[int64](minimumDelegatedBytes)
-		return isLarge != isDelegated || len(c.table.Indexes) == 0 || c.CheckedVersion == c.table.Version
-	})
+// listUncheckedTables returns the comparisons that still need a check of their indexes: in the current view, or by a member, largest first.
+func (v *verifier) listUncheckedTables() (local, delegated []*tableComparison) {
+	var totalBytes int64
+	for _, c := range slices.SortedStableFunc(slices.Values(v.comparisons), func(a, b *tableComparison) int { return cmp.Compare(a.estimatedBytes, b.estimatedBytes) }) {
+		totalBytes += c.estimatedBytes
+		switch {
+		case len(c.table.Indexes) == 0 || c.CheckedVersion == c.table.Version:
+		case v.options.Members == nil || totalBytes < scale.Divide[int64](maximumLocalBytes) || c.estimatedBytes < scale.Divide[int64](minimumDelegatedBytes):
+			local = append(local, c)
+		default:
+			delegated = append(delegated, c)
+		}
+	}
+	slices.Reverse(delegated)
+	return local, delegated
 }
 
-// checkIndexesInView checks the indexes of the small tables whose rows are compared.
-func (v *verifier) checkIndexesInView(ctx context.Context) error {
+// checkIndexesInView returns the differing indexes of each of comparisons.
+func (v *verifier) checkIndexesInView(ctx context.Context, comparisons []*tableComparison) ([][]string, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(v.workerCount)
-	workers := semaphore.NewWeighted(int64(v.workerCount))
-	for _, c := range v.listUncheckedTables(false) {
-		if !c.compared.IsComplete() {
-			continue
-		}
-		group.Go(func() error {
-			names, err := listDifferingIndexes(ctx, c.reader, c.table, workers)
-			if err == nil {
-				c.setDifferingIndexes(names)
-			}
+	workers, names := semaphore.NewWeighted(int64(v.workerCount)), make([][]string, len(comparisons))
+	for index, c := range comparisons {
+		group.Go(func() (err error) {
+			names[index], err = listDifferingIndexes(ctx, c.reader, c.table, workers)
 			return err
 		})
 	}
-	return group.Wait()
+	return names, group.Wait()
 }
 
 // StartIndexChecks has members check the indexes of the large tables among those in tables, which is indexed by catalog.Table.ID.
@@ -69,8 +75,9 @@ func StartIndexChecks(ctx context.Context, members Members, applied *statemachin
 			table: applied.Catalog.TableByID(id), estimatedBytes: ranges.ByteCount, tableProgress: tableProgress{indexProgress: ranges.indexProgress},
 		})
 	}
+	_, delegated := v.listUncheckedTables()
 	// Run repeats the call, and reports a lasting error.
-	stopWaiting := startGoroutine(ctx, func(ctx context.Context) { _ = v.delegateIndexChecks(ctx) })
+	stopWaiting := startGoroutine(ctx, func(ctx context.Context) { _ = v.delegateIndexChecks(ctx, delegated) })
 	return func() {
 		stopWaiting()
 		for _, c := range v.comparisons {
@@ -79,11 +86,11 @@ func StartIndexChecks(ctx context.Context, members Members, applied *statemachin
 	}
 }
 
-// delegateIndexChecks has members check the indexes of the large tables. If ctx ends, they continue for a later call.
-func (v *verifier) delegateIndexChecks(ctx context.Context) error {
+// delegateIndexChecks has members check the indexes of comparisons. If ctx ends, they continue for a later call.
+func (v *verifier) delegateIndexChecks(ctx context.Context, comparisons []*tableComparison) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maximumDelegatedCount)
-	for ordinal, c := range v.listUncheckedTables(true) {
+	for ordinal, c := range comparisons {
 		group.Go(func() (err error) {
 			if c.Assignment.MemberID != 0 {
 				if err := c.waitForIndexCheck(ctx, v.options.Members); err == nil {

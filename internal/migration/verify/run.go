@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
@@ -99,7 +102,8 @@ func (v *verifier) runRounds(ctx context.Context) error {
 		}
 	}
 	defer v.startSavingProgress(ctx)()
-	return v.delegateIndexChecks(ctx)
+	_, delegated := v.listUncheckedTables()
+	return v.delegateIndexChecks(ctx, delegated)
 }
 
 func (v *verifier) runRound(ctx context.Context) error {
@@ -135,32 +139,60 @@ func (v *verifier) runRound(ctx context.Context) error {
 	}
 	v.report.SnapshotCount++
 	v.report.GTIDSet, v.appliedIndex = snapshot.GTIDSet.String(), view.AppliedIndex
-	if err := v.compareTables(ctx, snapshot, view); err != nil {
+	if err := v.compareTables(ctx, snapshot, view, closeSnapshot); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	closeSnapshot()
-	return v.checkIndexesInView(ctx)
+	return nil
 }
 
 // compareSchema sets v.schema, and compares the definitions unless Options.TableIDs is set.
 func (v *verifier) compareSchema(ctx context.Context, snapshot *source.Snapshot, view *statemachine.View) error {
 	options := &v.options
 	selection := v.report.beginSnapshot(view.Catalog, options.Selection)
+	if options.TableIDs != nil {
+		return v.listSelectedTables(ctx, snapshot, view, selection)
+	}
 	schema, err := snapshot.ListSchema(ctx, selection)
 	if err != nil {
 		return err
 	}
-	if options.Followed != nil && options.TableIDs == nil && options.Followed.State().Catalog.Version != view.Catalog.Version {
+	if options.Followed != nil && options.Followed.State().Catalog.Version != view.Catalog.Version {
 		return fmt.Errorf("schema: %w", source.ErrDefinitionChanged)
 	}
-	if options.TableIDs == nil {
-		v.report.AddMismatches(slices.DeleteFunc(compareNames(schema.Definitions, view.Catalog, selection.IncludesDefinition), func(mismatch Mismatch) bool {
-			return options.MayLackEvents && mismatch.Kind == string(catalog.ObjectEvent) && !mismatch.ExistsIn(view.Catalog)
-		})...)
-		if err := v.compareDefinitions(ctx, snapshot, schema, view.Catalog); err != nil {
-			return err
+	v.report.AddMismatches(slices.DeleteFunc(compareNames(schema.Definitions, view.Catalog, selection.IncludesDefinition), func(mismatch Mismatch) bool {
+		return options.MayLackEvents && mismatch.Kind == string(catalog.ObjectEvent) && !mismatch.ExistsIn(view.Catalog)
+	})...)
+	if err := v.compareDefinitions(ctx, snapshot, schema, view.Catalog); err != nil {
+		return err
+	}
+	if err := v.compareObjects(ctx, snapshot, schema, view.Catalog); err != nil {
+		return err
+	}
+	v.schema, v.catalogVersion = schema, view.Catalog.Version
+	return nil
+}
+
+// listSelectedTables sets v.schema to the tables of Options.TableIDs. DDL on other tables does not disturb it.
+func (v *verifier) listSelectedTables(ctx context.Context, snapshot *source.Snapshot, view *statemachine.View, selection source.Selection) error {
+	unlisted := map[ddl.Name]*catalog.Table{}
+	for id := range v.options.TableIDs {
+		if table := view.Catalog.TableByID(id); table != nil && selection.IncludesTable(ddl.GetTableName(table)) {
+			unlisted[ddl.GetTableName(table)] = table
 		}
-		if err := v.compareObjects(ctx, snapshot, schema, view.Catalog); err != nil {
+	}
+	summaries, err := snapshot.ListCurrentTables(ctx, slices.Collect(maps.Keys(unlisted)))
+	if err != nil {
+		return err
+	}
+	schema := &source.Schema{}
+	for _, summary := range summaries {
+		if name := (ddl.Name{Database: summary.Database, Name: summary.Name}); unlisted[name] != nil && !summary.IsView {
+			schema.Tables = append(schema.Tables, summary)
+			delete(unlisted, name)
+		}
+	}
+	for _, table := range unlisted {
+		if err := snapshot.ConfirmUnchanged(ctx, table); err != nil {
 			return err
 		}
 	}
@@ -202,7 +234,8 @@ func (v *verifier) checkFollowedRows(table *catalog.Table) error {
 }
 
 // compareTables keeps what earlier snapshots have compared of each primary index that still exists.
-func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot, view *statemachine.View) error {
+// It checks indexes meanwhile, and calls closeSnapshot once it needs only view.
+func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot, view *statemachine.View, closeSnapshot func()) error {
 	comparisonByIndexID := map[uint32]*tableComparison{}
 	for _, comparison := range v.comparisons {
 		comparisonByIndexID[comparison.indexID] = comparison
@@ -237,11 +270,30 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 		},
 	}
 	defer v.startSavingProgress(ctx)()
+	local, delegated := v.listUncheckedTables()
 	// runRounds repeats the call, and reports a lasting error.
-	defer startGoroutine(ctx, func(ctx context.Context) { _ = v.delegateIndexChecks(ctx) })()
-	return scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, rangeQuery *scan.RangeQuery) error {
-		return comparisonByIndexID[rangeQuery.Table.Primary.ID].compareRangeQuery(ctx, rangeQuery, v.checkFollowedRows)
+	defer startGoroutine(ctx, func(ctx context.Context) { _ = v.delegateIndexChecks(ctx, delegated) })()
+	group, ctx := errgroup.WithContext(ctx)
+	var differingIndexes [][]string
+	group.Go(func() (err error) {
+		differingIndexes, err = v.checkIndexesInView(ctx, local)
+		return err
 	})
+	group.Go(func() error {
+		defer closeSnapshot()
+		return scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, rangeQuery *scan.RangeQuery) error {
+			return comparisonByIndexID[rangeQuery.Table.Primary.ID].compareRangeQuery(ctx, rangeQuery, v.checkFollowedRows)
+		})
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index, comparison := range local {
+		if comparison.compared.IsComplete() {
+			comparison.setDifferingIndexes(differingIndexes[index])
+		}
+	}
+	return nil
 }
 
 func (v *verifier) finishReport(duration time.Duration) *Report {

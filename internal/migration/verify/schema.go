@@ -13,7 +13,7 @@ import (
 )
 
 // A schema with many tables is compared on several connections.
-const minimumTablesPerConnection, maximumSchemaConnectionCount = 200, 4
+const minimumTablesPerConnection, maximumSchemaConnectionCount = 25, 4
 
 // Mismatch is a table, view or stored program that was not shown to be equal on both sides.
 type Mismatch struct {
