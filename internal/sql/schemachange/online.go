@@ -24,6 +24,8 @@ const (
 	// because every transaction that the lock waits for may be larger.
 	initialLockedBatchCount = 4
 	maxDelayPerRow          = 250 * time.Millisecond
+	// The time for fewer than minThrottledChangeCount changes is mostly that of their commit, which no delay shortens.
+	minThrottledChangeCount = 32
 )
 
 // changeBatch receives entries of a change log, in any order, and compares them with one view that is not older than they are.
@@ -41,9 +43,11 @@ type changeLogReader struct {
 	plan     plan
 	newBatch func(context.Context, *statemachine.View) changeBatch
 	// unread is the part of the log that this execution has not applied.
-	unread      logentry.Span
-	throttle    *commit.WriterThrottle
-	delayPerRow time.Duration
+	unread   logentry.Span
+	throttle *commit.WriterThrottle
+	// delayPerRow applies after a full batch, and stepDelayPerRow during a step of the build.
+	delayPerRow, stepDelayPerRow time.Duration
+	appliedChangeCount           int
 }
 
 // canRunOnline reports whether the entries of each row depend on that row alone, and its new parents are in other tables.
@@ -76,15 +80,29 @@ func (e *execution) runOnline(ctx context.Context, p plan) (*ddl.Result, error) 
 		return nil, err
 	}
 	reader.newBatch = b.newIndexChanges
-	err = b.buildIndexes(ctx, func() error {
-		defer throttle.SetDelay(0)
-		_, err := reader.catchUp(ctx)
-		return err
-	})
-	if err != nil {
+	stepStart := time.Now()
+	if err := b.buildIndexes(ctx, func() error {
+		defer func() { stepStart = time.Now() }()
+		return reader.catchUpAfterStep(ctx, time.Since(stepStart))
+	}); err != nil {
 		return nil, err
 	}
 	return reader.finishStatement(ctx, b.listCounters)
+}
+
+// catchUpAfterStep keeps the writers delayed during the next step if applying their changes takes longer than the steps.
+// Otherwise each step would leave a backlog that only the speed of the writers bounds.
+func (r *changeLogReader) catchUpAfterStep(ctx context.Context, stepDuration time.Duration) error {
+	startTime, earlierCount := time.Now(), r.appliedChangeCount
+	_, err := r.catchUp(ctx)
+	duration, changeCount := time.Since(startTime), r.appliedChangeCount-earlierCount
+	if duration > stepDuration && changeCount >= minThrottledChangeCount {
+		r.stepDelayPerRow = min(2*max(r.stepDelayPerRow, duration/time.Duration(changeCount)), maxDelayPerRow)
+	} else {
+		r.stepDelayPerRow /= 2
+	}
+	r.throttle.SetDelay(r.stepDelayPerRow)
+	return err
 }
 
 // finishStatement applies the rest of the log and commits the statement.
@@ -167,6 +185,7 @@ func (r *changeLogReader) applyBatch(ctx context.Context, end []byte) error {
 		changeCount++
 		return batch.addChange(commit.DecodeChange(key, value))
 	})
+	r.appliedChangeCount += changeCount
 	if r.unread.Start = nextKey; err == nil && batch.getSize() > 0 {
 		err = commitInternal(ctx, r.epoch, &logentry.Transaction{Writes: batch.listWrites()})
 	}

@@ -82,7 +82,7 @@ func TestOnlineChangesKeepConcurrentWrites(t *testing.T) {
 			request := h.newRequest(sql)
 			request.MemoryBudget = memoryBudget
 			go func() { result <- h.executeRequest(request) }()
-			for count := 0; count == 0 || count < maxConcurrentTransactionCount && len(result) == 0; count++ {
+			for count := 0; count == 0 || len(result) == 0; count++ {
 				require.NoError(t, w.submitTransaction())
 			}
 			require.NoError(t, <-result, sql)

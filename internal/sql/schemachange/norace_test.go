@@ -1,7 +1,0 @@
-//go:build !race
-
-package schemachange_test
-
-import "math"
-
-const maxConcurrentTransactionCount = math.MaxInt
