@@ -485,11 +485,13 @@ Found by a developer, as a gap in [the fix for tables with a key](bugs-clients.m
 
 **What failed.** A query that notices KILL: JSON_TABLE and every wildcard extraction, even of one level, ran on past MAX_EXECUTION_TIME.
 
-**Cost and limit.** Each of those queries skips all earlier rows. So the method starts at 1 MiB and 250,000 values in tables up to 256 MiB, and wherever 5.7 cannot list the types. On MySQL 8, a larger table keeps the query that delays DDL for about 3 s per million values of one document.
+**Cost and limit.** Each of those queries skips all earlier rows. So the method starts at 1 MiB and 250,000 values in tables up to 256 MiB, and wherever 5.7 cannot list the types. 
+On MySQL 8, each query joins the document with a `JSON_TABLE` of up to 4 MiB of paths, at 2.7 µs a path. That needs a fiftieth of the queries, and notices KILL between rows.
+The limit is 16 GiB there, for the table and for the rows before its large documents added up. Beyond it, the query that delays DDL for about 3 s per million values remains.
 
 **Test.** `TestLargeDocumentsWithoutKeyKeepTheirTypes`.
 
-`test/repro/open/progress/large_keyless_json_delays_ddl.py` shows that delay.
+`test/repro/regression/large_keyless_json_delays_ddl.py` has a table with statistics of over 256 MiB.
 
 <a id="mysql57-large-json-stops-load"></a>
 

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/types/binaryjson"
@@ -22,12 +23,19 @@ const (
 )
 
 // In a table that is not ordered, each of those queries skips all earlier rows. The limits are therefore higher, and
-// apply only up to maximumSkippedTableBytes. maximumMySQL57JSONValueCount applies at any size.
+// apply only up to getMaximumSkippedBytes. maximumMySQL57JSONValueCount applies at any size.
 const (
-	maximumSkippedTableBytes   = 256 << 20
 	maximumUnorderedJSONBytes  = 1 << 20
 	maximumUnorderedValueCount = 250_000
 )
+
+// getMaximumSkippedBytes is higher for a source with readTypesByPathTable, which needs a fiftieth of the queries.
+func getMaximumSkippedBytes(dialect source.Dialect) int64 {
+	if dialect == source.MySQL8 {
+		return scale.Divide[int64](16 << 30)
+	}
+	return 256 << 20
+}
 
 // formatValueCountBound returns SQL for an upper bound on the number of values below the root. Each follows a comma or starts a container.
 func formatValueCountBound(column string) string {
@@ -88,16 +96,25 @@ func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, c
 		}
 		return p.snapshot.FinishRead(ctx, conn, p.Table)
 	}
-	visitAmbiguousNodes(&root, formatColumn(&p.Table.Columns[columnIndex]), "$", func(node *binaryjson.Node, expression string) {
+	var joinedNodes []pathNode
+	column, canJoin := formatColumn(&p.Table.Columns[columnIndex]), conn.Dialect() == source.MySQL8 && !IsOrdered(p.Table)
+	visitAmbiguousNodes(&root, column, "$", func(node *binaryjson.Node, document, path string) {
 		if err != nil {
 			return
 		}
-		if nodes, arguments = append(nodes, node), fmt.Appendf(arguments, ",JSON_TYPE(%s)", expression); len(arguments) >= typeQueryBytes {
+		if canJoin && document == column {
+			joinedNodes = append(joinedNodes, pathNode{node, path})
+			return
+		}
+		if nodes, arguments = append(nodes, node), fmt.Appendf(arguments, ",JSON_TYPE(%s)", formatExtract(document, path)); len(arguments) >= typeQueryBytes {
 			err = readTypes()
 		}
 	})
 	if err == nil && len(nodes) > 0 {
 		err = readTypes()
+	}
+	if err == nil && len(joinedNodes) > 0 {
+		err = p.readTypesByPathTable(ctx, conn, "SELECT "+column+clauses, joinedNodes)
 	}
 	if err == nil {
 		row[columnIndex], err = binaryjson.Append(nil, &root)
@@ -122,11 +139,14 @@ func (p *RangeQuery) readRowAtOffset(ctx context.Context, conn *source.Conn, fro
 	return row, err
 }
 
-// visitAmbiguousNodes passes each value under node that isTypeAmbiguous to visit, with SQL that selects it. node is at path in the SQL value document.
-func visitAmbiguousNodes(node *binaryjson.Node, document, path string, visit func(node *binaryjson.Node, expression string)) {
-	formatExtract := func(path string) string { return "JSON_EXTRACT(" + document + "," + catalog.QuoteString(path) + ")" }
+func formatExtract(document, path string) string {
+	return "JSON_EXTRACT(" + document + "," + catalog.QuoteString(path) + ")"
+}
+
+// visitAmbiguousNodes passes each value under node that isTypeAmbiguous to visit. Each node is at path in the SQL value document.
+func visitAmbiguousNodes(node *binaryjson.Node, document, path string, visit func(node *binaryjson.Node, document, path string)) {
 	if isTypeAmbiguous(node) {
-		visit(node, formatExtract(path))
+		visit(node, document, path)
 	}
 	for i := range node.Children {
 		switch child := &node.Children[i]; {
@@ -135,7 +155,7 @@ func visitAmbiguousNodes(node *binaryjson.Node, document, path string, visit fun
 		case plainKeyPattern.Match(child.Key):
 			visitAmbiguousNodes(child, document, fmt.Sprintf(`%s."%s"`, path, child.Key), visit)
 		default:
-			visitAmbiguousNodes(child, formatExtract(path+".*"), fmt.Sprintf("$[%d]", i), visit)
+			visitAmbiguousNodes(child, formatExtract(document, path+".*"), fmt.Sprintf("$[%d]", i), visit)
 		}
 	}
 }

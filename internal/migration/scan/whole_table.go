@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -62,6 +63,23 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 		return visit(key, row)
 	}
 	visitLargeRows := func() error {
+		var skippedBytes float64
+		for _, largeOffset := range largeOffsets {
+			skippedBytes += float64(largeOffset) * float64(p.byteCount) / float64(p.rowCount)
+		}
+		if conn.Dialect() == source.MySQL8 && skippedBytes > float64(getMaximumSkippedBytes(source.MySQL8)) {
+			decoder := newRowDecoder(table, conn.Dialect(), nil, formatAllJSONTypes)
+			return scanAllRows(decoder.selectList, func(cells [][]byte) error {
+				if _, isLarge := slices.BinarySearch(largeOffsets, offset); !isLarge {
+					return nil
+				}
+				row, err := decoder.decode(cells)
+				if err != nil || !decoder.isExact {
+					return cmp.Or(err, errJSONTypes)
+				}
+				return visitRow(row)
+			})
+		}
 		for _, largeOffset := range largeOffsets {
 			row, err := p.readRowAtOffset(ctx, conn, from, largeOffset)
 			if err != nil {
@@ -75,7 +93,7 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 	}
 
 	formatTypes := formatUnorderedJSONTypes
-	if p.estimatedTableBytes > maximumSkippedTableBytes {
+	if p.estimatedTableBytes > getMaximumSkippedBytes(conn.Dialect()) {
 		formatTypes = formatAllJSONTypes
 	}
 	var samplers samplersByColumn
