@@ -143,14 +143,15 @@ func (c *checkedLoad) waitForProgress() []byte {
 	return *c.saved.Load()
 }
 
-const checkedTableRowCount, checkedTableCount = 600, 6
+const checkedTableRowCount, checkedTableCount = 600, 7
 
 func (c *checkedLoad) createTables() {
 	c.execute("CREATE TABLE items (id INT PRIMARY KEY, note TEXT, price DECIMAL(9,2))", "CREATE TABLE busy (id INT PRIMARY KEY, amount INT, KEY (amount))",
 		"CREATE TABLE parents (id INT PRIMARY KEY, code INT UNIQUE)", "CREATE TABLE keyless (amount INT)", "CREATE TABLE documents (id INT PRIMARY KEY, body JSON)",
+		"CREATE TABLE events (code VARCHAR(9), amount INT, KEY (code))",
 		"CREATE TABLE children (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES parents (code) ON DELETE CASCADE ON UPDATE CASCADE)")
 	for _, table := range [][2]string{
-		{"items", "n, 'note', n / 4"}, {"busy", "n, n"}, {"parents", "n, n"}, {"children", "n"}, {"keyless", "n"},
+		{"items", "n, 'note', n / 4"}, {"busy", "n, n"}, {"parents", "n, n"}, {"children", "n"}, {"keyless", "n"}, {"events", "CONCAT(IF(n % 2, 'c', 'C'), n DIV 2), n"},
 		{"documents", "n, IF(n % 2, JSON_ARRAY(1.5), JSON_ARRAY(1.5e0))"},
 	} {
 		c.insertSeries(table[0], table[1], checkedTableRowCount)
@@ -202,6 +203,13 @@ var plantedBugs = []plantedBug{
 	{name: "SkippedDelete", table: "items", inStream: func(c *checkedLoad) { c.streamAndRestore("items", "DELETE FROM items WHERE id = 7") }},
 	{name: "SkippedTruncate", table: "items", inStream: func(c *checkedLoad) { c.skip("TRUNCATE items") }},
 	{name: "SkippedKeylessInsert", table: "keyless", inStream: func(c *checkedLoad) { c.skip("INSERT INTO keyless VALUES (1)") }},
+	{name: "SkippedDuplicateOfAnIndexedRow", table: "events", inStream: func(c *checkedLoad) { c.skip("INSERT INTO events VALUES ('c1', 3)") }},
+	{name: "SkippedUpdateOfAnIndexedRow", table: "events", inStream: func(c *checkedLoad) { c.streamAndRestore("events", "UPDATE events SET amount = 0 WHERE amount = 7") }},
+	{name: "SkippedInsertWithANullKey", table: "events", inStream: func(c *checkedLoad) { c.skip("INSERT INTO events VALUES (NULL, 3)") }},
+	{name: "SkippedInsertWithACommonKey", table: "events", inStream: func(c *checkedLoad) {
+		c.stream("UPDATE events SET code = 'common' LIMIT 100")
+		c.skip("INSERT INTO events VALUES ('common', 3)")
+	}},
 	{name: "SkippedXACommit", table: "items", inStream: func(c *checkedLoad) {
 		c.stream("XA START 'x'", "DELETE FROM items WHERE id = 7", "XA END 'x'", "XA PREPARE 'x'")
 		c.runLookups()
@@ -303,8 +311,9 @@ func TestOnePassCheck(t *testing.T) {
 		stop := c.startWriters(func(sequence int64) string {
 			return fmt.Sprintf([]string{
 				"UPDATE items SET price = price + 1 WHERE id IN (1, %d)", "REPLACE INTO busy VALUES (%d, RAND() * 99)",
-				"UPDATE documents SET body = JSON_ARRAY(NOW(6)) WHERE id = %d",
-			}[sequence%3], 1+sequence*7%checkedTableRowCount)
+				"UPDATE documents SET body = JSON_ARRAY(NOW(6)) WHERE id = %d", "UPDATE events SET code = IF(code LIKE 'c%%', amount, 'C7') WHERE amount = %d AND amount %% 23 = 0",
+				"UPDATE events SET amount = -amount WHERE code = CONCAT('c', %d DIV 2)",
+			}[sequence%5], 1+sequence*7%checkedTableRowCount)
 		})
 		c.load(load.Options{SnapshotAge: 100 * time.Millisecond, Throttle: rate.NewLimiter(30_000, 1000), ConnectionCount: 2, CheckReads: c.checker.CheckReads})
 		checkedRowCount, report := c.compare()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/transload/transload/internal/catalog"
@@ -23,25 +24,45 @@ type KeyDigest struct {
 	digest   *Digest
 	bounds   []Bound
 	keyBytes int
-	// expectedHashes has the rows of the cluster, by storage key.
-	expectedHashes map[string]uint64
+	// balances has, for each key, the sum of the hashes of the cluster's rows minus that of the source's.
+	balances map[string]uint64
 }
 
-// NewKeyDigest returns an empty digest for a table that IsOrdered.
+// GetLookupTable returns table if it IsOrdered. Otherwise it returns a copy with a secondary index as its Primary, whose keys may
+// each have several rows, or nil if the source can look up rows in none.
+func GetLookupTable(table *catalog.Table) (selected *catalog.Table) {
+	if IsOrdered(table) {
+		return table
+	}
+	for _, index := range table.Indexes {
+		if index.Kind != catalog.IndexOrdered || index.Invisible || index.IsForPartitions || index.MayBeAbsentOnSource ||
+			slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool { return table.Columns[part.Column].Generated != nil }) {
+			continue
+		}
+		candidate := *table
+		if candidate.Primary = index; IsOrdered(&candidate) && (selected == nil || len(index.Parts) > len(selected.Primary.Parts)) {
+			selected = &candidate
+		}
+	}
+	return selected
+}
+
+// NewKeyDigest returns an empty digest for a result of GetLookupTable.
 func NewKeyDigest(table *catalog.Table) *KeyDigest {
-	return &KeyDigest{expectedHashes: map[string]uint64{}, digest: &Digest{
+	return &KeyDigest{balances: map[string]uint64{}, digest: &Digest{
 		table: table, hasher: sha256.New(), columnIndexes: ListComparableColumns(table), samplers: (&RangeQuery{Table: table}).newSamplers(),
 		isHashedAlone: make([]bool, len(table.Columns)),
 	}}
 }
 
-// AddKey adds a storage key with its values. row is nil if the cluster lacks it.
-func (d *KeyDigest) AddKey(key string, bound Bound, row rowcodec.Row) {
-	if d.bounds, d.keyBytes = append(d.bounds, bound), d.keyBytes+len(key); row != nil {
-		d.digest.combined = 0
+// AddKey adds an encoded key with its values, and the rows that the cluster has for it.
+func (d *KeyDigest) AddKey(key string, bound Bound, rows []rowcodec.Row) {
+	d.bounds, d.keyBytes, d.digest.combined = append(d.bounds, bound), d.keyBytes+max(1, len(rows))*len(key), 0
+	for _, row := range rows {
 		d.digest.AddRow(row)
-		d.expectedHashes[key] = d.digest.combined
 	}
+	// The count covers a row that has no hash because it cannot be encoded.
+	d.balances[key] = d.digest.combined + uint64(len(rows))
 }
 
 // IsFull reports whether d has as much as one query should read.
@@ -65,14 +86,17 @@ func (d *KeyDigest) ListMismatchedKeys(ctx context.Context, conn *source.Conn) (
 			return err
 		}
 		key = rowcodec.AppendPrimaryKey(key[:0], table, row)
-		if actual, err := strconv.ParseUint(string(cells[0]), 10, 64); err != nil || actual != d.expectedHashes[string(key)] {
+		hash, err := strconv.ParseUint(string(cells[0]), 10, 64)
+		if err != nil {
 			keys = append(keys, string(key))
 		}
-		delete(d.expectedHashes, string(key))
+		d.balances[string(key)] -= hash + 1
 		return nil
 	})
-	for key := range d.expectedHashes {
-		keys = append(keys, key)
+	for key, balance := range d.balances {
+		if balance != 0 {
+			keys = append(keys, key)
+		}
 	}
 	return keys, err
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -74,7 +75,7 @@ func (c *Checker) listDueKeys(ctx context.Context, view *statemachine.View, incl
 				spans = encodeSpans(table, checked.Ranges)
 			}
 			for _, key := range keys {
-				isApplied, isChecked := key.isBound() || appliedSet.Contains(key.lastGTID), spans.contains(key.key)
+				isApplied, isChecked := key.isBound() || appliedSet.Contains(key.lastGTID), len(spans) > 0 && (!scan.IsOrdered(table) || spans.contains(key.key))
 				if isChecked && (isApplied || includesLater) {
 					due[table] = append(due[table], key)
 				} else if isApplied && !key.isBound() {

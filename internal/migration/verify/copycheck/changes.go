@@ -1,6 +1,7 @@
 package copycheck
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -18,7 +19,7 @@ const keyOverheadBytes = 200
 
 // changedKey is a row that must be compared with the source.
 type changedKey struct {
-	// key is the storage key, and bound has its values.
+	// key is that of the row in scan.GetLookupTable, and bound has its values.
 	key   string
 	bound scan.Bound
 	// lastGTID is the last transaction that has changed the row. It is zero for the bound of a range.
@@ -68,8 +69,8 @@ func (s *changeSet) addTransaction(transaction *binlog.Transaction, schema *cata
 		table := schema.Table(event.Table.Database, event.Table.Name)
 		switch {
 		case table == nil:
-		case !scan.IsOrdered(table):
-			s.excludeTable(table.ID, "it has changed, and no key can select its rows")
+		case scan.GetLookupTable(table) == nil:
+			s.excludeTable(table.ID, "it has changed, and no index can select its rows")
 		case transaction.XID != "": // The rows take effect under a later GTID.
 			s.excludeTable(table.ID, "an XA transaction has changed it")
 		}
@@ -135,6 +136,7 @@ func (s *changeSet) addRows(id gtid.GTID, event *binlog.RowsEvent, table *catalo
 		return false, err
 	}
 	before, after := &s.decoder.Before, &s.decoder.After
+	table = cmp.Or(scan.GetLookupTable(table), table)
 	isChanged := func(columnIndex int) bool {
 		return columnIndex < 0 || after.IsPresent(columnIndex) && (!before.IsPresent(columnIndex) ||
 			(before.Row[columnIndex] == nil) != (after.Row[columnIndex] == nil) || !slices.Equal(before.Row[columnIndex], after.Row[columnIndex]))
@@ -171,7 +173,7 @@ func (s *changeSet) addImage(table *catalog.Table, image *binlog.Image, id gtid.
 			s.keyRow[part.Column] = image.Row[part.Column]
 		}
 		if s.keyRow[part.Column] == nil {
-			s.excludeTable(table.ID, "a row image lacks a key column")
+			s.excludeTable(table.ID, "a row image lacks the value of a key column")
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package copycheck
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ const (
 	finalLookupConnectionCount = 8
 	// lookupTaskKeyCount is the number of keys that a connection takes at once.
 	lookupTaskKeyCount = 400
+	// maximumRowsPerKey bounds the cost of a lookup in an index that is not unique.
+	maximumRowsPerKey = 64
 )
 
 // keysByTable are rows to compare with the source.
@@ -80,20 +83,18 @@ func (c keyComparer) findMismatches(ctx context.Context, keys keysByTable) (map[
 
 // compareFirstKeys sends one query.
 func (c keyComparer) compareFirstKeys(ctx context.Context, conn *source.Conn, table *catalog.Table, keys []*changedKey) (mismatched []string, remaining []*changedKey, err error) {
-	digest := scan.NewKeyDigest(table)
+	lookupTable := scan.GetLookupTable(table)
+	if lookupTable == nil { // DDL has removed the index.
+		return []string{keys[0].key}, keys[1:], nil
+	}
+	digest := scan.NewKeyDigest(lookupTable)
 	var added []string
-	var encoded []byte
 	for remaining = keys; len(remaining) > 0 && !digest.IsFull(); remaining = remaining[1:] {
-		var row rowcodec.Row
-		var isFound bool
-		if encoded, isFound, err = c.reader.Get(encoded[:0], []byte(remaining[0].key)); isFound && err == nil {
-			row, err = rowcodec.DecodeRow(nil, table, encoded)
+		rows, err := c.readRows(table, []byte(remaining[0].key))
+		if added = append(added, remaining[0].key); err != nil || len(rows) > maximumRowsPerKey {
+			return added, remaining[1:], err
 		}
-		if err != nil {
-			return nil, nil, err
-		}
-		digest.AddKey(remaining[0].key, remaining[0].bound, row)
-		added = append(added, remaining[0].key)
+		digest.AddKey(remaining[0].key, remaining[0].bound, rows)
 	}
 	mismatched, err = digest.ListMismatchedKeys(ctx, conn)
 	// DDL or a lock on one table must not end the lookups in the others.
@@ -106,4 +107,32 @@ func (c keyComparer) compareFirstKeys(ctx context.Context, conn *source.Conn, ta
 		return added, remaining, nil
 	}
 	return mismatched, remaining, err
+}
+
+// readRows returns the rows of a changedKey, up to one more than maximumRowsPerKey.
+func (c keyComparer) readRows(table *catalog.Table, key []byte) (rows []rowcodec.Row, err error) {
+	addRow := func(storageKey []byte) error {
+		encoded, isFound, err := c.reader.Get(nil, storageKey)
+		if !isFound || err != nil {
+			return err
+		}
+		row, err := rowcodec.DecodeRow(nil, table, encoded)
+		rows = append(rows, row)
+		return err
+	}
+	if scan.IsOrdered(table) {
+		err = addRow(key)
+		return rows, err
+	}
+	entries, err := c.reader.NewIterator(key, rowcodec.AppendPrefixEnd(nil, key))
+	if err != nil {
+		return nil, err
+	}
+	var storageKey []byte
+	for err == nil && len(rows) <= maximumRowsPerKey && entries.Next() {
+		if storageKey, err = rowcodec.PrimaryKeyFromIndexEntry(storageKey[:0], table, entries.Key(), entries.Value()); err == nil {
+			err = addRow(storageKey)
+		}
+	}
+	return rows, cmp.Or(entries.Close(), err)
 }
