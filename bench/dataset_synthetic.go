@@ -23,7 +23,7 @@ type syntheticDataset struct {
 	tableRowCount int64
 }
 
-func (d syntheticDataset) FirstTransactionID() int64 { return d.tableRowCount + syntheticRowLifetime }
+func (d syntheticDataset) FirstTransactionID() int64 { return d.tableRowCount }
 
 func (syntheticDataset) Populate(ctx context.Context, endpoint sqlclient.Endpoint, _ func(int)) error {
 	statements := []string{"CREATE DATABASE " + workload.Database, "USE " + workload.Database}
@@ -42,7 +42,7 @@ func (d syntheticDataset) FormatStatements(id int64) []string {
 		fmt.Sprintf("UPDATE %s SET version = version + 1 WHERE id = %d", table, workload.DrawSkewedID(random, d.tableRowCount)-1),
 		fmt.Sprintf("INSERT INTO %s VALUES (%d, 0, %d, %[2]d, RPAD(%[2]d, %[4]d, 'y'))", table, id, random.Int64N(d.tableRowCount), syntheticTextBytes),
 	}
-	if id%3 > 0 {
+	if id%3 > 0 && id-syntheticRowLifetime > d.FirstTransactionID() {
 		statements = append(statements, fmt.Sprintf("DELETE FROM %s WHERE id = %d", table, id-syntheticRowLifetime))
 	}
 	return statements

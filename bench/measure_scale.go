@@ -38,7 +38,7 @@ func (s *scaleSettings) registerScaleFlags() {
 	pflag.IntVar(&s.scaleRate, "scale-rate", 6000, "transactions per second during the scale-* measures")
 	pflag.IntVar(&s.crashCount, "crashes", 3, "crashes during the load of a scale-* measure: in turn a follower that loses its disk, the leader, and a follower")
 	pflag.IntVar(&s.scaleDivisor, "scale-divisor", 256, "divisor of the sizes of files, groups and memtables in scale-structure")
-	pflag.DurationVar(&s.retention, "retention", 2*time.Minute, "binlog retention of the source of scale-duration")
+	pflag.DurationVar(&s.retention, "retention", 5*time.Minute, "binlog retention of the source of scale-duration")
 	pflag.Int64Var(&s.missedMegabytes, "missed-mb", 50_000, "MB of changed rows that the follower of scale-lagging-follower misses")
 }
 
@@ -80,7 +80,7 @@ func measureDuration(ctx context.Context, b *benchmark) error {
 		if err := upstream.Start(ctx); err != nil {
 			return err
 		}
-		if err := cmp.Or(upstream.WaitUntilServing(ctx), data.Populate(ctx, upstream.Endpoint, nil)); err != nil {
+		if err := errors.Join(upstream.WaitUntilServing(ctx), data.Populate(ctx, upstream.Endpoint, nil)); err != nil {
 			return err
 		}
 		r := scaleRun{b, "scale-duration", systemName, t}

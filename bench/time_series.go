@@ -23,20 +23,22 @@ import (
 // sampleTimeout bounds the wait for a node that does not respond.
 const sampleTimeout = 5 * time.Second
 
-// metricsByColumn are recorded for each node.
+// metricsByColumn are recorded for each node. A histogram gives its sum.
 var metricsByColumn = map[string]string{
-	"memory_bytes":  "process_resident_memory_bytes",
-	"open_files":    "process_open_fds",
-	"cpu_seconds":   "process_cpu_seconds_total",
-	"goroutines":    "go_goroutines",
-	"sorted_runs":   "transload_storage_read_amplification",
-	"written_bytes": "transload_storage_written_bytes_total",
-	"data_bytes":    "transload_data_bytes",
-	"log_bytes":     "transload_raft_log_bytes",
-	"applied_index": "transload_raft_applied_index",
-	"term":          "transload_raft_term",
-	"copied_bytes":  "transload_migration_copied_bytes",
-	"lag_seconds":   "transload_migration_lag_seconds",
+	"memory_bytes":     "process_resident_memory_bytes",
+	"open_files":       "process_open_fds",
+	"cpu_seconds":      "process_cpu_seconds_total",
+	"goroutines":       "go_goroutines",
+	"sorted_runs":      "transload_storage_read_amplification",
+	"written_bytes":    "transload_storage_written_bytes_total",
+	"data_bytes":       "transload_data_bytes",
+	"log_bytes":        "transload_raft_log_bytes",
+	"applied_index":    "transload_raft_applied_index",
+	"compactions":      "transload_storage_compactions_running",
+	"log_sync_seconds": "transload_raft_log_sync_duration_seconds",
+	"term":             "transload_raft_term",
+	"copied_bytes":     "transload_migration_copied_bytes",
+	"lag_seconds":      "transload_migration_lag_seconds",
 }
 
 // sample has the columns of each node that has responded.
@@ -133,7 +135,7 @@ func readNodeColumns(ctx context.Context, address string) (map[string]float64, e
 	values := map[string]float64{}
 	for column, name := range metricsByColumn {
 		for _, found := range families[name].GetMetric() {
-			values[column] = found.GetGauge().GetValue() + found.GetCounter().GetValue()
+			values[column] = found.GetGauge().GetValue() + found.GetCounter().GetValue() + found.GetHistogram().GetSampleSum()
 		}
 	}
 	return values, err
