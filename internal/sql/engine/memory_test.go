@@ -58,6 +58,18 @@ func TestEveryBufferIsChargedBeforeItIsComplete(t *testing.T) {
 	client.RequireRows("SELECT SUM(f(i)) FROM n WHERE i <= 100", "100")
 }
 
+func TestSubqueryIsScannedIfItsHashTableExceedsTheMemory(t *testing.T) {
+	client := enginetest.Start(t, func(config *engine.Config) { config.MemoryLimit = smallMemoryLimit }).Connect(t)
+	createSequence(client)
+	client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, k INT, body TEXT)")
+	for _, remainder := range []string{"0", "1", "2", "3"} {
+		client.MustExecute("INSERT INTO t SELECT i, i, REPEAT('a', 6000) FROM n WHERE i % 4 = " + remainder)
+	}
+	const query = "SELECT i FROM n WHERE i <= 9 AND (SELECT MAX(LENGTH(body) + id) FROM t WHERE k = n.i) = 6008"
+	require.Contains(t, client.MustExecute("EXPLAIN FORMAT=TREE "+query).String(), "HashTable if repeated")
+	client.RequireRows(query, "8")
+}
+
 // spillObserver records whether temporary files exist while rows are returned.
 type spillObserver struct {
 	enginetest.Result

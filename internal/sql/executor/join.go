@@ -89,13 +89,20 @@ type hashTable struct {
 
 type rowChain struct{ first, last int32 }
 
-// Run implements Operator.
-func (h *HashLookup) Run(ctx *expression.Context, emit func() error) error {
+// getFilledTable also returns the table if it is incomplete because of an error.
+func (h *HashLookup) getFilledTable(ctx *expression.Context) (*hashTable, error) {
 	table, _ := expression.GetCached(ctx, h, func() (*hashTable, error) { return new(hashTable), nil }) // The function cannot fail.
 	if !table.isComplete || !hasRegisterValues(ctx, h.Outer, table.outerValues) {
-		if err := h.fill(ctx, table); err != nil {
-			return err
-		}
+		return table, h.fill(ctx, table)
+	}
+	return table, nil
+}
+
+// Run implements Operator.
+func (h *HashLookup) Run(ctx *expression.Context, emit func() error) error {
+	table, err := h.getFilledTable(ctx)
+	if err != nil {
+		return err
 	}
 	hasNull, err := h.encodeKey(ctx, table, true)
 	if saved := h.Saved; table.spilled != nil && !hasNull {
@@ -141,7 +148,7 @@ func (h *HashLookup) encodeKey(ctx *expression.Context, table *hashTable, isProb
 
 func (h *HashLookup) fill(ctx *expression.Context, table *hashTable) error {
 	table.release(ctx)
-	*table = hashTable{chainIndexes: map[string]int32{}, outerValues: ctx.AppendRegisters(nil, h.Outer), hasCleanup: table.hasCleanup}
+	table.chainIndexes, table.outerValues = map[string]int32{}, ctx.AppendRegisters(nil, h.Outer)
 	err := h.Input.Run(ctx, func() error {
 		if hasNull, err := h.encodeKey(ctx, table, false); hasNull {
 			return err
@@ -195,4 +202,5 @@ func (t *hashTable) release(ctx *expression.Context) {
 	if t.memory.Release(ctx); t.spilled != nil {
 		t.spilled.Close(ctx)
 	}
+	*t = hashTable{hasCleanup: t.hasCleanup}
 }

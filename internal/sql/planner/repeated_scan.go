@@ -30,5 +30,6 @@ func (r *restriction) hashRepeatedScan(scan *executor.Scan, conditions []plan.Ex
 	}
 	all := plan.Modify(scan, func(s *executor.Scan) { s.Conditions, s.AfterLookup = nil, nil })
 	saved := expression.ColumnSet(scan.Decoded[:scan.FilterColumnCount]).Union(scan.Decoded[scan.FilterColumnCount:])
-	return &executor.RepeatedScan{Scan: scan, Hashed: &executor.Filter{Input: &executor.HashLookup{Input: all, Keys: keys, Saved: saved}, Conditions: scan.Conditions}}
+	table := &executor.HashLookup{Input: all, Keys: keys, Saved: saved}
+	return &executor.RepeatedScan{Scan: scan, Table: table, Hashed: &executor.Filter{Input: table, Conditions: scan.Conditions}}
 }
