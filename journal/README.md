@@ -54,6 +54,8 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [What a rollback and `finish` left wrong on the old source](old-source-after-a-switch.md)
 - [The migration as a state machine](migration-state-machine.md)
 - [A freeze of a fixed number of round trips](fixed-freeze.md)
+- [Refused statements block the cutover](refused-statements-at-cutover.md)
+- [Writes in a freeze whose source is down](stalled-freeze.md)
 
 ## Consensus
 
@@ -70,6 +72,9 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [The multiplexer between follower and leader](multiplexer.md)
 - [Earlier copies of a directory, and settings that the binlog omits](remaining-copies-and-settings.md)
 - [Polling and batching under write traffic](commit-path-cpu.md)
+- [Zones and non-voters](zones.md)
+- [A dead machine after a power loss](dead-machine-after-power-loss.md)
+- [The positional codecs stay](peer-codecs.md)
 
 ## Storage and transactions
 
@@ -117,6 +122,9 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [The cost of a row in a statement](row-path.md)
 - [Definitions of earlier releases, and the names of view columns](definitions-of-earlier-releases.md)
 - [Dropped defaults, index lengths, and dates of MySQL 5.7](dropped-defaults-and-mysql57-dates.md)
+- [Join orders and scans of reports](join-search.md)
+- [Reports that exceed the memory](report-spills.md)
+- [One classifier for a statement's effects](statement-effects.md)
 
 ## Schema changes
 
@@ -141,6 +149,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Admission control](admission-control.md)
 - [session_track_gtids](gtid-tracking.md)
 - [The warnings of a moved session](warnings-of-moved-sessions.md)
+- [Server-side cursors](server-side-cursors.md)
 
 ## Operations
 
@@ -149,6 +158,10 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Point-in-time recovery and incremental backups](point-in-time-recovery.md)
 - [Diagnosis](diagnosis.md)
 - [The continuous archive, object stores and standby clusters](continuous-archive.md)
+- [Reloading certificates](certificate-reload.md)
+- [Examined rows, lock time and samples](statement-cost.md)
+- [Status output with many tables](status-output.md)
+- [Storage metrics](storage-metrics.md)
 
 ## Tests and measurements
 
@@ -164,6 +177,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [The cost of the correctness fixes](cost-of-the-correctness-fixes.md)
 - [A cheaper CI, with the race detector](ci-cost.md)
 - [Documented limits that have a script](documented-limits.md)
+- [Testing the migration without MySQL](migration-tests-without-mysql.md)
 
 ## Bugs
 
