@@ -17,7 +17,7 @@ state that only the proxy must track, and the proxy keeps only its policy: which
 |---|---|
 | Parse in the proxy too, and delete the token scan | Rejected. The proxy relays SQL that only MySQL accepts, such as `HANDLER` and `XA`. |
 | Put the proxy's 25 session facts in `Set` | Rejected. They need maps and slices, and each statement of the engine would carry them. |
-| Cache the `Set` with the plan | Not built. `FromTree` is one type switch, and walks the tree only for a query without `FROM`. It replaces about ten switches for each statement. |
+| Cache the `Set` with the plan | Not built. `FromTree` is one type switch, and walks the tree only for a query without `FROM`. It takes 21 ns, or 89 ns for `SELECT 1`, allocates nothing, and replaces several such switches. The CPU time of 120,000 reads did not change beyond its noise: 6.1 to 6.8 s before, 6.2 to 7.0 s after. |
 | Derive every field from tokens too | Rejected. Whether a name is a stored function, or a `FROM` belongs to `EXTRACT`, needs a parser. |
 
 ## Where they disagreed

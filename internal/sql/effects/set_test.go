@@ -130,3 +130,15 @@ func TestPropertiesOfStatements(t *testing.T) {
 		}), text)
 	}
 }
+
+func BenchmarkFromTree(b *testing.B) {
+	for _, text := range []string{"SELECT a FROM t WHERE id = 1", "UPDATE t SET a = a + 1 WHERE id = 1", "COMMIT", "SELECT 1"} {
+		parsed, _, err := parser.Parse(text, parser.Mode{}, nil)
+		require.NoError(b, err)
+		b.Run(text, func(b *testing.B) {
+			for b.Loop() {
+				FromTree(parsed.Command)
+			}
+		})
+	}
+}
