@@ -67,7 +67,7 @@ type Engine struct {
 	plans          plancache.Plans[planKey, *queryPlan]
 	planBuildCount atomic.Int64
 	handles        handleMemory
-	// userVariableMemory has the sum of Session.userVariableSize.
+	// userVariableMemory has the size of the user variables of all sessions.
 	userVariableMemory memorybudget.Share
 	// lastQueriedTableID is the largest ID of a permanent table in any executed query, or in the catalog at the start.
 	lastQueriedTableID atomic.Uint32

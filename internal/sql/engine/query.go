@@ -356,11 +356,7 @@ func (s *Session) executePrepared(ctx *expression.Context, f *frame, command *as
 	}
 	inner := frame{parameterSources: command.Arguments, reusesPlans: true, history: statement.history, writer: f.writer}
 	for _, argument := range command.Arguments {
-		value, exists := s.userVariables[argument.Name]
-		if !exists {
-			value = nullValue
-		}
-		value, err := expression.ConvertUserVariable(ctx, value)
+		value, err := expression.ConvertUserVariable(ctx, s.userVariables.Get(argument.Name))
 		if err != nil {
 			return Result{}, err
 		}

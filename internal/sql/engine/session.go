@@ -16,7 +16,6 @@ import (
 	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/sql/systemtable"
 	"github.com/transload/transload/internal/txn"
-	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // Client describes the peer of a session.
@@ -59,16 +58,13 @@ type Session struct {
 	variables sessionvar.System
 	// settings are derived from variables by refreshSettings.
 	settings      sessionvar.Settings
-	userVariables map[string]sqlvalue.Value
-	// originalVariableNames has the name in the first assignment of each user variable, unless it is in lowercase.
-	originalVariableNames map[string]string
-	userVariableSize      int64
-	variableTypes         variableTypes
-	undo                  sessionUndo
-	prepared              map[string]*Statement
-	counters              Counters
-	diagnostics           program.Diagnostics
-	stateVersion          uint64
+	userVariables sessionvar.User
+	variableTypes variableTypes
+	undo          sessionUndo
+	prepared      map[string]*Statement
+	counters      Counters
+	diagnostics   program.Diagnostics
+	stateVersion  uint64
 	// reported is nil without session tracking.
 	reported    *reportedState
 	events      trackedEvents
@@ -110,7 +106,7 @@ type Session struct {
 
 // NewSession returns a session that must be closed.
 func (e *Engine) NewSession(options SessionOptions) *Session {
-	s := &Session{engine: e, options: options, account: options.Account, userVariables: map[string]sqlvalue.Value{}, originalVariableNames: map[string]string{}, prepared: map[string]*Statement{}}
+	s := &Session{engine: e, options: options, account: options.Account, userVariables: sessionvar.NewUser(&e.userVariableMemory, e.memory.Limit), prepared: map[string]*Statement{}}
 	s.locks = e.config.Transactions.NewSession(uint64(options.ConnectionID))
 	s.locks.ReadsDifferingTables = options.Account.User == accounts.Root.User
 	s.locks.ReplicaRules = replicarules.New(replicaHost{s}, &s.values.Settings)
@@ -126,7 +122,7 @@ func (e *Engine) NewSession(options SessionOptions) *Session {
 func (s *Session) Close() {
 	s.rollback()
 	s.locks.Close()
-	s.setUserVariableSize(0)
+	s.userVariables.Close()
 	for name := range s.prepared {
 		s.removePrepared(name)
 	}

@@ -60,12 +60,7 @@ func (s *Session) endUndo(ctx context.Context, err error) {
 		s.hasCompletedEffects = s.hasCompletedEffects || undo.hasWrites || len(undo.userVariables) > 0
 		return
 	}
-	for name, previous := range undo.userVariables {
-		if s.userVariables[name] = previous; previous.Type == nil {
-			delete(s.userVariables, name)
-		}
-	}
-	s.recountUserVariables()
+	s.userVariables.Restore(undo.userVariables)
 	for name, previous := range undo.systemVariables {
 		if delete(s.variables.Values, name); previous != nil {
 			s.variables.Values[name] = *previous

@@ -3,8 +3,6 @@ package engine
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 )
 
 // StateDescription lists what a session must take along to a MySQL server.
@@ -24,7 +22,7 @@ type ParsingSettings struct{ Database, SQLMode, Collation string }
 
 // DescribeState returns the session's variables and PREPARE statements.
 func (s *Session) DescribeState() StateDescription {
-	description := StateDescription{SystemVariables: map[string]string{}, UserVariables: slices.Collect(maps.Keys(s.userVariables)), NamedStatements: map[string]string{}}
+	description := StateDescription{SystemVariables: map[string]string{}, UserVariables: s.userVariables.ListNames(), NamedStatements: map[string]string{}}
 	description.NamedSettings, description.HasNextTransaction = map[string]ParsingSettings{}, s.next != characteristics{}
 	for name, value := range s.variables.Values {
 		description.SystemVariables[name] = fmt.Sprintf("%#v", value)

@@ -1,10 +1,6 @@
 package engine
 
 import (
-	"cmp"
-	"maps"
-	"slices"
-
 	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -79,13 +75,13 @@ func (h systemTableHost) DefineViewColumns(ctx *expression.Context, view *catalo
 }
 
 func (h systemTableHost) ListUserVariables(ctx *expression.Context) (rows []expression.Row, _ error) {
-	for _, name := range slices.Sorted(maps.Keys(h.userVariables)) {
-		variable := h.userVariables[name]
+	for _, name := range h.userVariables.ListNames() {
+		variable := h.userVariables.Get(name)
 		value, err := expression.ToParameter(ctx, variable.Datum, variable.Type)
 		if err != nil {
 			return nil, err
 		}
-		rows = append(rows, expression.Row{uint64(h.options.ConnectionID), cmp.Or(h.originalVariableNames[name], name), generic.IfElse[any](variable.IsNull(), nil, string(value.Text))})
+		rows = append(rows, expression.Row{uint64(h.options.ConnectionID), h.userVariables.GetOriginalName(name), generic.IfElse[any](variable.IsNull(), nil, string(value.Text))})
 	}
 	return rows, nil
 }

@@ -152,3 +152,18 @@ func (s *Session) readDatabaseVariable(name string) string {
 	}
 	return collation.CharsetName()
 }
+
+// GetUserVariable implements expression.Session.
+func (s *Session) GetUserVariable(name string) sqlvalue.Value { return s.userVariables.Get(name) }
+
+// SetUserVariable implements expression.Session.
+func (s *Session) SetUserVariable(ctx *expression.Context, originalName string, value sqlvalue.Value) error {
+	previous, err := s.userVariables.Set(ctx, originalName, value)
+	if err != nil {
+		return err
+	}
+	s.undo.saveUserVariable(strings.ToLower(originalName), previous)
+	s.stateVersion++
+	s.recordEvents(eventStateChange)
+	return nil
+}
