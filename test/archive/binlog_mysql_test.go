@@ -6,7 +6,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -63,9 +65,15 @@ func TestReplayFromFilesOfMySQLBinlog(t *testing.T) {
 	lastPath := filepath.Join(binlogDirectory, names[len(names)-1])
 	info, err := os.Stat(lastPath)
 	require.NoError(t, err)
-	require.NoError(t, os.Truncate(lastPath, info.Size()-5))
-	require.Contains(t, runFailingRestore(t, backupDirectory, replayFlag), lastPath)
-	restoreCluster(t, backupDirectory, replayFlag, stopFlag)
+	matches := regexp.MustCompile(`transaction_length=(\d+)`).FindAllStringSubmatch(runMySQLBinlog(t, "", lastPath), -1)
+	lastTransactionSize, err := strconv.ParseInt(matches[len(matches)-1][1], 10, 64)
+	require.NoError(t, err)
+	// The second size ends the file between the two GTIDs of the last commit.
+	for _, removedSize := range []int64{5, lastTransactionSize} {
+		require.NoError(t, os.Truncate(lastPath, info.Size()-removedSize))
+		require.Contains(t, runFailingRestore(t, backupDirectory, replayFlag), lastPath)
+		restoreCluster(t, backupDirectory, replayFlag, stopFlag)
+	}
 	require.NoError(t, os.Remove(filepath.Join(binlogDirectory, names[2])))
 	require.Contains(t, runFailingRestore(t, backupDirectory, replayFlag, stopFlag), "is missing after "+filepath.Join(binlogDirectory, names[1]))
 }

@@ -85,6 +85,9 @@ func (e *Encoder) MarkFollowsSource() { e.pending.gtidFlags |= gtidFlagFollowsSo
 // MarkContinuesCommit sets GTIDEvent.ContinuesCommit.
 func (e *Encoder) MarkContinuesCommit() { e.pending.gtidFlags |= gtidFlagContinuesCommit }
 
+// MarkContinued sets GTIDEvent.IsContinued.
+func (e *Encoder) MarkContinued() { e.pending.gtidFlags |= gtidFlagIsContinued }
+
 // SetRowSettings makes a replica apply the following rows under timeZone and sqlMode. Only a Query event carries settings: BEGIN, or
 // after the first row a SAVEPOINT, which ends the statement.
 func (e *Encoder) SetRowSettings(timeZone string, sqlMode uint64) {

@@ -9,6 +9,7 @@ import (
 // Flags of a GTID event. MySQL defines only the first, and ignores the others.
 const (
 	gtidFlagHasStatement    = 0x01
+	gtidFlagIsContinued     = 0x20
 	gtidFlagContinuesCommit = 0x40
 	gtidFlagFollowsSource   = 0x80
 )
@@ -26,6 +27,8 @@ type GTIDEvent struct {
 	FollowsSource bool
 	// ContinuesCommit tells that a cluster committed this transaction atomically with the previous one.
 	ContinuesCommit bool
+	// IsContinued tells that the next transaction has ContinuesCommit. Release 26026d2 and earlier ones do not set it.
+	IsContinued bool
 }
 
 // ParseGTIDEvent parses the body of an event of type EventGTID or EventTaggedGTID.
@@ -47,6 +50,7 @@ func (e *GTIDEvent) readFields(fields *cursor) {
 	const logicalClockSize, hasOriginalTimestamp = 17, 1 << 55
 	flags := fields.readUint(1)
 	e.FollowsSource, e.ContinuesCommit = flags&gtidFlagFollowsSource != 0, flags&gtidFlagContinuesCommit != 0
+	e.IsContinued = flags&gtidFlagIsContinued != 0
 	copy(e.GTID.UUID[:], fields.readBytes(16))
 	e.GTID.Number = fields.readUint(8)
 	if len(fields.data) <= logicalClockSize {

@@ -94,6 +94,9 @@ func (w *transactionWriter) endGTID() error {
 func (w *transactionWriter) encodeRun(rows []logentry.RowChange, startsGroup bool) error {
 	if startsGroup {
 		continuesCommit := w.isOpen
+		if continuesCommit {
+			w.encoder.MarkContinued()
+		}
 		if err := w.endGTID(); err != nil {
 			return err
 		}

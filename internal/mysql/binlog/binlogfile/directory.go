@@ -73,15 +73,16 @@ func (s Sequence) readFirstNumber(ctx context.Context, name string) (firstNumber
 	return firstNumber, nil
 }
 
-// findLastNumber counts an unreadable remainder of file as a transaction, so that a reader reports it unless it stops earlier.
+// findLastNumber counts an unreadable remainder of file, or the missing rest of a commit, as a transaction.
+// A reader then reports it unless it stops earlier.
 func (s Sequence) findLastNumber(ctx context.Context, file File) uint64 {
-	number := file.FirstNumber - 1
+	number, isInsideCommit := file.FirstNumber-1, false
 	if s.scanFile(ctx, file.Name, func(_ []byte, start *binlog.GTIDEvent) error {
 		if start != nil {
-			number++
+			number, isInsideCommit = number+1, start.IsContinued
 		}
 		return nil
-	}) != nil {
+	}) != nil || isInsideCommit {
 		number++
 	}
 	return number
