@@ -162,7 +162,7 @@ Found by an independent model's test (`replay_before_rollback_is_refused.py`) of
 
 **Fix.** Each rollback stores a record with the last own GTID number and the upstream set. A reader that has that set gets the binlog up to that number, and then 1236. A rollback by an earlier release has no record.
 
-**Siblings.** A discard empties the upstream set, so a replay took the original cluster for a diverged one; it now requires only the transactions of its plan (`test/repro/regression/replay_before_discard_is_refused.py`). Still open: a stop time between the last commit and the rollback (`test/repro/open/progress/replay_to_time_before_rollback_is_refused.py`). A replay accepts an error 1236 that names the time of its gap, but nothing stores the time of a rollback, so the fix needs a new stored record.
+**Siblings.** A discard empties the upstream set, so a replay took the original cluster for a diverged one; it now requires only the transactions of its plan (`test/repro/regression/replay_before_discard_is_refused.py`). A stop time between the last commit and the rollback was rejected too. A record now has the time of the rollback, and error 1236 names it to a reader that has every earlier change (`test/repro/regression/replay_to_time_before_rollback_is_refused.py`).
 
 **Cost.** One small record for each rollback.
 

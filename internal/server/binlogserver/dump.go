@@ -124,9 +124,21 @@ func newFatalError(format string, arguments ...any) error {
 }
 
 // newPurgedError has the words by which clients recognize MySQL's.
-func newPurgedError(missing gtid.Set) error {
-	return newFatalError("Cannot replicate because the source purged required binary logs. "+
-		"Follow a node that still has them, or copy the data again. The missing transactions are '%.300s'", missing)
+func (s *stream) newPurgedError(missing gtid.Set) error {
+	return newFatalError("Cannot replicate because the source purged required binary logs. %s"+
+		"Follow a node that still has them, or copy the data again. The missing transactions are '%.300s'", s.describeRollback(), missing)
+}
+
+// describeRollback returns binlog.FormatGapTime of the last rollback if the replica has every change before that, and otherwise "".
+func (s *stream) describeRollback() string {
+	state := s.server.getState()
+	lastNumber := state.FindLastNumberBeforeGap(s.knownSet)
+	rollbackTime, isRecorded := state.GetRollbackTime(lastNumber)
+	received := s.knownSet.Union(buildOwnGTIDSet(s.source.UUID, s.lastSentNumber))
+	if !isRecorded || !s.isAutoPositioned() || !received.ContainsSet(buildOwnGTIDSet(s.source.UUID, lastNumber)) {
+		return ""
+	}
+	return binlog.FormatGapTime(rollbackTime)
 }
 
 // isAutoPositioned reports whether the replica's GTID set alone says where to start.
@@ -165,7 +177,7 @@ func (s *stream) findFileByGTIDSet(state *statemachine.State) (index int, err er
 	if missing := s.server.getPurgedGTIDSet(state).Subtract(replicaSet).Subtract(getTrailingSourceSet(state)); !missing.IsEmpty() {
 		s.gapSet, s.lastNumberBeforeGap = missing, state.FindLastNumberBeforeGap(replicaSet)
 		if missing.Intersects(state.OwnGTIDSet()) || replicaSet.ContainsSet(buildOwnGTIDSet(log.serverUUID, s.lastNumberBeforeGap)) {
-			return 0, newPurgedError(missing)
+			return 0, s.newPurgedError(missing)
 		}
 	} else if number := state.FindLastNumberBeforeGap(replicaSet); number > 0 && !replicaSet.Contains(gtid.GTID{Source: s.source, Number: number + 1}) {
 		// After a discard, only this record has the source's transactions since the rollback.
@@ -177,7 +189,7 @@ func (s *stream) findFileByGTIDSet(state *statemachine.State) (index int, err er
 			return i, nil
 		}
 	}
-	return 0, newPurgedError(buildOwnGTIDSet(log.serverUUID, log.files[0].FirstNumber-1).Subtract(replicaSet))
+	return 0, s.newPurgedError(buildOwnGTIDSet(log.serverUUID, log.files[0].FirstNumber-1).Subtract(replicaSet))
 }
 
 func (s *stream) findFileByName() (index int, err error) {

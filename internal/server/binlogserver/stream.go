@@ -34,6 +34,8 @@ type stream struct {
 	// gapSet has other upstream transactions that the replica lacked at the start. They follow the own GTID lastNumberBeforeGap.
 	gapSet              gtid.Set
 	lastNumberBeforeGap uint64
+	// lastSentNumber is the own GTID number of the last transaction that the stream has started to send.
+	lastSentNumber uint64
 	// hasChecksum says whether the replica expects a checksum on the next artificial event.
 	hasChecksum bool
 
@@ -137,7 +139,7 @@ func (s *stream) checkSourceSet(isAtEnd bool) error {
 		missing = missing.Subtract(s.trailingSet)
 	}
 	if !missing.IsEmpty() {
-		return newPurgedError(missing)
+		return s.newPurgedError(missing)
 	}
 	return nil
 }
@@ -160,7 +162,7 @@ func (s *stream) openSuccessor() error {
 	if next.isPurged {
 		s.hasLostFile = true
 		missing := s.server.getPurgedGTIDSet(s.server.getState()).FilterByUUID(s.source.UUID)
-		return newPurgedError(missing.Subtract(buildOwnGTIDSet(s.source.UUID, next.FirstNumber-1)))
+		return s.newPurgedError(missing.Subtract(buildOwnGTIDSet(s.source.UUID, next.FirstNumber-1)))
 	}
 	return s.openFile(next, int64(len(binlog.FileMagic)))
 }
@@ -216,10 +218,10 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 		return false, s.recordReadError(err)
 	}
 	if !s.gapSet.IsEmpty() && event.GTID.Number > s.lastNumberBeforeGap {
-		return false, newPurgedError(s.gapSet)
+		return false, s.newPurgedError(s.gapSet)
 	}
 	if !s.trailingSet.IsEmpty() && !s.server.getState().SourceGTIDSet().Contains(event.GTID) {
-		return false, newPurgedError(s.trailingSet)
+		return false, s.newPurgedError(s.trailingSet)
 	}
 	if event.FollowsSource && !s.isAutoPositioned() {
 		return false, newFatalError("Cannot replicate because the source purged required binary logs: the binlog lacks the transactions "+
@@ -227,7 +229,10 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 			s.position, s.fileName, s.position+int64(event.Length))
 	}
 	if s.request.GTIDSet == nil || !s.request.GTIDSet.Contains(event.GTID) {
-		return false, s.checkUnloggedChange(&event)
+		if err = s.checkUnloggedChange(&event); err == nil {
+			s.lastSentNumber = event.GTID.Number
+		}
+		return false, err
 	}
 	if _, err := s.input.Discard(int(event.Length) - int(header.Size)); err != nil {
 		return false, s.recordReadError(err)
@@ -252,7 +257,7 @@ func (s *stream) checkUnloggedChange(event *binlog.GTIDEvent) error {
 	case !event.FollowsSource || !mayLack && !lacksEarlyChange:
 		return nil
 	case !missing.IsEmpty():
-		return newPurgedError(missing)
+		return s.newPurgedError(missing)
 	default:
 		return newFatalError(message+". If the data came from the cluster's own source, add '%s' to gtid_purged instead", binlog.FormatGapTime(event.CommitTime), event.GTID)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
@@ -41,7 +42,17 @@ func (s *State) NewRollbackRecords() []logentry.RecordWrite {
 	if s.ClientTransactionCount == 0 || s.Record(record.Name) != nil {
 		return nil
 	}
-	return []logentry.RecordWrite{record}
+	return []logentry.RecordWrite{record, {Name: s.getRollbackTimeRecordName(s.ClientTransactionCount), Value: time.Now().UTC().AppendFormat(nil, time.RFC3339Nano)}}
+}
+
+func (s *State) getRollbackTimeRecordName(lastNumber uint64) string {
+	return fmt.Sprintf("binlog_rollback_time/%x/%d", s.ServerUUID, lastNumber)
+}
+
+// GetRollbackTime returns a time before the first rollback after the own GTID lastNumber.
+func (s *State) GetRollbackTime(lastNumber uint64) (_ time.Time, isRecorded bool) {
+	rollbackTime, err := time.Parse(time.RFC3339Nano, string(s.Record(s.getRollbackTimeRecordName(lastNumber))))
+	return rollbackTime, err == nil
 }
 
 // NewGapRecord returns the record which says that the binlog may lack changes after the own GTID lastNumber.

@@ -1,8 +1,7 @@
 """BACKUP-4: a target before a rollback stays reachable.
 
 Trigger: --stop-before-time lies between the cluster's last commit and a rollback, after which the source writes.
-Expected: the replay succeeds. Actual: it reports a gap. Control: the source is idle.
-Cause: no later transaction tells the replay that it has passed the stop time.
+Expected: the replay succeeds. Control: the source is idle.
 """
 import subprocess
 import time
