@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -56,6 +57,8 @@ type Exporter struct {
 	directory        string
 	createCheckpoint func(directory string) (logIndex uint64, err error)
 	reportCorruption func()
+	// checkSlots leaves most processors to the clients while the files of a backup are verified.
+	checkSlots chan struct{}
 
 	mutex      sync.Mutex
 	idleTimers map[string]*time.Timer
@@ -64,6 +67,7 @@ type Exporter struct {
 // NewExporter keeps checkpoints under directory, and deletes those of an earlier process.
 func NewExporter(directory string, createCheckpoint func(directory string) (logIndex uint64, err error), reportCorruption func()) (*Exporter, error) {
 	exporter := &Exporter{directory: directory, createCheckpoint: createCheckpoint, reportCorruption: reportCorruption, idleTimers: map[string]*time.Timer{}}
+	exporter.checkSlots = make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/8))
 	return exporter, errors.Join(RemoveCheckpoints(directory), os.MkdirAll(directory, 0o700))
 }
 
@@ -126,6 +130,8 @@ func (e *Exporter) openFile(exportID, name string) (*os.File, error) {
 
 // CheckFile verifies the checksums inside a file, and returns its SHA-256. A copy that has this SHA-256 is therefore not corrupt.
 func (e *Exporter) CheckFile(request CheckRequest) (string, error) {
+	e.checkSlots <- struct{}{}
+	defer func() { <-e.checkSlots }()
 	file, err := e.openFile(request.ExportID, request.File.Name)
 	if err != nil {
 		return "", err
