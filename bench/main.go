@@ -36,9 +36,12 @@ type settings struct {
 	seed          uint64
 
 	sourceHost, templateDirectory string
-	skipsVerification             bool
-	skipsLeaderKill               bool
-	skipsNodeComparison           bool
+	// storeNames and storeDirectory describe the destinations of backups.
+	storeNames          []string
+	storeDirectory      string
+	skipsVerification   bool
+	skipsLeaderKill     bool
+	skipsNodeComparison bool
 
 	roundCount, nodeCount            int
 	sourceMegabytes                  int64
@@ -98,7 +101,8 @@ var measures = []measure{
 	newWorkloadMeasure("sustained", workload.Database, newSustainedWorkload),
 	{"proxy", setupOwn, measureProxy},
 	{"freight", setupOwn, measureFreight},
-	{"recovery", setupOwn, measureRecovery},
+	{"archive", setupOwn, measureArchive},
+	{"backup", setupOwn, measureBackups},
 	{"queries", setupOwn, measureQueries},
 	{"shapes", setupOwn, measureShapes},
 	{"many-locks", setupOwn, manyLocksCase.measure},
@@ -134,6 +138,8 @@ func parseSettings() (settings, error) {
 	pflag.StringArrayVar(&s.sourceOptions, "source-option", nil, "an option for the source's `mysqld`, such as --binlog-row-image=MINIMAL; may be repeated")
 	pflag.StringVar(&s.directory, "directory", os.TempDir(), "parent of the temporary data directory")
 	pflag.Uint64Var(&s.seed, "seed", uint64(rand.Int32()), "seed of the data; the default is new each time")
+	pflag.StringSliceVar(&s.storeNames, "stores", []string{"directory"}, "destinations of the measure backup: directory, or s3 for SeaweedFS from $SEAWEEDFS_PREFIX")
+	pflag.StringVar(&s.storeDirectory, "store-directory", "", "parent of the backups and the archive, instead of the nodes' disk")
 	pflag.IntVar(&s.roundCount, "rounds", 3, "runs of each system")
 	pflag.IntVar(&s.nodeCount, "nodes", 5, "nodes of Transload and of Group Replication")
 	pflag.StringSliceVar(&s.schemas, "schemas", []string{freightSchemaName}, "databases to take over: some of "+strings.Join(schemaNames, ", "))

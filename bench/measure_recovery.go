@@ -2,12 +2,14 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/transload/transload/internal/base/objectstore"
@@ -30,49 +32,80 @@ type recoveryRun struct {
 	ledger     *workload.Ledger
 }
 
-// measureRecovery times the archive's replay, and a backup and a restore with each kind of store.
-func measureRecovery(ctx context.Context, b *benchmark) error {
+func newRecoveryRun(ctx context.Context, b *benchmark, systemName string, t target) (r recoveryRun, err error) {
 	if b.usesRunningServers() {
-		return errors.New("the measure needs local nodes")
+		return r, errors.New("the measure needs local nodes")
 	}
-	if err := s3test.SetCredentials(); err != nil {
-		return err
+	dataset := workload.NewDataset(b.seed, b.sourceMegabytes*1e6)
+	r = recoveryRun{b, systemName, t.(*transloadTarget), dataset, workload.NewLedger(dataset)}
+	if r.target.endpoints, err = t.listEndpoints(ctx); err != nil {
+		return r, err
 	}
+	return r, dataset.Populate(ctx, r.target.endpoints[0], nil)
+}
+
+// measureArchive times the archive's replay.
+func measureArchive(ctx context.Context, b *benchmark) error {
 	return b.alternateOnNewTargets(ctx, b.listSystemsExcept(peerNames...), func(ctx context.Context, name string, t target) error {
-		dataset := workload.NewDataset(b.seed, b.sourceMegabytes*1e6)
-		r := recoveryRun{b, name, t.(*transloadTarget), dataset, workload.NewLedger(dataset)}
-		endpoints, err := t.listEndpoints(ctx)
+		r, err := newRecoveryRun(ctx, b, name, t)
 		if err != nil {
 			return err
 		}
-		r.target.endpoints = endpoints
-		if err := dataset.Populate(ctx, endpoints[0], nil); err != nil {
-			return err
-		}
-		var peakRate float64
-		err = r.runInDirectory(func(directory string) (err error) {
-			peakRate, err = r.measureReplay(ctx, directory)
-			return err
-		})
-		if err == nil {
-			err = r.runInDirectory(func(directory string) error { return r.measureBackup(ctx, "directory", directory, peakRate) })
-		}
-		if err != nil || os.Getenv(s3test.PrefixVariable) == "" {
-			return err
-		}
-		return r.runInDirectory(func(directory string) error {
-			server, err := s3test.Start(ctx, directory)
-			if err != nil {
-				return err
-			}
-			defer server.Stop()
-			return r.measureBackup(ctx, "S3", s3test.NewLocation(server.Address), peakRate)
-		})
+		return r.runInDirectory(r.storeDirectory, func(directory string) error { return r.measureReplay(ctx, directory) })
 	})
 }
 
-func (r recoveryRun) runInDirectory(use func(directory string) error) error {
-	directory, err := r.newDirectory()
+// measureBackups times backups and restores with each kind of store. All rounds of a system use one cluster.
+func measureBackups(ctx context.Context, b *benchmark) error {
+	err := s3test.SetCredentials()
+	for _, s := range b.listSystemsExcept(peerNames...) {
+		if err == nil {
+			err = measureBackupsOfSystem(ctx, b, s)
+		}
+	}
+	return err
+}
+
+func measureBackupsOfSystem(ctx context.Context, b *benchmark, s system) error {
+	t, err := s.start(ctx)
+	if err != nil {
+		return err
+	}
+	defer t.close()
+	r, err := newRecoveryRun(ctx, b, s.name, t)
+	if err != nil {
+		return err
+	}
+	traffic := r.startTraffic(ctx, 0)
+	err = poll.Sleep(ctx, r.duration)
+	traffic.Stop()
+	peakRate := float64(r.ledger.AcknowledgedCount()) / r.duration.Seconds()
+	for _, storeName := range slices.Repeat(b.storeNames, b.roundCount) {
+		if err != nil {
+			break
+		}
+		err = r.runInDirectory(r.storeDirectory, func(directory string) error {
+			switch storeName {
+			case "directory":
+				return r.measureBackup(ctx, storeName, directory, peakRate)
+			case "s3":
+				server, err := s3test.Start(ctx, directory)
+				if err != nil {
+					return err
+				}
+				defer server.Stop()
+				return r.measureBackup(ctx, storeName, s3test.NewLocation(server.Address), peakRate)
+			default:
+				return fmt.Errorf("--stores: expected directory or s3, got %q", storeName)
+			}
+		})
+	}
+	return err
+}
+
+// runInDirectory creates a temporary directory in parent, or beside the nodes' if parent is empty.
+func (r recoveryRun) runInDirectory(parent string, use func(directory string) error) error {
+	directory, err := os.MkdirTemp(cmp.Or(parent, r.root), "")
 	if err != nil {
 		return err
 	}
@@ -107,7 +140,7 @@ func (r recoveryRun) restoreNode(ctx context.Context, history workload.History, 
 		return usage, err
 	}
 	defer reservation.Release()
-	err = r.runInDirectory(func(directory string) (err error) {
+	err = r.runInDirectory("", func(directory string) (err error) {
 		launcher := localcluster.Launcher{Executable: r.target.cluster.Nodes[0].Executable, Password: r.target.endpoints[0].Password}
 		cluster := launcher.NewCluster(directory, localcluster.Layout{NodeCount: 1, BasePort: reservation.First}, r.nodeArguments...)
 		node := cluster.Nodes[0]
@@ -147,34 +180,35 @@ func (r recoveryRun) startTraffic(ctx context.Context, transactionsPerSecond int
 }
 
 // measureReplay archives unlimited traffic. The replay takes the time by which its restore exceeds that of the backup alone.
-func (r recoveryRun) measureReplay(ctx context.Context, location string) (peakRate float64, err error) {
+func (r recoveryRun) measureReplay(ctx context.Context, location string) error {
 	if _, err := r.runCommand(ctx, "archive", "enable", "--cluster", r.target.endpoints[0].Address, "--to", location); err != nil {
-		return 0, err
+		return err
 	}
 	if _, err := r.waitForArchive(ctx, time.Now()); err != nil {
-		return 0, err
+		return err
 	}
 	startTime, traffic := time.Now(), r.startTraffic(ctx, 0)
 	lagSeconds, err := r.waitForArchive(ctx, startTime.Add(r.duration))
 	traffic.Stop()
 	transactionCount := float64(r.ledger.AcknowledgedCount())
-	peakRate = transactionCount / time.Since(startTime).Seconds()
+	peakRate := transactionCount / time.Since(startTime).Seconds()
 	_, waitErr := r.waitForArchive(ctx, time.Now())
 	_, disableErr := r.runCommand(ctx, "archive", "disable", "--cluster", r.target.endpoints[0].Address)
 	backupOnly, backupErr := r.restoreNode(ctx, nil, "--input", location, "--stop-before-time", archive.FormatTime(startTime))
 	complete, completeErr := r.restoreNode(ctx, r.ledger.History(), "--input", location)
 	if err := errors.Join(err, waitErr, disableErr, backupErr, completeErr); err != nil {
-		return 0, err
+		return err
 	}
 	r.results.add(metric{"recovery, peak writes with an archive", "tx/s", true}, r.systemName, peakRate)
 	r.results.add(metric{"recovery, largest archive lag", "s", false}, r.systemName, lagSeconds)
 	r.results.add(metric{"recovery, replay", "tx/s", true}, r.systemName, transactionCount/(complete.seconds-backupOnly.seconds))
 	r.results.add(metric{"recovery, replay, memory", "MB", false}, r.systemName, complete.peakMegabytes)
-	return peakRate, nil
+	return nil
 }
 
 // measureBackup takes a backup from the leader, under half of peakRate or the target of 6,000 tx/s.
 func (r recoveryRun) measureBackup(ctx context.Context, storeName, location string, peakRate float64) error {
+	syscall.Sync() // The writeback of an earlier round would raise the p99 before the backup.
 	baselineTime, traffic := time.Now(), r.startTraffic(ctx, min(int(peakRate/2), 6000))
 	defer traffic.Stop()
 	sleepErr, startTime := poll.Sleep(ctx, r.duration), time.Now()
@@ -198,6 +232,7 @@ func (r recoveryRun) measureBackup(ctx context.Context, storeName, location stri
 		r.results.add(metric{"recovery, " + storeName + ", " + name, unit, unit == "MB/s"}, r.systemName, value)
 	}
 	megabytes := float64(stored.SumSizes()) / 1e6
+	addResult("traffic", "tx/s", float64(len(during))/saving.seconds)
 	addResult("size", "MB", megabytes)
 	addResult("backup", "MB/s", megabytes/saving.seconds)
 	addResult("restore", "MB/s", megabytes/restoring.seconds)
