@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/base/objectstore"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/node/archive"
 	"github.com/transload/transload/internal/testenv/clustertest"
@@ -117,6 +119,29 @@ func TestFaultyStoreBlocksNoWriteAndLosesNone(t *testing.T) {
 	require.Nil(t, waitUntilArchived(t, cluster).LastGap)
 	after, _ := restoreCluster(t, location, "--backup=1")
 	traffic.requirePrefix(t, after.Nodes[0], time.Now())
+}
+
+func TestFilesOfFailedBackupsArePruned(t *testing.T) {
+	t.Parallel()
+	location, fault := startFaultyStore(t)
+	store, err := objectstore.Open(location, nil)
+	require.NoError(t, err)
+	// The store is full until the file of an earlier attempt is deleted.
+	const outdatedName = "files/0000000001-outdated"
+	fault.Store(new(storeFault(func(response http.ResponseWriter, request *http.Request, server http.Handler) {
+		isOutdated := strings.HasSuffix(request.URL.Path, outdatedName)
+		if request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/files/") && !isOutdated {
+			response.WriteHeader(http.StatusForbidden)
+		} else if server.ServeHTTP(response, request); request.Method == http.MethodDelete && isOutdated {
+			fault.Store(nil)
+		}
+	})))
+	cluster := clustertest.Start(t, 1)
+	enableArchive(cluster, location)
+	require.NoError(t, objectstore.PutBytes(t.Context(), store, outdatedName, nil))
+	waitUntilArchived(t, cluster)
+	require.NotContains(t, listObjects(t, location, "files"), outdatedName)
+	clustertest.RunCLI(t, "archive", "verify", "--input", location)
 }
 
 func TestBinlogLimitCausesAReportedGap(t *testing.T) {

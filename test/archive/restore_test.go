@@ -77,7 +77,7 @@ func TestMissingOrCorruptObjectIsNamed(t *testing.T) {
 	require.NoError(t, cluster.Nodes[0].Stop(t.Context()))
 	require.Len(t, listObjects(t, location, "binlog"), 3)
 	for _, name := range listObjects(t, location, "") {
-		if strings.HasPrefix(name, "fences/") { // No restore needs it.
+		if strings.HasPrefix(name, "fences/") || strings.HasPrefix(name, "markers/") { // No restore needs it.
 			continue
 		}
 		path := filepath.Join(location, name)

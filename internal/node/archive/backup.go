@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,10 +82,10 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 	}
 	export.Manifest.CreatedAt = id.Time
 	copied, err := w.copyExport(ctx, export, destination)
-	if err == nil {
-		err = destination.putManifest(ctx, id, copied)
-	}
 	if err != nil {
+		return errors.Join(err, w.abandonIfOutdated(ctx, destination))
+	}
+	if err := destination.putManifest(ctx, id, copied, w.epoch.ConfirmLeadership); err != nil {
 		return err
 	}
 	failpoint.Trigger("archive-manifest-saved")
@@ -91,6 +93,18 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 	return w.updateProgress(ctx, func(progress *progressRecord) {
 		progress.addBackup(id, startTime, computeSettingsDigest(state))
 	})
+}
+
+// abandonIfOutdated lets pruning delete the files of failed attempts, which could otherwise fill the store for good.
+func (w *writer) abandonIfOutdated(ctx context.Context, failed *uploader) error {
+	mayAbandon, err := failed.mayAbandonGeneration(ctx)
+	if err != nil || !mayAbandon {
+		return err
+	}
+	if err := w.updateProgress(ctx, (*progressRecord).abandonGeneration); err != nil {
+		return err
+	}
+	return w.pruneArchive(ctx)
 }
 
 // fileVersion identifies the content of a checkpoint's file on this node.
@@ -135,10 +149,13 @@ func (w *writer) copyExport(ctx context.Context, export backup.Export, destinati
 
 // uploader is the backup.Destination of one generation.
 type uploader struct {
-	store      objectstore.Store
-	generation uint64
+	store                      objectstore.Store
+	generation, firstAbandoned uint64
 	// reusable has the generation of each stored file that the backup may refer to, by SHA-256.
 	reusable map[string]uint64
+	// earlierCount is the number of files that earlier attempts of the generation have stored. This one has reused reusedCount of them.
+	earlierCount               int64
+	reusedCount, uploadedCount atomic.Int64
 }
 
 func newUploader(ctx context.Context, store objectstore.Store, progress progressRecord) (_ *uploader, err error) {
@@ -149,24 +166,55 @@ func newUploader(ctx context.Context, store objectstore.Store, progress progress
 		}
 	}
 	files, err := listIDs(ctx, store, fileDirectory, parseFileName)
-	result := &uploader{store, progress.Generation, map[string]uint64{}}
+	result := &uploader{store: store, generation: progress.Generation, firstAbandoned: progress.FirstAbandoned, reusable: map[string]uint64{}}
 	for _, file := range files {
 		if file.generation == progress.Generation || file.generation == last.Generations[file.checksum] {
 			result.reusable[file.checksum] = file.generation
+		}
+		if file.generation == progress.Generation {
+			result.earlierCount++
 		}
 	}
 	return result, err
 }
 
 func (u *uploader) ReuseFile(_ context.Context, file backup.File) bool {
+	if u.reusable[file.SHA256] == u.generation {
+		u.reusedCount.Add(1)
+	}
 	return u.reusable[file.SHA256] != 0
 }
 
-func (u *uploader) PutFile(ctx context.Context, file backup.File, content io.Reader) error {
-	return u.store.Put(ctx, fileID{u.generation, file.SHA256}.formatName(), content, file.Size)
+// mayAbandonGeneration reports, after a failed attempt, whether most files of the generation are of no use, and no manifest can refer to one.
+func (u *uploader) mayAbandonGeneration(ctx context.Context) (bool, error) {
+	if u.earlierCount-u.reusedCount.Load() <= u.reusedCount.Load()+u.uploadedCount.Load() {
+		return false, nil
+	}
+	markers, err := listIDs(ctx, u.store, markerDirectory, parseMarkerName)
+	return !slices.ContainsFunc(markers, func(marker BackupID) bool { return marker.Generation == u.generation }), err
 }
 
-func (u *uploader) putManifest(ctx context.Context, id BackupID, copied backup.Manifest) error {
+func (u *uploader) PutFile(ctx context.Context, file backup.File, content io.Reader) error {
+	err := u.store.Put(ctx, fileID{u.generation, file.SHA256}.formatName(), content, file.Size)
+	if err == nil {
+		u.uploadedCount.Add(1)
+	}
+	return err
+}
+
+// putManifest calls confirmLeadership after it has written the marker, so every later leader sees that before a late manifest.
+func (u *uploader) putManifest(ctx context.Context, id BackupID, copied backup.Manifest, confirmLeadership func(context.Context) error) error {
+	if u.firstAbandoned != 0 { // A late marker of those generations must not count as a missing backup.
+		if err := objectstore.PutBytes(ctx, u.store, fenceID{id.Term, u.firstAbandoned}.formatName(), nil); err != nil {
+			return err
+		}
+	}
+	if err := objectstore.PutBytes(ctx, u.store, id.formatMarkerName(), nil); err != nil {
+		return err
+	}
+	if err := confirmLeadership(ctx); err != nil {
+		return err
+	}
 	stored := manifest{copied, map[string]uint64{}}
 	for _, file := range copied.Files {
 		stored.Generations[file.SHA256] = cmp.Or(u.reusable[file.SHA256], u.generation)

@@ -3,12 +3,14 @@
 //	cluster/UUID.json                      the owner and the format version
 //	files/GENERATION-SHA256                a file of one or more backups
 //	backups/GENERATION-TERM-....json       the manifest of a backup, written after its files
+//	markers/GENERATION-TERM-....json       an empty object, written and pruned before the manifest of that name
 //	binlog/TIMELINE/FIRST-LAST.zst         a segment: a binlog file with these GTID numbers
 //	heads/TIMELINE-TERM.json               the end of a timeline, written after its segments
-//	fences/TERM-GENERATION                 an empty object for the first backup that a term has committed
+//	fences/TERM-GENERATION                 an empty object: no earlier term has committed this generation or a later one
 //
 // A timeline is a period in which the binlog has every change of the rows. Each backup can be replayed to the end of its timeline.
 // A generation is the period in which one backup is taken, by however many leaders. Both numbers are replicated, and only grow.
+// A generation is abandoned only if it has no marker, so each one with a marker that precedes the last backup must have a manifest.
 //
 // A request of a deposed leader may reach the store at any later time. It is harmless, without a lock in the store:
 //
@@ -19,6 +21,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -38,6 +41,7 @@ const (
 	ownerDirectory   = "cluster"
 	fileDirectory    = "files"
 	backupDirectory  = "backups"
+	markerDirectory  = "markers"
 	segmentDirectory = "binlog"
 	headDirectory    = "heads"
 	fenceDirectory   = "fences"
@@ -70,6 +74,14 @@ func parseBackupName(name string) (id BackupID, err error) {
 	_, err = fmt.Sscanf(name, backupNameFormat, &id.Generation, &id.Term, &microseconds, &id.Timeline, &id.LastNumber)
 	id.Time = time.UnixMicro(microseconds).UTC()
 	return id, err
+}
+
+func (id BackupID) formatMarkerName() string {
+	return markerDirectory + strings.TrimPrefix(id.formatName(), backupDirectory)
+}
+
+func parseMarkerName(name string) (BackupID, error) {
+	return parseBackupName(backupDirectory + strings.TrimPrefix(name, markerDirectory))
 }
 
 type segmentID struct{ timeline, firstNumber, lastNumber uint64 }
@@ -128,7 +140,31 @@ func listIDs[ID any](ctx context.Context, store objectstore.Store, directory str
 
 // listBackups returns the manifest that counts of each generation, oldest first.
 func listBackups(ctx context.Context, store objectstore.Store) ([]BackupID, error) {
-	ids, err := listIDs(ctx, store, backupDirectory, parseBackupName)
+	return listGenerations(ctx, store, backupDirectory, parseBackupName)
+}
+
+// listMissingBackups returns the manifests that were deleted, but not by pruning. backups is an earlier result of listBackups.
+func listMissingBackups(ctx context.Context, store objectstore.Store, backups []BackupID) ([]BackupID, error) {
+	markers, err := listGenerations(ctx, store, markerDirectory, parseMarkerName)
+	return slices.DeleteFunc(markers, func(marker BackupID) bool {
+		index, exists := slices.BinarySearchFunc(backups, marker, compareGenerations)
+		return exists || index == len(backups)
+	}), err
+}
+
+func compareGenerations(a, b BackupID) int { return cmp.Compare(a.Generation, b.Generation) }
+
+// describeMissingBackups returns nil if ids is empty.
+func describeMissingBackups(ids []BackupID) (err error) {
+	for _, id := range ids {
+		err = errors.Join(err, fmt.Errorf("%w: %s is missing; put it back, or delete %s to give that backup up", backup.ErrDamaged, id.formatName(), id.formatMarkerName()))
+	}
+	return err
+}
+
+// listGenerations returns the last name of each generation in directory that no fence excludes.
+func listGenerations(ctx context.Context, store objectstore.Store, directory string, parseName func(string) (BackupID, error)) ([]BackupID, error) {
+	ids, err := listIDs(ctx, store, directory, parseName)
 	if err != nil {
 		return nil, err
 	}

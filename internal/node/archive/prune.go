@@ -33,13 +33,25 @@ func selectRetainedBackups(backups []BackupID, last BackupID, retention time.Dur
 	return retained
 }
 
+// findRetainedBackups fails if the manifest of one is missing, since its files must stay. Nothing expires while last is nil.
+func findRetainedBackups(ctx context.Context, store objectstore.Store, backups []BackupID, last *BackupID, retention time.Duration, now time.Time) ([]BackupID, error) {
+	missing, err := listMissingBackups(ctx, store, backups)
+	retained := slices.SortedFunc(slices.Values(slices.Concat(backups, missing)), compareGenerations)
+	if last != nil {
+		retained = selectRetainedBackups(retained, *last, retention, now)
+	}
+	missing = slices.DeleteFunc(missing, func(id BackupID) bool { return !slices.Contains(retained, id) })
+	return retained, cmp.Or(err, describeMissingBackups(missing))
+}
+
 // pruneStore deletes each object before those that it refers to, so an interruption leaves only unused objects.
 // progress must be committed, and may be outdated.
 func pruneStore(ctx context.Context, store objectstore.Store, progress progressRecord, retention time.Duration, now time.Time) error {
-	if progress.LastBackup == nil {
-		return nil
-	}
 	backups, err := listBackups(ctx, store)
+	if err != nil {
+		return err
+	}
+	retainedBackups, err := findRetainedBackups(ctx, store, backups, progress.LastBackup, retention, now)
 	if err != nil {
 		return err
 	}
@@ -47,7 +59,7 @@ func pruneStore(ctx context.Context, store objectstore.Store, progress progressR
 	fenceErr := putFences(ctx, store, backups, progress.Generation)
 	// firstNumbers has the first transaction that a retained backup lacks, by timeline.
 	isUsed, firstNumbers := map[string]bool{}, map[uint64]uint64{}
-	for _, id := range selectRetainedBackups(backups, *progress.LastBackup, retention, now) {
+	for _, id := range retainedBackups {
 		retained, err := readDocument[manifest](ctx, store, id.formatName())
 		if err != nil {
 			return err
@@ -55,13 +67,17 @@ func pruneStore(ctx context.Context, store objectstore.Store, progress progressR
 		for _, file := range retained.Backup.Files {
 			isUsed[retained.getObjectName(file)] = true
 		}
-		isUsed[id.formatName()] = true
+		isUsed[id.formatName()], isUsed[id.formatMarkerName()] = true, true
 		firstNumbers[id.Timeline] = min(id.LastNumber+1, cmp.Or(firstNumbers[id.Timeline], math.MaxUint64))
 	}
 	isExpired := func(timeline uint64) bool { return timeline < progress.Timeline && firstNumbers[timeline] == 0 }
 	heads, err := listHeads(ctx, store)
+	hasEnded := func(id BackupID) bool { return id.Generation < progress.Generation }
 	if err == nil {
-		err = pruneDirectory(ctx, store, backupDirectory, parseBackupName, isUsed, func(id BackupID) bool { return id.Generation < progress.Generation })
+		err = pruneDirectory(ctx, store, markerDirectory, parseMarkerName, isUsed, hasEnded)
+	}
+	if err == nil {
+		err = pruneDirectory(ctx, store, backupDirectory, parseBackupName, isUsed, hasEnded)
 	}
 	if err == nil {
 		err = pruneDirectory(ctx, store, fileDirectory, parseFileName, isUsed, func(id fileID) bool { return id.generation < progress.Generation })

@@ -20,6 +20,7 @@ import (
 	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/node/backup"
 )
 
@@ -75,8 +76,19 @@ func (s *simulation) runLeader(ctx context.Context, store memoryStore, term uint
 				_ = destination.PutFile(ctx, file, bytes.NewReader(content))
 			}
 		}
-		if destination.putManifest(ctx, id, copied) == nil && s.term == term {
-			s.committed.LastBackup, s.committed.Generation = &id, id.Generation+1
+		confirmLeadership := func(context.Context) error { return generic.IfElse(s.term == term, nil, context.Canceled) }
+		if hasFailed := s.random.IntN(4) == 0; hasFailed {
+			// The files of a failed attempt are outdated by the next one.
+			for range 3 {
+				_ = destination.PutFile(ctx, backup.File{SHA256: fmt.Sprint(s.random.Int())}, strings.NewReader(""))
+			}
+			destination, _ = newUploader(ctx, store, progress)
+			if mayAbandon, _ := destination.mayAbandonGeneration(ctx); mayAbandon && s.term == term {
+				s.committed.abandonGeneration()
+				_ = pruneStore(ctx, store, s.committed, 5*time.Second, s.now)
+			}
+		} else if destination.putManifest(ctx, id, copied, confirmLeadership) == nil && s.term == term {
+			s.committed.addBackup(id, s.now, "")
 			_ = pruneStore(ctx, store, s.committed, 5*time.Second, s.now) // It may fail in a deposed leader.
 		}
 	}
@@ -84,7 +96,7 @@ func (s *simulation) runLeader(ctx context.Context, store memoryStore, term uint
 
 // The archive is verified after every request, so this also covers a crash at each step of a backup or a pruning.
 func TestDelayedRequestsOfDeposedLeadersDamageNothing(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range uint64(3) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, direct := t.Context(), memoryStore{map[string][]byte{}, func(string) {}}
 			require.NoError(t, claimStore(ctx, direct, uuid.New()))
@@ -146,4 +158,24 @@ func TestFullStoreIsPruned(t *testing.T) {
 	err := pruneStore(t.Context(), fullStore{store}, progressRecord{Generation: 3, LastBackup: &last}, time.Second, startTime.Add(time.Hour))
 	require.ErrorIs(t, err, syscall.ENOSPC)
 	require.Equal(t, []string{last.formatName()}, slices.Collect(maps.Keys(store.objects)))
+}
+
+func TestDeletedManifestIsReportedUntilItExpires(t *testing.T) {
+	ctx, store, startTime := t.Context(), memoryStore{map[string][]byte{}, func(string) {}}, time.Unix(1e9, 0).UTC()
+	require.NoError(t, claimStore(ctx, store, uuid.New()))
+	deleted, last := BackupID{Generation: 1, Term: 1, Time: startTime}, BackupID{Generation: 2, Term: 1, Time: startTime.Add(time.Minute)}
+	for _, id := range []BackupID{deleted, last} {
+		require.NoError(t, (&uploader{store: store}).putManifest(ctx, id, backup.Manifest{}, context.Context.Err))
+	}
+	delete(store.objects, deleted.formatName())
+	verify := func() error {
+		reader, err := Open(ctx, store)
+		require.NoError(t, err)
+		return reader.Verify(ctx)
+	}
+	progress := progressRecord{Generation: 3, LastBackup: &last}
+	require.ErrorContains(t, pruneStore(ctx, store, progress, time.Hour, last.Time), deleted.formatName())
+	require.ErrorContains(t, verify(), deleted.formatName())
+	require.NoError(t, pruneStore(ctx, store, progress, time.Hour, last.Time.Add(2*time.Hour)))
+	require.NoError(t, verify())
 }

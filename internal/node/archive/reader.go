@@ -24,9 +24,10 @@ type Reader struct {
 	store  objectstore.Store
 	source gtid.Source
 	// backups has at least one element, and the oldest is first.
-	backups  []BackupID
-	heads    map[uint64]head
-	segments []segmentID
+	backups        []BackupID
+	missingBackups []BackupID
+	heads          map[uint64]head
+	segments       []segmentID
 }
 
 // Open lists the archive in store. It fails with ErrNoArchive if there is none.
@@ -62,6 +63,9 @@ func (r *Reader) listContent(ctx context.Context, headIDs map[uint64]headID) (er
 	}
 	if len(r.backups) == 0 {
 		return cmp.Or(r.checkLastBackup(), errors.New("the archive has no complete backup yet"))
+	}
+	if r.missingBackups, err = listMissingBackups(ctx, r.store, r.backups); err != nil {
+		return err
 	}
 	r.segments, err = listIDs(ctx, r.store, segmentDirectory, parseSegmentName)
 	return err
@@ -163,7 +167,7 @@ func (r *Reader) selectBackup(target binlogfile.Target, generation uint64) (Back
 			target.StopGTID != nil && (id.Timeline == 0 || id.LastNumber >= target.StopGTID.Number)
 	})
 	if len(candidates) == 0 {
-		return BackupID{}, errors.New("the archive has no backup that precedes the target and matches --backup; " + listHint)
+		return BackupID{}, errors.Join(errors.New("the archive has no backup that precedes the target and matches --backup; "+listHint), describeMissingBackups(r.missingBackups))
 	}
 	return candidates[len(candidates)-1], nil
 }

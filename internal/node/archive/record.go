@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -74,6 +75,8 @@ type progressRecord struct {
 	// Generation is that of the next backup.
 	Generation uint64    `json:"generation"`
 	LastBackup *BackupID `json:"last_backup,omitempty"`
+	// FirstAbandoned is the first generation after LastBackup that was abandoned, or zero.
+	FirstAbandoned uint64 `json:"first_abandoned,omitempty"`
 	// SettingsDigest is computeSettingsDigest at the head, and SavedSettingsDigest in LastBackup.
 	SettingsDigest      string `json:"settings_digest"`
 	SavedSettingsDigest string `json:"saved_settings_digest"`
@@ -130,10 +133,14 @@ func (p *progressRecord) startTimeline(state *statemachine.State, cause string) 
 
 // addBackup takes the time before the checkpoint, because the backup lacks some commits before id.Time.
 func (p *progressRecord) addBackup(id BackupID, startTime time.Time, settingsDigest string) {
-	p.LastBackup, p.Generation, p.SavedSettingsDigest = &id, id.Generation+1, settingsDigest
+	p.LastBackup, p.Generation, p.FirstAbandoned, p.SavedSettingsDigest = &id, id.Generation+1, 0, settingsDigest
 	if startTime.After(p.RecoveryTime) {
 		p.RecoveryTime = startTime
 	}
+}
+
+func (p *progressRecord) abandonGeneration() {
+	p.FirstAbandoned, p.Generation = cmp.Or(p.FirstAbandoned, p.Generation), p.Generation+1
 }
 
 // advanceRecoveryTime follows each change of p.

@@ -37,7 +37,7 @@ func (r *Reader) Verify(ctx context.Context) error {
 	for _, id := range remaining {
 		err = errors.Join(err, failuresByGeneration[id.Generation])
 	}
-	return errors.Join(r.checkLastBackup(), err)
+	return errors.Join(r.checkLastBackup(), describeMissingBackups(r.missingBackups), err)
 }
 
 func isInterruption(ctx context.Context, err error) bool {
