@@ -113,7 +113,7 @@ func TestEncodedTransactionRoundTrips(t *testing.T) {
 		reader := newTestReader(1<<20, stream...)
 		transaction, err := reader.Next()
 		require.NoError(t, err, name)
-		require.Equal(t, GTIDEvent{getTestGTID(5), time.UnixMicro(1_700_000_000_000_001), uint64(len(slices.Concat(events...))), 0, false, false}, transaction.GTIDEvent)
+		require.Equal(t, GTIDEvent{getTestGTID(5), time.UnixMicro(1_700_000_000_000_001), uint64(len(slices.Concat(events...))), 0, false, false, false}, transaction.GTIDEvent)
 		require.Equal(t, expected, decodeInsertedRows(t, transaction.RowsEvents))
 		require.False(t, transaction.RowsEvents[0].NeedsCascade())
 

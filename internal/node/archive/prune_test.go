@@ -61,6 +61,8 @@ type simulation struct {
 	term      uint64
 	committed progressRecord
 	now       time.Time
+	// hasFailures makes some attempts of a backup fail.
+	hasFailures bool
 }
 
 // runLeader takes backups, whose files often recur, and prunes. It notices its deposition only where a writer does.
@@ -77,7 +79,7 @@ func (s *simulation) runLeader(ctx context.Context, store memoryStore, term uint
 			}
 		}
 		confirmLeadership := func(context.Context) error { return generic.IfElse(s.term == term, nil, context.Canceled) }
-		if hasFailed := s.random.IntN(4) == 0; hasFailed {
+		if s.hasFailures && s.random.IntN(4) == 0 {
 			// The files of a failed attempt are outdated by the next one.
 			for range 3 {
 				_ = destination.PutFile(ctx, backup.File{SHA256: fmt.Sprint(s.random.Int())}, strings.NewReader(""))
@@ -100,7 +102,7 @@ func TestDelayedRequestsOfDeposedLeadersDamageNothing(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, direct := t.Context(), memoryStore{map[string][]byte{}, func(string) {}}
 			require.NoError(t, claimStore(ctx, direct, uuid.New()))
-			s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), committed: progressRecord{Generation: 1}, now: time.Now().UTC()}
+			s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), committed: progressRecord{Generation: 1}, now: time.Now().UTC(), hasFailures: seed >= 2}
 			var mutex sync.Mutex
 			pending := map[string]chan struct{}{}
 			executeRequest := func(name string) {

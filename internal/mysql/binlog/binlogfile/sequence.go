@@ -142,14 +142,18 @@ func (s Sequence) FindCommitStart(ctx context.Context, number uint64) (firstNumb
 	if index < 0 {
 		return number, nil // It starts a file, or follows one or a gap.
 	}
+	isFound := false
 	err = s.scanRange(ctx, s.Files[index].FirstNumber, number, func(_ []byte, start *binlog.GTIDEvent) error {
 		if start != nil && !start.ContinuesCommit {
 			firstNumber = start.GTID.Number
 		}
-		if start != nil && start.GTID.Number == number {
+		if isFound = start != nil && (start.GTID.Number == number || start.IsContinued && start.GTID.Number+1 == number); isFound {
 			return errScanComplete
 		}
 		return nil
 	})
-	return firstNumber, err
+	if isFound { // The file may lack the transaction itself.
+		return firstNumber, nil
+	}
+	return 0, err
 }
