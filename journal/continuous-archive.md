@@ -47,8 +47,17 @@ One goroutine decompresses and verifies the events, in 33 µs for each freight t
 a restore took 1.1, 0.8 and 1.2 s instead of 1.3, 2.2 and 2.3 s, but reading alone took 0.41, 0.20 and 0.46 s instead of 0.24, 0.27 and 0.25 s. That proves nothing, so it was not kept. Decoding whole segments in parallel is the next step.
 The first directory store called a helper whose writeback covers only `WriteAt`, so each file was synced in one burst. It now uses `diskfile.CreateLarge`. That change was not timed by itself.
 
+## Deleted manifests and failed backups
+
+Nothing distinguished a deleted manifest from a pruned one. A list of retained backups in the head would need a write before each pruning, which a full store rejects.
+So each manifest has an empty marker, which is written and deleted first.
+
+The files of failed attempts could fill the store, after which no attempt succeeded. Deleting them was unsafe, because a late manifest might refer to them.
+A leader now confirms its leadership between the marker and the manifest. A generation without a marker can therefore get no manifest, and may be abandoned.
+The simulation found a flaw in the first design: a leader that was deposed while it abandoned a generation left no fence, so a late marker counted as a missing backup. The next backup now writes that fence.
+
+Copied binlog files could end between two GTIDs of one commit, and only the second said that they belong together. The first now has a flag too. It changes no position, and MySQL ignores it.
+
 ## Open
 
-- The files of an unfinished backup are pruned only after a backup succeeds, because a late manifest may still refer to them.
-- Copied binlog files that end exactly between two GTIDs of one commit replay its first part. An archive's segments end only between commits.
 - A node of another site or a follower could take the archive's backups, which would keep them incremental across leader changes.

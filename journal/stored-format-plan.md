@@ -55,7 +55,7 @@ These are designs, and none is built. Each takes the next version that is unrele
 
 | Need | Format | Until every member supports it |
 |---|---|---|
-| Equal binlog coordinates | The file name and offset after the applied index go into the replicated metadata, or the leader logs each rotation as an entry. The second keeps event sizes out of the state, and is preferred. A rebuilt node then fetches the start of its current file. | Files rotate by today's rule |
+| Equal binlog coordinates | Built: the leader [logs a rotation](binlog-coordinates.md) for a rebuilt node. | Files rotate by today's rule |
 | Archive setting | A record `archive/setting` (URL, schedule, retention; no credentials), and `archive/progress` (last shipped GTID, last backup). Binlog retention on every member reads the second. | `archive enable` is rejected: an earlier member would purge unshipped files |
 | Archive objects | A manifest with its own version and the cluster's ID. Object names contain the leader's term. An encrypted backup raises the version of the backup manifest. | Independent of the members |
 

@@ -59,6 +59,11 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	case mysql.COM_PROCESS_KILL:
 		decoder = wire.NewDecoder(arguments)
 		return c.runQuery(ctx, fmt.Appendf(nil, "KILL %d", decoder.ReadUint(4)))
+	case mysql.COM_REFRESH:
+		const refreshLogs = "\x02"
+		if string(arguments) == refreshLogs {
+			return c.runQuery(ctx, []byte("FLUSH LOCAL LOGS"))
+		}
 	case mysql.COM_REGISTER_SLAVE:
 		return c.acknowledge(c.session.checkGlobalPrivilege(accounts.ReplicationSlave))
 	case mysql.COM_BINLOG_DUMP, mysql.COM_BINLOG_DUMP_GTID:

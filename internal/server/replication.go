@@ -71,7 +71,7 @@ func (c *connection) dumpBinlog(ctx context.Context, command []byte) error {
 }
 
 func (s *session) listBinlogFiles(ctx context.Context) ([]binlogserver.FileInfo, error) {
-	if err := s.server.config.Cluster.ReadIndex(ctx); err != nil {
+	if err := s.server.config.Binlog.WaitUntilCurrent(ctx); err != nil {
 		return nil, err
 	}
 	if err := s.checkGlobalPrivilege(accounts.Super | accounts.ReplicationClient); err != nil {

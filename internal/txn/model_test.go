@@ -181,7 +181,9 @@ type orderObserver struct {
 }
 
 func (o *orderObserver) Restore(*statemachine.State) error { return nil }
-func (o *orderObserver) Sync() error                       { return nil }
+func (*orderObserver) Rotate(*statemachine.State) error    { return nil }
+
+func (o *orderObserver) Sync() error { return nil }
 
 func (o *orderObserver) Observe(t *logentry.Transaction, _, _ *statemachine.State) error {
 	o.markers = append(o.markers, o.fixture.Load().decodeRow(t.Rows[len(t.Rows)-1].After).id)

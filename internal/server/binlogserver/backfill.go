@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -60,6 +61,10 @@ func (l *Log) GetExtent() Extent {
 // Backfill restores the transactions before the first file, as far as a copy exists and the retention and the size limit
 // allow.
 func (l *Log) Backfill(ctx context.Context) error {
+	if err := l.alignActiveFile(ctx); err != nil {
+		l.options.Logger.Info("earlier binlog files are restored later", "cause", err)
+		return nil
+	}
 	return l.backfillUntil(ctx, func() bool { return false })
 }
 
@@ -79,34 +84,42 @@ func (l *Log) backfillUntil(ctx context.Context, isSufficient func() bool) (err 
 
 func (l *Log) restorePredecessor(ctx context.Context) (isRestored bool, err error) {
 	l.mutex.Lock()
-	if l.checkReadable() != nil || l.files[0].FirstNumber-1 <= l.lastExpiredNumber {
+	if l.checkReadable() != nil || l.needsRotation {
 		l.mutex.Unlock()
 		return false, nil
 	}
 	successor := l.files[0]
-	request := RangeRequest{ServerUUID: l.serverUUID, ContainedNumber: successor.FirstNumber - 1}
+	isComplete := successor.FirstNumber-1 <= l.lastExpiredNumber
+	if isComplete || successor.FirstNumber <= l.firstUnalignedNumber {
+		l.markAligned()
+	}
+	if isComplete {
+		l.mutex.Unlock()
+		return false, nil
+	}
+	request := RangeRequest{ServerUUID: l.serverUUID, ContainedNumber: successor.FirstNumber - 1, RequiresAlignment: l.firstUnalignedNumber != 0}
 	var detached vfs.File
 	if count := len(l.detachedFiles); count > 0 {
 		detached, _ = l.options.FS.Open(l.getPath(l.detachedFiles[count-1].getName())) // A peer replaces an unreadable file.
 	}
 	l.mutex.Unlock()
 
-	restoreFrom := func(content io.Reader) (bool, error) {
-		restored, err := l.writeBackfillFile(content, request.ServerUUID, successor)
-		if err != nil {
-			return false, err
-		}
-		return l.prependFile(restored)
+	var sources []iter.Seq[io.Reader]
+	if request.RequiresAlignment {
+		sources = append(sources, l.options.PeerRanges(ctx, request))
+		request.RequiresAlignment = false
 	}
 	if detached != nil {
-		isRestored, err := restoreFrom(detached)
-		if _ = detached.Close(); !errors.Is(err, errIncompleteCopy) {
-			return isRestored, err
-		}
+		defer detached.Close()
+		sources = append(sources, slices.Values([]io.Reader{detached}))
 	}
-	for content := range l.options.PeerRanges(ctx, request) {
-		if isRestored, err := restoreFrom(content); !errors.Is(err, errIncompleteCopy) {
-			return isRestored, err
+	for _, copies := range append(sources, l.options.PeerRanges(ctx, request)) {
+		for content := range copies {
+			if restored, err := l.writeBackfillFile(content, request.ServerUUID, successor); err == nil {
+				return l.prependFile(restored)
+			} else if !errors.Is(err, errIncompleteCopy) {
+				return false, err
+			}
 		}
 	}
 	return false, nil

@@ -3,6 +3,7 @@ package binlogserver_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"slices"
@@ -121,4 +122,39 @@ func TestSnapshotInstallationLetsAConnectedReplicaReconnect(t *testing.T) {
 	require.Error(t, err)
 	require.False(t, sqlerror.HasNumber(err, sqlerror.BinlogReadFailed), err)
 	require.Len(t, n.requireEvents(binlog.DumpRequest{GTIDSet: parseOwnSet(t, ":1-5")}).listNumbers(t), 19)
+}
+
+func TestRebuiltNodeGetsTheFilesOfItsPeers(t *testing.T) {
+	for _, lastNumber := range []uint64{34, 37, 45} {
+		for _, isRestarted := range []bool{false, true} {
+			var n *node
+			peer := openNode(t, binlogserver.Options{}, 0)
+			options := binlogserver.Options{FS: vfs.NewMem(), PeerRanges: peer.serveRanges, RotateCluster: func(context.Context) error {
+				return errors.Join(peer.log.Rotate(peer.state), n.log.Rotate(n.state))
+			}}
+			n = openNode(t, options, 0)
+			n.applyUpTo(15)
+			n.installSnapshot(34)
+			n.applyUpTo(lastNumber)
+			peer.applyUpTo(lastNumber)
+			if isRestarted {
+				require.NoError(t, n.log.Sync())
+				n = openNode(t, options, lastNumber)
+			}
+			require.NoError(t, n.WaitUntilCurrent(t.Context()))
+			n.applyUpTo(lastNumber + 1)
+			peer.applyUpTo(lastNumber + 1)
+			n.requireCompleteBackfill()
+			request := binlog.DumpRequest{GTIDSet: &gtid.Set{}}
+			require.Equal(t, peer.requireEvents(request).events, n.requireEvents(request).events, "lastNumber %d", lastNumber)
+		}
+	}
+}
+
+func TestAlignmentKeepsTransactionsThatNoPeerHas(t *testing.T) {
+	var n *node
+	n = openNode(t, binlogserver.Options{RotateCluster: func(context.Context) error { return n.log.Rotate(n.state) }}, 34)
+	n.applyUpTo(45)
+	require.NoError(t, n.log.Backfill(t.Context()))
+	require.Equal(t, *parseOwnSet(t, ":1-34"), n.PurgedGTIDSet())
 }

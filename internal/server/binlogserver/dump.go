@@ -56,7 +56,7 @@ func (s *Server) Dump(ctx context.Context, command []byte, replica Replica) erro
 		}
 	}
 	// After a failover the replica may be ahead of what this node has applied.
-	if err := s.readIndex(ctx); err != nil {
+	if err := s.WaitUntilCurrent(ctx); err != nil {
 		return err
 	}
 	s.retryDuringBackfill(ctx, func() bool {
@@ -77,7 +77,7 @@ func (s *Server) Dump(ctx context.Context, command []byte, replica Replica) erro
 		return err
 	}
 	// The log has no file to extend until the snapshot installation is complete.
-	if err := s.readIndex(ctx); err != nil {
+	if err := s.WaitUntilCurrent(ctx); err != nil {
 		return err
 	}
 	if s.retryDuringBackfill(ctx, func() bool { return s.log.GetExtent().FirstNumber <= current.file.FirstNumber }) {

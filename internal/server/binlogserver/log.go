@@ -60,8 +60,10 @@ type Options struct {
 	GetFirstRequiredNumber func() uint64
 	// PeerRanges supplies the replacements of corrupt events.
 	PeerRanges PeerRanges
-	FS         vfs.FS
-	Logger     *slog.Logger
+	// RotateCluster commits a rotation, and returns once this node has applied it. It may return errors.ErrUnsupported.
+	RotateCluster func(context.Context) error
+	FS            vfs.FS
+	Logger        *slog.Logger
 }
 
 // file is one binlog file. Its fields are protected by Log.mutex.
@@ -99,6 +101,11 @@ type Log struct {
 	lastEvictedNumber uint64
 	// lastExpiredNumber is the last transaction known to be outside the retention or the size limit.
 	lastExpiredNumber uint64
+	// firstUnalignedNumber is zero in an aligned log. needsRotation is true until the files before commonBoundary are detached.
+	firstUnalignedNumber uint64
+	needsRotation        bool
+	// commonBoundary, unless it is zero, starts a file on every node.
+	commonBoundary uint64
 	// detachedFiles precede a gap before files, in ascending order.
 	detachedFiles []*file
 	// files is empty until Restore gives the cluster's UUID. Its last element is open in writer, except
@@ -128,6 +135,9 @@ func Open(directory string, options Options) (*Log, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	if options.PeerRanges == nil {
 		options.PeerRanges = func(context.Context, RangeRequest) iter.Seq[io.Reader] { return slices.Values([]io.Reader{}) }
+	}
+	if options.RotateCluster == nil {
+		options.RotateCluster = func(context.Context) error { return errors.ErrUnsupported }
 	}
 	if options.GetFirstRequiredNumber == nil {
 		options.GetFirstRequiredNumber = func() uint64 { return gtid.MaxNumber }

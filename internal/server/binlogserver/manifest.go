@@ -186,6 +186,7 @@ func (l *Log) unlistIncompleteFiles() error {
 // detachUnlistedFiles keeps the files before the first listed one. Replay writes those after the last one again.
 func (l *Log) detachUnlistedFiles() error {
 	names, err := l.options.FS.List(l.directory)
+	l.loadAlignment(names)
 	isListed := map[string]bool{}
 	for _, listed := range l.files {
 		isListed[listed.getName()] = true

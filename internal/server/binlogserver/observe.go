@@ -26,11 +26,11 @@ func (l *Log) Restore(state *statemachine.State) error {
 	if state.ServerUUID == [16]byte{} {
 		return nil
 	}
-	return l.continueAt(state.ServerUUID, state.ClientTransactionCount+1)
+	return l.continueAt(state.ServerUUID, state.ClientTransactionCount+1, false)
 }
 
 // continueAt starts a new log at number, unless the files have that transaction or end just before it.
-func (l *Log) continueAt(serverUUID [16]byte, number uint64) error {
+func (l *Log) continueAt(serverUUID [16]byte, number uint64, isOnEveryNode bool) error {
 	l.mutex.Lock()
 	if len(l.files) > 0 {
 		if serverUUID == l.serverUUID && number <= l.nextNumber {
@@ -47,6 +47,7 @@ func (l *Log) continueAt(serverUUID [16]byte, number uint64) error {
 	l.detachFiles(len(l.files))
 	if l.serverUUID != serverUUID && l.serverUUID != [16]byte{} {
 		l.obsoleteFiles, l.detachedFiles, l.lastExpiredNumber = append(l.obsoleteFiles, l.detachedFiles...), nil, 0
+		l.markAligned()
 	}
 	l.retireWriter()
 	l.mutex.Unlock()
@@ -57,6 +58,11 @@ func (l *Log) continueAt(serverUUID [16]byte, number uint64) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.serverUUID, l.nextNumber, l.encoder = serverUUID, number, binlog.NewEncoder(GetServerID(serverUUID))
+	if number > 1 && !isOnEveryNode {
+		if err := l.markUnaligned(); err != nil {
+			return err
+		}
+	}
 	return l.createFile()
 }
 
@@ -66,9 +72,9 @@ func (l *Log) Observe(t *logentry.Transaction, before, after *statemachine.State
 	id.Number -= t.CountGTIDs() - 1
 	if !canEncode(t, before.Catalog) {
 		l.options.Logger.Error("a transaction has no binlog form, so it and all earlier ones count as purged", "gtid", id)
-		return l.continueAt(id.UUID, id.Number+t.CountGTIDs())
+		return l.continueAt(id.UUID, id.Number+t.CountGTIDs(), true)
 	}
-	if err := l.continueAt(id.UUID, id.Number); err != nil {
+	if err := l.continueAt(id.UUID, id.Number, false); err != nil {
 		return err
 	}
 	l.mutex.Lock()

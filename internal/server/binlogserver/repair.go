@@ -30,6 +30,8 @@ type RangeRequest struct {
 	Offset      int64    `json:"offset"`
 	// ContainedNumber, unless zero, selects the file with that transaction instead of the one that starts at FirstNumber.
 	ContainedNumber uint64 `json:"contained_number,omitempty"`
+	// RequiresAlignment excludes a file whose boundaries only this peer has.
+	RequiresAlignment bool `json:"requires_alignment,omitempty"`
 }
 
 // PeerRanges yields the output of Log.CopyRange on each peer in turn.
@@ -55,7 +57,7 @@ func (l *Log) openListedFile(request RangeRequest) (handle vfs.File, size int64,
 		}
 		return listed.FirstNumber == request.FirstNumber
 	})
-	if index < 0 || request.ServerUUID != l.serverUUID {
+	if index < 0 || request.ServerUUID != l.serverUUID || request.RequiresAlignment && l.needsRotation {
 		return nil, 0, fs.ErrNotExist
 	}
 	if err = l.flushBuffer(); err == nil {
@@ -120,7 +122,7 @@ func (l *Log) detachThrough(target *file) error {
 		return l.err
 	}
 	if target == l.getActiveFile() {
-		if err := l.rotate(); err != nil {
+		if err := errors.Join(l.rotate(), l.markUnaligned()); err != nil {
 			return err
 		}
 	}

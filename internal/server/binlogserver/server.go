@@ -23,6 +23,14 @@ func NewServer(log *Log, getState func() *statemachine.State, readIndex func(con
 	return &Server{log: log, getState: getState, readIndex: readIndex}
 }
 
+// WaitUntilCurrent returns once the files have every commit before the call, at the coordinates that the other nodes have.
+func (s *Server) WaitUntilCurrent(ctx context.Context) error {
+	if err := s.readIndex(ctx); err != nil {
+		return err
+	}
+	return s.log.alignActiveFile(ctx)
+}
+
 // PurgedGTIDSet returns the value of @@gtid_purged: the executed GTIDs that are not in this node's
 // files. Upstream transactions never are.
 func (s *Server) PurgedGTIDSet() gtid.Set {

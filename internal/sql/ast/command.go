@@ -63,10 +63,10 @@ type LockTables struct {
 // UnlockTables is UNLOCK TABLES.
 type UnlockTables struct{ command }
 
-// Flush is a FLUSH statement. There are no caches to flush, so only ReadLock has an effect.
+// Flush is a FLUSH statement. There are no caches to flush, so only its fields have an effect.
 type Flush struct {
 	command
-	ReadLock bool
+	ReadLock, RotatesBinlog bool
 }
 
 // ShowCreate is SHOW CREATE of a DATABASE, TABLE, VIEW, TRIGGER, PROCEDURE, FUNCTION or EVENT.

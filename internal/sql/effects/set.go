@@ -40,6 +40,7 @@ const (
 	KindUnlockTables
 	// KindGlobalReadLock is FLUSH TABLES WITH READ LOCK.
 	KindGlobalReadLock
+	KindFlushLogs
 	// KindAccount changes accounts or privileges.
 	KindAccount
 	// KindNodeLocal runs on the client's node whatever the session's state, such as TRANSLOAD ADMIN.
@@ -88,7 +89,7 @@ type TransactionState struct {
 func (s *Set) NeedsLeader(state TransactionState) bool {
 	startsWritableTransaction := !state.IsOpen && !state.Autocommit && !state.IsNextReadOnly
 	switch s.Kind {
-	case KindWrite, KindDDL, KindTemporaryDDL, KindCall, KindLockTables, KindGlobalReadLock, KindAccount:
+	case KindWrite, KindDDL, KindTemporaryDDL, KindCall, KindLockTables, KindGlobalReadLock, KindFlushLogs, KindAccount:
 		return true
 	case KindSelect, KindDo, KindSet:
 		// Once the first value of SET has had its side effects, the statement can no longer move to the leader.

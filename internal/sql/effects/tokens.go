@@ -73,7 +73,9 @@ func classifyWith(cursor *lexer.Cursor) Kind {
 
 func classifyFlush(cursor *lexer.Cursor) Kind {
 	cursor.AcceptAny("LOCAL", "NO_WRITE_TO_BINLOG")
-	if cursor.AcceptAny("TABLES", "TABLE") == "" {
+	if cursor.IsAt("LOGS", "BINARY") {
+		return KindFlushLogs
+	} else if cursor.AcceptAny("TABLES", "TABLE") == "" {
 		return KindOther
 	} else if cursor.IsAt("WITH") {
 		return KindGlobalReadLock

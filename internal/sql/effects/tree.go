@@ -52,7 +52,7 @@ func FromTree(command ast.Command) Set {
 	case *ast.UnlockTables:
 		set.Kind = KindUnlockTables
 	case *ast.Flush:
-		set.Kind = generic.IfElse(command.ReadLock, KindGlobalReadLock, KindOther)
+		set.Kind = generic.IfElse(command.ReadLock, KindGlobalReadLock, generic.IfElse(command.RotatesBinlog, KindFlushLogs, KindOther))
 	case *ast.Empty:
 		set.Kind = KindEmpty
 	}

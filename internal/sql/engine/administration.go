@@ -48,6 +48,12 @@ func (s *Session) executeFlush(ctx *expression.Context, command *ast.Flush) erro
 	if err := s.ImplicitCommit(ctx); err != nil {
 		return err
 	}
+	if command.RotatesBinlog {
+		if err := s.checkAccess(func(access *accounts.Access) error { return access.CheckGlobal(accounts.Reload) }); err != nil {
+			return err
+		}
+		return s.engine.config.Pipeline.RotateBinlog(ctx)
+	}
 	if err := s.checkAccess(func(access *accounts.Access) error { return access.CheckGlobal(accounts.Reload, "FLUSH_TABLES") }); err != nil || !command.ReadLock {
 		return err
 	}

@@ -200,6 +200,9 @@ func (c *cursor) parseTableLock() ast.TableLock {
 
 func (c *cursor) parseFlush() ast.Command {
 	_ = c.Accept("local") || c.Accept("no_write_to_binlog")
+	if c.Accept("logs") || c.Accept("binary", "logs") {
+		return &ast.Flush{RotatesBinlog: true}
+	}
 	if !c.Accept("tables") && !c.Accept("table") {
 		if !c.IsAt("privileges", "status", "hosts", "user_resources", "optimizer_costs") {
 			c.Fail(sqlerror.NewUnsupported("FLUSH %s", strings.ToUpper(c.skipUntil())))

@@ -206,7 +206,9 @@ type statementRecorder struct {
 }
 
 func (*statementRecorder) Restore(*statemachine.State) error { return nil }
-func (*statementRecorder) Sync() error                       { return nil }
+func (*statementRecorder) Rotate(*statemachine.State) error  { return nil }
+
+func (*statementRecorder) Sync() error { return nil }
 
 func (r *statementRecorder) Observe(t *logentry.Transaction, _, _ *statemachine.State) error {
 	r.last.Store(new(*t.Statement))

@@ -29,6 +29,8 @@ const (
 	FeatureResumableSchemaChanges Feature = 10
 	// FeatureArchive: every member keeps the binlog that the archive lacks, and ships it as the leader.
 	FeatureArchive Feature = 10
+	// FeatureBinlogRotation: every member ends its binlog file at the transaction of statemachine.NewRotation.
+	FeatureBinlogRotation Feature = 10
 	// FeatureCommitIDs: every member stores Transaction.Receipt, and every leader writes it for a request with a CommitID.
 	FeatureCommitIDs Feature = 10
 	// FeatureLinksWithoutHeartbeats lets a forwarded session be silent.

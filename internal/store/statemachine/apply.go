@@ -166,6 +166,8 @@ func (a *applier) notifyObserver(t *logentry.Transaction, after *State) error {
 		return observer.Restore(after)
 	case t.CountGTIDs() > 0:
 		return observer.Observe(t, a.state, after)
+	case isRotation(t):
+		return observer.Rotate(after)
 	}
 	return nil
 }

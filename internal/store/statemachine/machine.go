@@ -39,6 +39,8 @@ type Observer interface {
 	// Observe is called in log order for each committed transaction of OriginClient, with the
 	// states around it. Its last GTID is after.LastClientGTID(). t is valid only during the call.
 	Observe(t *logentry.Transaction, before, after *State) error
+	// Rotate is called in log order for each transaction of NewRotation, with the state after it.
+	Rotate(state *State) error
 	// Sync makes all observed transactions durable. It is called before they become durable in
 	// storage, after which they are not replayed. It may run concurrently with the other methods.
 	Sync() error

@@ -172,6 +172,8 @@ func (o *countingObserver) Observe(_ *logentry.Transaction, _, after *statemachi
 	return nil
 }
 
+func (*countingObserver) Rotate(*statemachine.State) error { return nil }
+
 func (o *countingObserver) Sync() error {
 	o.syncedCount.Store(o.observedCount.Load())
 	return nil
