@@ -1,11 +1,8 @@
 package stream
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
@@ -29,38 +26,16 @@ func planFileReplay(ctx context.Context, files *binlogfile.Sequence, backup *sta
 }
 
 // fileStream is the transactionStream of Options.Files.
-type fileStream struct {
-	pipe   *io.PipeReader
-	reader *binlog.Reader
-}
+type fileStream struct{ *binlogfile.TransactionReader }
 
-func openFileStream(ctx context.Context, files *binlogfile.Sequence, remaining gtid.Set) *fileStream {
-	input, output := io.Pipe()
-	go func() {
-		var err error
-		for _, interval := range remaining.Intervals() { // There is one.
-			err = files.WriteEvents(ctx, output, interval.First, interval.Last)
-		}
-		output.CloseWithError(err)
-	}()
-	return &fileStream{input, binlog.NewReader(bufio.NewReaderSize(opaqueErrorReader{input}, 256<<10), source.StreamPartSize)}
-}
-
-// opaqueErrorReader hides the type of an error, so that a short file does not count as a lost connection.
-type opaqueErrorReader struct{ input io.Reader }
-
-func (r opaqueErrorReader) Read(buffer []byte) (int, error) {
-	length, err := r.input.Read(buffer)
-	if err != nil {
-		err = errors.New(err.Error())
+// openFileStream requires remaining to be one interval.
+func openFileStream(ctx context.Context, files *binlogfile.Sequence, remaining gtid.Set) (stream *fileStream) {
+	for _, interval := range remaining.Intervals() {
+		stream = &fileStream{files.ReadTransactions(ctx, interval.First, interval.Last, source.StreamPartSize)}
 	}
-	return length, err
+	return stream
 }
-
-func (s *fileStream) Next() (*binlog.Transaction, error) { return s.reader.Next() }
 
 func (*fileStream) SetBeforeWait(func()) {}
 
 func (*fileStream) ServerVersion() int { return binlog.ParseServerVersion(sysvar.ServerVersion) }
-
-func (s *fileStream) Close() { _ = s.pipe.Close() }

@@ -3,6 +3,7 @@ package binlogfile
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -134,6 +135,17 @@ func (s Sequence) BuildSet(firstNumber, lastNumber uint64) (set gtid.Set) {
 		set.AddInterval(s.Source, gtid.Interval{First: firstNumber, Last: lastNumber})
 	}
 	return set
+}
+
+// WriteEvents writes the transactions from firstNumber through lastNumber, as the content of a binlog file after its magic number.
+// It writes the events before a failure too.
+func (s Sequence) WriteEvents(ctx context.Context, output io.Writer, firstNumber, lastNumber uint64) error {
+	buffered := bufio.NewWriterSize(output, bufferSize)
+	err := s.scanRange(ctx, firstNumber, lastNumber, func(event []byte, _ *binlog.GTIDEvent) error {
+		_, err := buffered.Write(event)
+		return err
+	})
+	return cmp.Or(err, buffered.Flush())
 }
 
 // FindCommitStart returns the first GTID number of the commit that has number. No commit spans two files.
