@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -97,6 +98,8 @@ func dropOtherTables(ctx context.Context, epoch *commit.Epoch, names source.Tabl
 // runTemporaryCluster lets use commit to n.machine through a cluster of one, which has no listener and lives in restoreDirectory.
 func (n *node) runTemporaryCluster(ctx context.Context, use func(context.Context, *commit.Epoch, *engine.Engine) error) (err error) {
 	n.memory.limitRuntime()
+	// The heap of a replay has few pointers, so a collection costs less than the page faults of a larger heap.
+	debug.SetGCPercent(100)
 	directory := n.getPath(restoreDirectory)
 	config := consensus.Config{
 		Directory: filepath.Join(directory, consensusDirectory), WatermarkDirectory: filepath.Join(directory, "witness"),
