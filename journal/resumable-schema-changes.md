@@ -74,4 +74,5 @@ A statement has at least two more log entries.
 
 **Open: a writer at full speed prolongs a build.** On a loaded host, the package's tests took 40 to 338 s, and `TestOnlineChangesKeepConcurrentWrites` was stopped
 after 12 minutes under the race detector, while it still applied changes. The probable cause is that each checkpoint lifts the throttle, so each part of the scan builds a new backlog.
-Race builds now stop that writer after 1,000 transactions for each statement. Other builds keep the unlimited writer. The throttle is unchanged.
+Writers now stay delayed during a step if applying their changes took longer than the previous step. The delay doubles while that is so, and halves otherwise.
+The test then took 24 s under the race detector, with an unlimited writer.
