@@ -124,7 +124,7 @@ func (h *dumpHandler) ExecuteDDL(ctx context.Context, statement dump.Statement) 
 		statement.Database = l.options.Databases[0]
 	}
 	// Views and stored programs only let the stream's DDL find them; the source's definitions replace them.
-	session := ddl.Session{Database: statement.Database, SQLMode: statement.SQLMode, DisableForeignKeyChecks: true, Origin: ddl.OriginDefinition}
+	session := ddl.Session{Database: statement.Database, SQLMode: statement.SQLMode, StatementSettings: catalog.StatementSettings{DisableForeignKeyChecks: true}, Origin: ddl.OriginDefinition}
 	session.NameCase = l.epoch.State().Catalog.NameCase
 	session.Database = session.NameCase.FoldName(session.Database)
 	classification, err := ddl.Classify(session, statement.SQL)

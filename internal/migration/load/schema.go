@@ -87,7 +87,7 @@ func (p *SchemaPlan) add(definition source.Definition) error {
 		basis = catalog.New()
 	}
 	session := ddl.Session{
-		Database: definition.Database, SQLMode: definition.SQLMode, DisableForeignKeyChecks: true, Origin: ddl.OriginDefinition,
+		Database: definition.Database, SQLMode: definition.SQLMode, StatementSettings: catalog.StatementSettings{DisableForeignKeyChecks: true}, Origin: ddl.OriginDefinition,
 		HiddenDefaults: definition.HiddenDefaults,
 		ServerVersion:  definition.ServerVersion, TimeZoneName: definition.TimeZone,
 	}

@@ -15,11 +15,8 @@ func NewDDLSession(statement *binlog.Statement, serverVersion int, nameCase cata
 	return ddl.Session{
 		Origin: ddl.OriginStream, NameCase: nameCase,
 		Database: statement.Database, SQLMode: binlog.FormatSQLMode(statement.SQLMode),
-		ClientCollation: catalog.Collation(statement.ClientCollation), Collation: catalog.Collation(statement.ConnectionCollation),
-		ServerCollation:         catalog.Collation(statement.ServerCollation),
-		DisableForeignKeyChecks: !statement.ForeignKeyChecks, LegacyTimestampDefaults: !statement.ExplicitDefaultsForTimestamp,
+		ClientCollation: catalog.Collation(statement.ClientCollation), StatementSettings: statement.StatementSettings,
 		UTF8MB4Collation: catalog.Collation(statement.UTF8MB4Collation), ServerVersion: serverVersion,
-		AutoIncrementIncrement: uint64(statement.AutoIncrementIncrement), AutoIncrementOffset: uint64(statement.AutoIncrementOffset),
 		Time: statement.Time, User: statement.InvokerUser, Host: statement.InvokerHost, HasLocalizedTimeNames: statement.HasLocalizedTimeNames,
 	}
 }

@@ -132,7 +132,7 @@ func (f *Follower) convertCharacterSets(ctx context.Context, statement *binlog.S
 	if err != nil {
 		return nil, err
 	}
-	if !isUnsupportedCollation(statement.ClientCollation) && !isUnsupportedCollation(statement.ConnectionCollation) {
+	if !isUnsupportedCollation(statement.ClientCollation) && !isUnsupportedCollation(uint16(statement.Collation)) {
 		return statement, nil
 	}
 	text, err := f.decodeText(ctx, statement)
@@ -142,8 +142,8 @@ func (f *Follower) convertCharacterSets(ctx context.Context, statement *binlog.S
 	converted := *statement
 	converted.SQL, converted.ClientCollation = text, uint16(catalog.CollationDefault)
 	mode := lexer.ParseMode(binlog.FormatSQLMode(statement.SQLMode))
-	if isUnsupportedCollation(statement.ConnectionCollation) {
-		name, err := f.readCollationName(ctx, statement.ConnectionCollation)
+	if isUnsupportedCollation(uint16(statement.Collation)) {
+		name, err := f.readCollationName(ctx, uint16(statement.Collation))
 		if err != nil {
 			return nil, err
 		}
@@ -152,7 +152,7 @@ func (f *Follower) convertCharacterSets(ctx context.Context, statement *binlog.S
 			substitute = "utf8mb4_general_ci"
 		}
 		collation, _ := catalog.LookupCollation(substitute)
-		converted.ConnectionCollation = uint16(collation)
+		converted.Collation = collation
 		converted.SQL = lexer.ReplaceIntroducedLiterals(text, mode, func(characterSet string, literal lexer.Token) string {
 			if strings.HasPrefix(name, characterSet+"_") && literal.Kind == lexer.String {
 				return literal.Text
@@ -161,7 +161,7 @@ func (f *Follower) convertCharacterSets(ctx context.Context, statement *binlog.S
 		})
 	}
 	if dependsOnLiteralEncoding(converted.SQL, mode) {
-		return &converted, fmt.Errorf("%w: it depends on the bytes of a literal in collation number %d", binlog.ErrUnsupported, statement.ConnectionCollation)
+		return &converted, fmt.Errorf("%w: it depends on the bytes of a literal in collation number %d", binlog.ErrUnsupported, uint16(statement.Collation))
 	}
 	return &converted, nil
 }

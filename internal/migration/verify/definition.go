@@ -114,7 +114,7 @@ func parseDefinition(database, sql string, serverVersion int) (*catalog.Table, e
 	if err != nil {
 		return nil, err
 	}
-	result, err := ddl.Plan(empty, ddl.Session{Database: database, DisableForeignKeyChecks: true, Origin: ddl.OriginDefinition, ServerVersion: serverVersion}, sql)
+	result, err := ddl.Plan(empty, ddl.Session{Database: database, StatementSettings: catalog.StatementSettings{DisableForeignKeyChecks: true}, Origin: ddl.OriginDefinition, ServerVersion: serverVersion}, sql)
 	if err != nil {
 		return nil, err
 	}

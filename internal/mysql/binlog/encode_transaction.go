@@ -98,7 +98,7 @@ func (e *Encoder) SetRowSettings(timeZone string, sqlMode uint64) {
 	e.pending.table = nil
 	// The zone comes first, because MySQL 5.7 ignores whatever follows a variable that it does not know.
 	variables := append([]byte{statusTimeZone, byte(len(timeZone))}, timeZone...)
-	e.appendQuery(appendStatusVariables(variables, &Statement{ForeignKeyChecks: true, SQLMode: sqlMode}), "", text, flagSuppressUse)
+	e.appendQuery(appendStatusVariables(variables, &Statement{SQLMode: sqlMode}), "", text, flagSuppressUse)
 }
 
 // AddRow adds one change. before is nil for an insert, and after is nil for a delete.
@@ -233,33 +233,33 @@ func (e *Encoder) prependGTIDEvent(clock LogicalClock) []byte {
 	return events
 }
 
-var beginStatusVariables = appendStatusVariables(nil, &Statement{ForeignKeyChecks: true, ExplicitDefaultsForTimestamp: true})
+var beginStatusVariables = appendStatusVariables(nil, &Statement{})
 
 func appendStatusVariables(dst []byte, statement *Statement) []byte {
 	const defaultCollation = 255 // utf8mb4_0900_ai_ci
-	appendCollation := func(dst []byte, collation uint16) []byte {
+	appendCollation := func(dst []byte, collation catalog.Collation) []byte {
 		if collation == 0 {
 			collation = defaultCollation
 		}
-		return binary.LittleEndian.AppendUint16(dst, collation)
+		return binary.LittleEndian.AppendUint16(dst, uint16(collation))
 	}
 	appendString := func(dst []byte, text string) []byte { return append(append(dst, byte(len(text))), text...) }
 
 	var options uint64
-	if !statement.ForeignKeyChecks {
+	if statement.DisableForeignKeyChecks {
 		options = optionNoForeignKeyChecks
 	}
 	dst = appendUint(append(dst, statusFlags), options, 4)
 	dst = appendUint(append(dst, statusSQLMode), statement.SQLMode, 8)
 	dst = appendString(append(dst, statusCatalog), "std")
-	dst = appendCollation(append(dst, statusCharacterSets), statement.ClientCollation)
-	dst = appendCollation(appendCollation(dst, statement.ConnectionCollation), statement.ServerCollation)
-	dst = appendCollation(append(dst, statusUTF8MB4Collation), statement.UTF8MB4Collation)
+	dst = appendCollation(append(dst, statusCharacterSets), catalog.Collation(statement.ClientCollation))
+	dst = appendCollation(appendCollation(dst, statement.Collation), statement.ServerCollation)
+	dst = appendCollation(append(dst, statusUTF8MB4Collation), catalog.Collation(statement.UTF8MB4Collation))
 	if statement.SQL == "" {
 		return dst
 	}
 	if statement.AutoIncrementIncrement > 1 || statement.AutoIncrementOffset > 1 {
-		dst = appendUint(appendUint(append(dst, statusAutoIncrement), uint64(statement.AutoIncrementIncrement), 2), uint64(statement.AutoIncrementOffset), 2)
+		dst = appendUint(appendUint(append(dst, statusAutoIncrement), uint64(max(statement.AutoIncrementIncrement, 1)), 2), uint64(max(statement.AutoIncrementOffset, 1)), 2)
 	}
 	if statement.TimeZone != "" {
 		dst = appendString(append(dst, statusTimeZone), statement.TimeZone)
@@ -269,7 +269,7 @@ func appendStatusVariables(dst []byte, statement *Statement) []byte {
 	}
 	dst = append(dst, statusUpdatedDatabases, databaseCountUnknown)
 	dst = appendUint(append(dst, statusMicroseconds), uint64(statement.Time.Nanosecond()/1000), 3)
-	if statement.ExplicitDefaultsForTimestamp {
+	if !statement.LegacyTimestampDefaults {
 		return append(dst, statusExplicitDefaultsForTimestamp, 1)
 	}
 	return append(dst, statusExplicitDefaultsForTimestamp, 0)

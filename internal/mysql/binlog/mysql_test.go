@@ -277,7 +277,7 @@ func TestMySQLTransactionForms(t *testing.T) {
 	require.Len(t, transactions[0].RowsEvents, 1)
 	alter := transactions[1].Statement
 	require.Equal(t, []any{alterText, "d", "ANSI_QUOTES", "+02:00", int64(1700000000250000), false, uint16(latin1)},
-		[]any{alter.SQL, alter.Database, binlog.FormatSQLMode(alter.SQLMode), alter.TimeZone, alter.Time.UnixMicro(), alter.ForeignKeyChecks, alter.ClientCollation})
+		[]any{alter.SQL, alter.Database, binlog.FormatSQLMode(alter.SQLMode), alter.TimeZone, alter.Time.UnixMicro(), !alter.DisableForeignKeyChecks, alter.ClientCollation})
 
 	m.execute("SET binlog_format = STATEMENT", "DELETE FROM copy")
 	transactions, err = m.catchUp()

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
@@ -27,16 +28,10 @@ type Statement struct {
 	// SQLMode has MySQL's bit values; see FormatSQLMode.
 	SQLMode uint64
 
-	ClientCollation     uint16
-	ConnectionCollation uint16
-	ServerCollation     uint16
-	UTF8MB4Collation    uint16 // default_collation_for_utf8mb4
+	catalog.StatementSettings
+	ClientCollation  uint16
+	UTF8MB4Collation uint16 // default_collation_for_utf8mb4
 
-	AutoIncrementIncrement uint16
-	AutoIncrementOffset    uint16
-
-	ForeignKeyChecks             bool
-	ExplicitDefaultsForTimestamp bool
 	// HasLocalizedTimeNames is true if lc_time_names was not en_US. The encoder ignores it.
 	HasLocalizedTimeNames bool
 	// IsSessionSpecific is true if the statement may have used a temporary table, and IsGenerated if SQL is the source's text
@@ -103,7 +98,7 @@ func parseQueryEvent(header Header, body []byte) (queryEvent, error) {
 func (e queryEvent) decodeStatement() (*Statement, error) {
 	statement := &Statement{
 		SQL: string(e.text), Database: string(e.database), Time: time.Unix(int64(e.timestamp), 0),
-		AutoIncrementIncrement: 1, AutoIncrementOffset: 1, ForeignKeyChecks: true, ExplicitDefaultsForTimestamp: true,
+		StatementSettings: catalog.StatementSettings{AutoIncrementIncrement: 1, AutoIncrementOffset: 1},
 		IsSessionSpecific: e.flags&eventFlagThreadSpecific != 0, ErrorNumber: e.errorNumber,
 	}
 	fields := cursor{data: e.statusVariables}
@@ -118,14 +113,14 @@ func (e queryEvent) decodeStatement() (*Statement, error) {
 func (s *Statement) readStatusVariable(fields *cursor) error {
 	switch code := fields.readUint(1); code {
 	case statusFlags:
-		s.ForeignKeyChecks = fields.readUint(4)&optionNoForeignKeyChecks == 0
+		s.DisableForeignKeyChecks = fields.readUint(4)&optionNoForeignKeyChecks != 0
 	case statusSQLMode:
 		s.SQLMode = fields.readUint(8)
 	case statusAutoIncrement:
 		s.AutoIncrementIncrement, s.AutoIncrementOffset = uint16(fields.readUint(2)), uint16(fields.readUint(2))
 	case statusCharacterSets:
-		s.ClientCollation, s.ConnectionCollation = uint16(fields.readUint(2)), uint16(fields.readUint(2))
-		s.ServerCollation = uint16(fields.readUint(2))
+		s.ClientCollation, s.Collation = uint16(fields.readUint(2)), catalog.Collation(fields.readUint(2))
+		s.ServerCollation = catalog.Collation(fields.readUint(2))
 	case statusTimeZone:
 		s.TimeZone = string(fields.readShortString())
 	case statusInvoker:
@@ -133,7 +128,7 @@ func (s *Statement) readStatusVariable(fields *cursor) error {
 	case statusMicroseconds:
 		s.Time = s.Time.Add(time.Duration(fields.readUint(3)) * time.Microsecond)
 	case statusExplicitDefaultsForTimestamp:
-		s.ExplicitDefaultsForTimestamp = fields.readUint(1) != 0
+		s.LegacyTimestampDefaults = fields.readUint(1) == 0
 	case statusUTF8MB4Collation:
 		s.UTF8MB4Collation = uint16(fields.readUint(2))
 	case statusCatalog:

@@ -219,10 +219,8 @@ func (w *transactionWriter) encodeRow(change *logentry.RowChange) error {
 func convertStatement(t *logentry.Transaction) *binlog.Statement {
 	statement := &binlog.Statement{
 		SQL: t.Statement.SQL, Database: t.Statement.Database, Time: t.CommitTime, TimeZone: t.Statement.TimeZone,
-		SQLMode:             binlog.ParseSQLMode(t.Statement.SQLMode),
-		ConnectionCollation: uint16(t.Statement.Collation), ServerCollation: uint16(t.Statement.ServerCollation),
-		ForeignKeyChecks: !t.Statement.DisableForeignKeyChecks, ExplicitDefaultsForTimestamp: !t.Statement.LegacyTimestampDefaults,
-		AutoIncrementIncrement: max(t.Statement.AutoIncrementIncrement, 1), AutoIncrementOffset: max(t.Statement.AutoIncrementOffset, 1),
+		SQLMode:           binlog.ParseSQLMode(t.Statement.SQLMode),
+		StatementSettings: t.Statement.StatementSettings,
 	}
 	if details := t.Binlog; details != nil {
 		statement.Time, statement.InvokerUser, statement.InvokerHost = cmp.Or(details.StatementTime, t.CommitTime), details.InvokerUser, details.InvokerHost

@@ -27,7 +27,7 @@ func (n Numbering) GetNextValue(last uint64) (next uint64, isValid bool) {
 
 // NewNumbering returns the series for a table whose counter holds counterValue.
 func (w *Work) NewNumbering(session *Session, counterValue uint64) Numbering {
-	n := Numbering{increment: max(session.AutoIncrementIncrement, 1), offset: max(session.AutoIncrementOffset, 1)}
+	n := Numbering{increment: uint64(max(session.AutoIncrementIncrement, 1)), offset: uint64(max(session.AutoIncrementOffset, 1))}
 	hasDefaultSettings := n.increment == 1 && n.offset == 1
 	if n.first = n.offset; n.offset > n.increment {
 		n.first, n.offset = n.increment, 0

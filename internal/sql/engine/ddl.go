@@ -19,10 +19,13 @@ import (
 func (s *Session) newDDLSession(ctx *expression.Context) ddl.Session {
 	serverCollation, _ := catalog.LookupCollation(s.variables.GetText("collation_server"))
 	return ddl.Session{
-		Database: s.database, SQLMode: s.settings.SQLMode, Collation: s.values.Collation, ServerCollation: serverCollation, NameCase: s.GetNameCase(),
-		DisableForeignKeyChecks: !s.settings.Writes.ForeignKeyChecks, LegacyTimestampDefaults: s.variables.GetNumber("explicit_defaults_for_timestamp") == 0,
+		Database: s.database, SQLMode: s.settings.SQLMode, NameCase: s.GetNameCase(),
+		StatementSettings: catalog.StatementSettings{
+			Collation: s.values.Collation, ServerCollation: serverCollation,
+			DisableForeignKeyChecks: !s.settings.Writes.ForeignKeyChecks, LegacyTimestampDefaults: s.variables.GetNumber("explicit_defaults_for_timestamp") == 0,
+			AutoIncrementIncrement: uint16(s.settings.Writes.AutoIncrementIncrement), AutoIncrementOffset: uint16(s.settings.Writes.AutoIncrementOffset),
+		},
 		TimeZone: s.values.TimeZone, TimeZoneName: s.variables.GetText("time_zone"), Time: ctx.Now, User: s.account.User, Host: s.account.Host,
-		AutoIncrementIncrement: s.settings.Writes.AutoIncrementIncrement, AutoIncrementOffset: s.settings.Writes.AutoIncrementOffset,
 		DivisionScaleIncrement: new(s.values.DivisionScaleIncrement), OverridesDivisionScale: s.overridesGlobal(ctx, "div_precision_increment"),
 		DefaultWeekFormat: s.values.DefaultWeekFormat, OverridesWeekFormat: s.overridesGlobal(ctx, "default_week_format"),
 		BlockEncryptionMode: s.values.BlockEncryptionMode, OverridesEncryptionMode: s.overridesGlobal(ctx, "block_encryption_mode"),

@@ -26,8 +26,10 @@ func newFullTransaction(t testing.TB) *logentry.Transaction {
 		Catalog: &catalog.Change{BaseVersion: 7, DropTables: []uint32{3}},
 		Statement: &logentry.Statement{
 			SQL: "DROP TABLE t", Database: "d", SQLMode: "ANSI", TimeZone: "+01:00",
-			Collation: 8, ServerCollation: 255, DisableForeignKeyChecks: true,
-			LegacyTimestampDefaults: true, AutoIncrementIncrement: 5, AutoIncrementOffset: 3,
+			StatementSettings: catalog.StatementSettings{
+				Collation: 8, ServerCollation: 255, DisableForeignKeyChecks: true,
+				LegacyTimestampDefaults: true, AutoIncrementIncrement: 5, AutoIncrementOffset: 3,
+			},
 		},
 		Rows: []logentry.RowChange{
 			{TableID: 1, Key: []byte("a"), Before: []byte("old"), KeyChanged: true},

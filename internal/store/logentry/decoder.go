@@ -95,9 +95,11 @@ func (d *Decoder) readHeader(t *Transaction) {
 		t.Statement = &Statement{
 			SQL: string(d.readBytes()), Database: string(d.readBytes()),
 			SQLMode: string(d.readBytes()), TimeZone: string(d.readBytes()),
-			Collation: catalog.Collation(d.readNumber()), ServerCollation: catalog.Collation(d.readNumber()),
-			DisableForeignKeyChecks: d.readNumber() != 0, LegacyTimestampDefaults: d.readNumber() != 0,
-			AutoIncrementIncrement: uint16(d.readNumber()), AutoIncrementOffset: uint16(d.readNumber()),
+			StatementSettings: catalog.StatementSettings{
+				Collation: catalog.Collation(d.readNumber()), ServerCollation: catalog.Collation(d.readNumber()),
+				DisableForeignKeyChecks: d.readNumber() != 0, LegacyTimestampDefaults: d.readNumber() != 0,
+				AutoIncrementIncrement: uint16(d.readNumber()), AutoIncrementOffset: uint16(d.readNumber()),
+			},
 		}
 	}
 	if flags&hasAccessPolicy != 0 {

@@ -137,13 +137,7 @@ type Statement struct {
 	Database string
 	SQLMode  string
 	TimeZone string
-	// Collation is collation_connection, and ServerCollation is collation_server.
-	Collation, ServerCollation catalog.Collation
-	DisableForeignKeyChecks    bool
-	// LegacyTimestampDefaults is true if explicit_defaults_for_timestamp is off.
-	LegacyTimestampDefaults bool
-	// AutoIncrementIncrement and AutoIncrementOffset are 0 for the default of 1.
-	AutoIncrementIncrement, AutoIncrementOffset uint16
+	catalog.StatementSettings
 }
 
 // CounterAdvance raises a counter to Value, the largest value used. Counters never decrease.
