@@ -42,9 +42,21 @@ until the binlog is shipped. The recovery time now advances to the start of the 
 
 ## Measurements
 
-`docs/backup.md` has the figures. The backup is bound by its default rate limit. The replay is the migration's stream, and misses the target of five times the write rate.
-One goroutine decompresses and verifies the events, in 33 µs for each freight transaction, which bounds the replay at 30,000 tx/s. A concurrent zstd decoder was tried on a busy host, with 7,000 transactions:
-a restore took 1.1, 0.8 and 1.2 s instead of 1.3, 2.2 and 2.3 s, but reading alone took 0.41, 0.20 and 0.46 s instead of 0.24, 0.27 and 0.25 s. That proves nothing, so it was not kept. Decoding whole segments in parallel is the next step.
+`docs/backup.md` has the figures. The backup is bound by its default rate limit.
+
+The replay is the migration's stream. At first one goroutine decompressed and verified the events, in 33 µs for each freight transaction of 14 KB, and a second parsed them.
+Each row below has three alternated restores of 169,571 transactions into tmpfs, on four cores of a busy host. The times include a backup of 180 MB.
+
+| Design | Seconds | CPU seconds | Peak memory |
+|---|---|---|---|
+| One file at a time | 10.2, 9.0, 9.2 | 31, 29, 28 | 2.9 GB |
+| Four files are decompressed and parsed at once | 7.5, 8.2, 8.7 | 24, 25, 27 | 4.3 to 5.7 GB |
+| That, and a collection when the heap has doubled, instead of at five times its size (chosen) | 6.6, 6.6, 7.8 | 21, 21, 23 | 2.3 to 2.5 GB |
+
+The four cores are now the limit. The largest serial stage, the resolver, has 5% of the CPU time, or 6 µs for each transaction.
+Two designs were dropped. A concurrent zstd decoder showed no clear gain. Six files that were decompressed at once for one parser left 10% of the CPU time in that parser.
+
+A node checked eight files of a backup at once, which takes every core of a small one. It now uses an eighth of its cores, and at least two. That change was not timed by itself.
 The first directory store called a helper whose writeback covers only `WriteAt`, so each file was synced in one burst. It now uses `diskfile.CreateLarge`. That change was not timed by itself.
 
 ## Deleted manifests and failed backups
