@@ -21,4 +21,4 @@ An application's log no longer names the cause. One that runs as an administrato
 
 ## Tests
 
-`TestWithoutAQuorumAnApplicationSeesAServerThatIsDown`.
+`TestWithoutAQuorumAnApplicationSeesAServerThatIsDown`. In one run, Zabbix 6.0.14 survived a loss of the quorum of 25 s, and was active again afterward.

@@ -35,7 +35,7 @@ func (n *node) monitorSourcePath(ctx context.Context) {
 			continue
 		}
 		term := n.consensus.Term()
-		successor, isFound := n.compareSourcePaths(ctx)
+		successor, isFound := compareSourcePaths(ctx, n.consensus.Self(), n.consensus.Members(), n.probeSourceFrom)
 		if delay = sourceComparisonDelay; !isFound || n.consensus.Term() != term || !n.migration.IsSourceSilent(leaderSourceTimeout) {
 			continue
 		}
@@ -48,23 +48,30 @@ func (n *node) monitorSourcePath(ctx context.Context) {
 	}
 }
 
-// compareSourcePaths returns the voter that logs in first, if a quorum can log in and this node cannot.
-func (n *node) compareSourcePaths(ctx context.Context) (successor consensus.Member, isFound bool) {
+// compareSourcePaths returns the voter that logs in first, if a quorum can log in and self cannot.
+func compareSourcePaths(ctx context.Context, self consensus.Member, members []consensus.Member,
+	probeFrom func(context.Context, consensus.Member) error,
+) (successor consensus.Member, isFound bool) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
 	ctx, cancel := context.WithTimeout(ctx, leaderSourceTimeout)
 	defer cancel()
-	voters := slices.DeleteFunc(slices.Clone(n.consensus.Members()), func(member consensus.Member) bool { return member.Learner })
+	voters := slices.DeleteFunc(slices.Clone(members), func(member consensus.Member) bool { return member.Learner })
 	connected := make(chan consensus.Member, len(voters))
 	for _, voter := range voters {
 		probes.Go(func() {
 			// The delay spares the source these logins if this node's succeeds.
-			if voter.ID != n.consensus.Self().ID && poll.Sleep(ctx, 2*peerSourceTimeout) == nil && n.probeSourceFrom(ctx, voter) == nil {
+			if voter.ID == self.ID || poll.Sleep(ctx, 2*peerSourceTimeout) != nil {
+				return
+			}
+			ctx, cancel := context.WithTimeout(ctx, peerSourceTimeout)
+			defer cancel()
+			if probeFrom(ctx, voter) == nil {
 				connected <- voter
 			}
 		})
 	}
-	for n.migration.ProbeSource(ctx) != nil {
+	for probeFrom(ctx, self) != nil {
 		if poll.Sleep(ctx, peerSourceTimeout/2) != nil {
 			if len(connected) > len(voters)/2 {
 				return <-connected, true
@@ -76,8 +83,9 @@ func (n *node) compareSourcePaths(ctx context.Context) (successor consensus.Memb
 }
 
 func (n *node) probeSourceFrom(ctx context.Context, member consensus.Member) error {
-	ctx, cancel := context.WithTimeout(ctx, peerSourceTimeout)
-	defer cancel()
+	if member.ID == n.consensus.Self().ID {
+		return n.migration.ProbeSource(ctx)
+	}
 	dial := func(ctx context.Context, _, service string) (net.Conn, error) {
 		return n.consensus.Dial(ctx, member, service)
 	}
