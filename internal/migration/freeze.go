@@ -103,6 +103,9 @@ func (c *leaderController) commitCutover(current state.Record, final gtid.Set, s
 	failpoint.Trigger("cutover-before-enable")
 	return c.store.CommitRecord(&current, func(latest state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
 		err := snapshot.AddToTransaction(transaction, applied, &latest, c.manager.config.Engine.IsEventSchedulerOn(applied))
+		if err == nil && latest.SourceIsMySQL57 {
+			err = snapshot.Counters.ReplaceInflated(c.ctx, transaction, c.machine)
+		}
 		return state.CutoverCompleted{
 			FinalGTIDSet: final, PreparedXIDs: stream.ListPreparedXIDs(applied), ReverseStreamError: reverse.RejectClusterOnlyTables(applied),
 			ReversePassword: reverse.GeneratePassword(), SourceStart: snapshot.ServerStart,

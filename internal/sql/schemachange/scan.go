@@ -151,13 +151,17 @@ func findMiddleKey(reader storage.Reader, span logentry.Span) ([]byte, error) {
 	return sum.Rsh(sum, 1).FillBytes(make([]byte, length)), nil
 }
 
-// findLargestAutoIncrement returns the counter value that the rows of table have used.
 func (e *execution) findLargestAutoIncrement(ctx context.Context, table *catalog.Table) (largest uint64, err error) {
 	view, err := e.openView(ctx)
 	if err != nil {
 		return 0, err
 	}
 	defer view.Close()
+	return FindLargestAutoIncrement(ctx, view, table)
+}
+
+// FindLargestAutoIncrement returns the counter value that the rows of table in view have used.
+func FindLargestAutoIncrement(ctx context.Context, view *statemachine.View, table *catalog.Table) (largest uint64, err error) {
 	columnIndex := table.FindAutoIncrementColumn()
 	var row rowcodec.Row
 	visit := func(_, encoded []byte) (err error) {

@@ -1,0 +1,44 @@
+package unlogged
+
+import (
+	"context"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+// ReplaceInflated follows Snapshot.AddToTransaction for MySQL 5.7, where an UPDATE advances no counter. On the cluster each
+// stored row does, so a temporary id can exhaust one. A counter that is over twice as high as the source's and every stored id
+// is replaced, since counters only advance.
+func (c *Counters) ReplaceInflated(ctx context.Context, transaction *logentry.Transaction, machine *statemachine.Machine) error {
+	view := machine.View()
+	defer view.Close()
+	for name, counter := range c.byName {
+		table := view.Catalog.Table(name.Database, name.Name)
+		if table == nil || counter.nextValue <= 1 || table.FindIndexStartingWith([]int{table.FindAutoIncrementColumn()}) == nil {
+			continue
+		}
+		value, err := view.Counter(table.AutoIncrementCounterID)
+		largest := counter.nextValue - 1
+		if err == nil && value/2 > largest {
+			largest, err = schemachange.FindLargestAutoIncrement(ctx, view, table)
+		}
+		if err != nil {
+			return err
+		} else if value/2 <= largest {
+			continue
+		}
+		if transaction.Catalog == nil {
+			transaction.Catalog = &catalog.Change{BaseVersion: view.Catalog.Version}
+		}
+		change, replacement := transaction.Catalog, *table
+		change.LastID = max(change.LastID, view.Catalog.LastID) + 1
+		replacement.AutoIncrementCounterID, replacement.Version = change.LastID, table.Version+1
+		replacement.IndexChanges = catalog.VersionRange{First: table.GetRowsVersion(), Last: replacement.Version}
+		change.PutTables = append(change.PutTables, &replacement)
+		transaction.Counters = append(transaction.Counters, logentry.CounterAdvance{ID: change.LastID, Value: max(largest, counter.nextValue-1)})
+	}
+	return nil
+}
