@@ -74,6 +74,11 @@ func (t *testbed) measureFault(ctx context.Context, name string, finish finishFu
 	}
 	fmt.Printf("%-40s gap %.2f s, 90%% after %s, elections %d, rate %.0f/s%s\n", name+":", gap.Seconds(), recovery, lastTerm-firstTerm, baseRate,
 		formatMiss(gap > maxGap || !hasRecovered || recoveryTime > maxRecoveryTime))
+	t.printRates(work, startTime, endTime, baseRate)
+	return nil
+}
+
+func (t *testbed) printRates(work timeline, startTime, endTime time.Time, baseRate float64) {
 	if t.logDirectory != "" {
 		fmt.Printf("  percent of the rate in each second from %s:", startTime.Format("15:04:05.000"))
 		for from := startTime; from.Before(endTime); from = from.Add(time.Second) {
@@ -81,7 +86,6 @@ func (t *testbed) measureFault(ctx context.Context, name string, finish finishFu
 		}
 		fmt.Println()
 	}
-	return nil
 }
 
 func formatMiss(isMiss bool) string {

@@ -58,6 +58,7 @@ func measureOverload(ctx context.Context, s settings, n *network) error {
 		fmt.Printf("overload: %.0f of %.0f tx/s (%.0f%%), gap %.2f s, p99 %.2f s, elections %d, errors by number (0 is a timeout) %v%s\n",
 			rate, peakRate, 100*rate/peakRate, commits.findLongestGap(startTime, startTime.Add(duration)).Seconds(), history.ComputeLatency(0.99).Seconds(),
 			lastTerm-firstTerm, errorCounts, formatMiss(rate < minOverloadFraction*peakRate || lastTerm != firstTerm))
+		t.printRates(commits, startTime, startTime.Add(duration), peakRate)
 		return t.checkNodes(ctx, dataset, ledger.History())
 	})
 }
