@@ -14,8 +14,8 @@ var ErrOverloaded = errors.New("the transaction was not admitted in time")
 
 const (
 	minTransactionsPerProcessor = 32
-	// The limit changes by one limitStepDivisor-th at each controlInterval. It falls if a runnable goroutine, and so also one of
-	// Raft, waits for longer than maxSchedulingDelay.
+	// At each controlInterval the limit falls by one limitStepDivisor-th if a runnable goroutine, and so also one of Raft, waits
+	// for longer than maxSchedulingDelay. Otherwise it rises by one for each processor, so a short stall does not admit all waiters.
 	limitStepDivisor                    = 16
 	controlInterval, maxSchedulingDelay = 10 * time.Millisecond, 5 * time.Millisecond
 	// A transaction counts in its generation and the next, so that idle and blocked ones do not exclude others.
@@ -134,10 +134,10 @@ func (l *TransactionLimiter) controlLimit() {
 		time.Sleep(controlInterval)
 		isSaturated := l.measureSchedulingDelay() > maxSchedulingDelay
 		l.mutex.Lock()
-		if step := l.limit/limitStepDivisor + 1; isSaturated {
-			l.limit = max(l.minLimit, l.limit-step)
+		if isSaturated {
+			l.limit = max(l.minLimit, l.limit-l.limit/limitStepDivisor)
 		} else if l.waiters.Len() > 0 {
-			l.limit += step
+			l.limit += l.minLimit / minTransactionsPerProcessor
 		}
 		if time.Since(generationTime) >= generationDuration {
 			l.generation++

@@ -75,7 +75,7 @@ func TestSaturatedLimiterKeepsItsCapacityForClientsWithTimeouts(t *testing.T) {
 
 func TestLimitRisesWhileProcessorsAreIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.Greater(t, runClients(t, newLimiterWithDelay(0), time.Hour).timelyCount.Load(), 28*saturatedCapacity)
+		require.Greater(t, runClients(t, newLimiterWithDelay(0), time.Hour).timelyCount.Load(), 20*saturatedCapacity)
 	})
 }
 
