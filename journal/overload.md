@@ -6,7 +6,7 @@
 
 ## Design
 
-The leader limits the transactions that are open. The limit falls while a goroutine needs over 5 ms to pass the global run queue, and otherwise rises. Statements of open transactions never wait, since they hold locks. A transaction stops counting after a second, so idle or blocked ones cannot exclude others.
+The leader limits the transactions that are open. The limit falls while a goroutine needs over 5 ms to pass the global run queue, and otherwise rises linearly. An exponential rise would admit the whole queue during a stall of a second. Statements of open transactions never wait, since they hold locks. A transaction stops counting after a second, so idle or blocked ones cannot exclude others.
 
 | What to do with the queue | Verdict |
 |---|---|
@@ -14,7 +14,8 @@ The leader limits the transactions that are open. The limit falls while a gorout
 | Serve the newest first | The same, for the oldest ones. |
 | Serve in order, and skip those that have left | Each admitted client is then about to leave. |
 | The same, and move a timeout toward half of each abandoned wait | Tried. It stops just below the clients' timeout, where nobody leaves the queue any more. In a simulation, only 12% of the capacity was on time. |
-| Set the timeout to half of the mean, after a series of abandoned waits | Chosen. Over 90% in the same simulation. |
+| Set the timeout to half of the mean, after a series of abandoned waits | Over 90% in the same simulation. On real processes the wait once crept up to 4.9 s, the clients left only after their admission, and almost nothing committed for 5 s. |
+| The same, and after a wait of 2 s the newest get three of four admissions | Chosen. The cost is that the longest waits are then four times as long. |
 
 A rejection has error 1213, which applications retry.
 

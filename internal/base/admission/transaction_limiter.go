@@ -20,11 +20,12 @@ const (
 	controlInterval, maxSchedulingDelay = 10 * time.Millisecond, 5 * time.Millisecond
 	// A transaction counts in its generation and the next, so that idle and blocked ones do not exclude others.
 	generationDuration = 500 * time.Millisecond
+	// After maxOrderedWait, the oldest waiter may be about to give up. It then gets only every oldestPeriod-th ticket, and the newest the others.
+	maxOrderedWait, oldestPeriod = 2 * time.Second, 4
 )
 
 // TransactionLimiter delays new transactions while the processors are saturated, so that open ones and consensus run first.
-// Clients that wait are served in order. It rejects transactions only once clients give up, since the oldest waiter would then
-// always be about to. It is safe for concurrent use. See journal/overload.md.
+// It rejects transactions early only once clients give up. It is safe for concurrent use. See journal/overload.md.
 type TransactionLimiter struct {
 	minLimit               int
 	measureSchedulingDelay func() time.Duration
@@ -35,6 +36,7 @@ type TransactionLimiter struct {
 	openCounts    [2]int
 	generation    Ticket
 	waiters       list.List // of *transactionWaiter, oldest first
+	admittedCount int
 	isControlling bool
 	queueTimeout  queueTimeout
 }
@@ -118,13 +120,21 @@ func (l *TransactionLimiter) issueTicket() Ticket {
 	return l.generation
 }
 
-func (l *TransactionLimiter) resolveOldest(ticket Ticket) {
-	l.waiters.Remove(l.waiters.Front()).(*transactionWaiter).result <- ticket
+func (l *TransactionLimiter) hasWaiterOlderThan(duration time.Duration) bool {
+	return l.waiters.Len() > 0 && time.Since(l.waiters.Front().Value.(*transactionWaiter).startTime) > duration
+}
+
+func (l *TransactionLimiter) resolveWaiter(element *list.Element, ticket Ticket) {
+	l.waiters.Remove(element).(*transactionWaiter).result <- ticket
 }
 
 func (l *TransactionLimiter) admitWaiters() {
 	for l.waiters.Len() > 0 && l.countOpen() < l.limit {
-		l.resolveOldest(l.issueTicket())
+		next := l.waiters.Front()
+		if l.admittedCount++; l.admittedCount%oldestPeriod != 0 && l.hasWaiterOlderThan(maxOrderedWait) {
+			next = l.waiters.Back()
+		}
+		l.resolveWaiter(next, l.issueTicket())
 	}
 }
 
@@ -144,8 +154,8 @@ func (l *TransactionLimiter) controlLimit() {
 			l.openCounts[l.generation%2], generationTime = 0, time.Now()
 		}
 		l.admitWaiters()
-		for timeout := l.queueTimeout.getDuration(); l.waiters.Len() > 0 && time.Since(l.waiters.Front().Value.(*transactionWaiter).startTime) > timeout; {
-			l.resolveOldest(0)
+		for l.hasWaiterOlderThan(l.queueTimeout.getDuration()) {
+			l.resolveWaiter(l.waiters.Front(), 0)
 		}
 		if isControlling = l.countOpen() >= l.minLimit/2; !isControlling {
 			l.limit, l.isControlling = l.minLimit, false

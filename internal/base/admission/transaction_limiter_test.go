@@ -73,6 +73,13 @@ func TestSaturatedLimiterKeepsItsCapacityForClientsWithTimeouts(t *testing.T) {
 	})
 }
 
+func TestWaitJustBelowTheClientsTimeoutDoesNotWasteTheCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outcomes := runClients(t, newLimiterWithDelay(time.Second), 3*time.Second-transactionDuration/2)
+		require.Greater(t, outcomes.timelyCount.Load(), saturatedCapacity*9/10)
+	})
+}
+
 func TestLimitRisesWhileProcessorsAreIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.Greater(t, runClients(t, newLimiterWithDelay(0), time.Hour).timelyCount.Load(), 20*saturatedCapacity)
