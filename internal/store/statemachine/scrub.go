@@ -18,7 +18,7 @@ func (m *Machine) Scrub(throttle diskfile.Throttle) error {
 	for path := range paths {
 		if err == nil {
 			// One call for each file, because a call pins a storage snapshot.
-			err = m.useDatabase(func(db *storage.DB) error { return db.ScrubTable(path, throttle) })
+			err = m.useDatabase(func(db *storage.DB) error { return db.ScrubTable(path, paths, throttle) })
 		}
 	}
 	return err

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io/fs"
+	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,12 +27,14 @@ func (d *DB) getTablePath(table pebble.SSTableInfo) string {
 }
 
 // ScrubTable validates an sstable of ListTablePaths, bypassing the block cache. One that is no longer live is valid.
-func (d *DB) ScrubTable(path string, throttle diskfile.Throttle) error {
+// Finding that out lists all files, so it also deletes every other obsolete path from pendingPaths, which may be nil.
+func (d *DB) ScrubTable(path string, pendingPaths map[string]bool, throttle diskfile.Throttle) error {
 	failure := validateTable(d.filesystem, path, throttle)
 	if !IsCorruption(failure) && !errors.Is(failure, fs.ErrNotExist) {
 		return failure
 	}
 	if isLive, err := d.ListTablePaths(); err != nil || !isLive[path] {
+		maps.DeleteFunc(pendingPaths, func(pendingPath string, _ bool) bool { return !isLive[pendingPath] })
 		return err
 	}
 	return classifyError(d.directory, failure)
