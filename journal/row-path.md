@@ -44,3 +44,79 @@ The changes were not measured one by one. The host had a load average above 200 
 which matched conditions by index although their compilation reorders them.
 
 Unboxed values and separate compiled statements were not built. Boxing makes about 5% of the allocations, and all allocation is 7% of the CPU time.
+
+## Caches, lock slots and the event loop
+
+The target was half of the leader's CPU time for each transaction. **It was missed.** On three nodes, the leader's profile had these shares, in percent:
+
+| Work | TPC-C | `orders` | `templates` |
+|---|---|---|---|
+| System calls, mostly sockets | 19 | 18 | 22 |
+| Lookups that miss the row cache | 7 | 2 | 7 |
+| Lookups in freecache | 3 | 5 | 8 |
+| Pebble's iterators | 6 | 8 | 5 |
+| Estimates of cached plans, mostly in those iterators | 3 | 4 | |
+| Apply | 7 | 7 | |
+| Allocation | 6 | 7 | 5 |
+| Taking and releasing locks | 5 | 3 | |
+| Statement digests | 1 | 2 | 3 |
+
+The rest is hundreds of functions below 1% each. Many of them look like one miss of the processor's cache, which takes 310 ns on this virtual machine.
+The count of examined rows and the digest's sample each stayed below 1%. Garbage collection took about 1%, so its settings stay.
+Compiled statements and unboxed values were again not built: they would not remove any row of this table except a part of the allocation.
+
+Timings on the shared host varied by more than most changes gain. So the table gives each change's share of a profile.
+
+| Change | Before | After |
+|---|---|---|
+| Rings with buckets of one cache line replace freecache, which searches a sorted array | 3%, 5% and 8% | 1% to 5%, 2% to 3%, and 4% to 11%. Some of these profiles had more hits. |
+| The row cache holds short spans | Seeks: 3.8% of `templates` | 1.1% |
+| A miss loads adjacent rows into free space | Misses: 11% of `templates`, seconds after a start | Under 1% |
+| Values of `JSON_SET` become parameters | Parsing and planning: up to 2.4% of `orders` | Not measured by itself |
+| A lock and its predecessors share a slot | 2.5% of TPC-C | Under 1% in most profiles |
+| A whole unique key is estimated without a seek | Estimates: 3% of TPC-C | No visible change |
+| Digests are found by the address of their text | 3.0% of `templates` | 1.5% |
+| The event loop uses every processor under a backlog | One of two cores | About 1.5x on `templates` with two cores. With four or more, the bound is 1.33x. |
+
+All together, against `c2461eec`. One node or one MySQL 8.4 had 2 cores of a busy host, and the clients 2 others. Each cell has three alternated runs of 5 or 6 s.
+
+| Workload | Before, tx/s | After | MySQL | Median CPU µs/tx: before; after; MySQL |
+|---|---|---|---|---|
+| TPC-C, 2 warehouses | 657; 691; 718 | 813; 609; 1,106 | | 2,284; 2,082 |
+| The same again | 1,194; 931; 730 | 945; 945; 874 | 687; 578; 589 | 1,670; 1,745; 2,586 |
+| `orders` | 1,609; 2,769; 3,289 | 1,835; 3,592; 4,144 | | 574; 474 |
+| `templates` | 16,858; 15,409; 15,336 | 33,125; 20,844; 27,611 | 17,069; 12,468; 16,240 | 89; 70; 130 |
+
+So no gain is shown for TPC-C. The replicated peers were not run.
+
+### Spans
+
+A write cannot cheaply find the cached spans that contain its key. Instead it marks the write slots of the key's prefixes, at the lengths that readers have asked for.
+That costs apply one hash and one slot for each length, and nothing on a node that serves no reads. Keys of text have many lengths, so from four on a span relies on a shorter prefix.
+
+A scan records only what its caller reads. Reading the whole span ahead was rejected, because a `LIMIT 1` could then pass any number of tombstones.
+The first draft checked the slot before it looked the record up. A record from a newer snapshot could have been stored in between.
+
+### Adjacent rows
+
+Loading them stops for good once three quarters of the cache have been used, so its total cost is bounded by the size of the cache.
+It also stops for an index whose keys have no neighbors, and pauses while reads wait for the disk. It gains nothing once the cache is warm.
+
+### The event loop
+
+Go polls its sockets only on a free processor, or else every 10 ms. That is why the loop left a quarter of the cores unused.
+Now the workers park in turn after 16 tasks, and another worker starts one again. The cost in latency for writers beside saturating readers was not measured.
+
+### What failed
+
+- Collapsing the resident heap into huge pages with `MADV_COLLAPSE`. A chain of random reads fell from 310 to 195 ns. But the collapses took 1% to 6% of a node's CPU in its first minute, and no workload gained.
+- Two of Pebble's settings, on 200,000 `orders` with 512 MiB and 3 cores. Filter blocks took under 1% in every variant, so this size did not reproduce an earlier profile in which they took 18%.
+
+| Variant | tx/s | Median KB written for each transaction |
+|---|---|---|
+| `c2461eec` | 1,863; 2,519; 691 | 8 |
+| With the changes above | 2,120; 3,521; 1,165 | 9 |
+| And files of half a cache shard in the upper levels, for smaller filters | 2,201; 2,635; 2,217 | 11 |
+| `L0CompactionThreshold` of 4 instead | 2,016; 2,573; 1,350 | 37 |
+
+`TestCachedSpansEqualUncachedOnesInEverySnapshot` and `TestCachedLookupsEqualUncachedOnesInEverySnapshot` compare the cache with Pebble under concurrent writes.

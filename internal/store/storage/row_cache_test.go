@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -80,5 +81,32 @@ func TestCachedLookupsEqualUncachedOnesInEverySnapshot(t *testing.T) {
 	readers.Wait()
 	require.True(t, slices.ContainsFunc([]int{990, 991, 992, 993}, func(number int) bool { return db.rows.Load().containsKey(encodeNumberedKey(number)) }))
 	require.NotEmpty(t, db.rows.Load().gaps.listGaps())
+	require.NoError(t, db.Close())
+}
+
+func TestMissLoadsAdjacentRowsOnlyIntoFreeSpace(t *testing.T) {
+	db, err := Open("db", Options{FS: vfs.NewMem(), MemoryBudget: 1 << 20, CachesRows: true, Logger: slog.New(slog.DiscardHandler),
+		OnFailure: func(err error) { t.Error(err) }})
+	require.NoError(t, err)
+	const rowCount, groupSize = 1024, adjacentKeyMask + 1
+	batch := db.NewBatch(0)
+	for number := range rowCount {
+		require.NoError(t, batch.Set(encodeNumberedKey(number), make([]byte, 2*minRingShardSize/rowCount)))
+	}
+	require.NoError(t, db.Commit(batch))
+	snapshot, loadedGroupCount := db.NewSnapshot(), 0
+	for number := 0; number < rowCount; number += groupSize {
+		for isDiskActive() { // An earlier test has read from the disk.
+			runtime.Gosched()
+		}
+		_, _, err := snapshot.Get(nil, encodeNumberedKey(number))
+		require.NoError(t, err)
+		if snapshot.IsCached(encodeNumberedKey(number + 1)) {
+			loadedGroupCount++
+		}
+	}
+	require.Positive(t, loadedGroupCount)
+	require.Less(t, loadedGroupCount, rowCount/groupSize/2)
+	require.NoError(t, snapshot.Close())
 	require.NoError(t, db.Close())
 }
