@@ -10,7 +10,7 @@ All runs had four cores of one busy host. None of the bugs below was in a releas
 | A wrong `member proceed-without` lost 20 writes, as the command warns. The dead voter then returned, and served the lost rows as linearizable reads. Later it stayed behind without an error. So did a non-voter that had been down, which the warning did not mention. | A follower accepts no read index below its commit index at the start. It stops once an append conflicts with an entry up to that index. The warning names non-voters. | `TestMemberWithWritesThatAWaiverHasLostStops` |
 | The check of recorded statements prepared some on the source outside the global `sql_mode`. That stayed in the [table cache](source-table-cache.md), and the application's next `INSERT` failed with error 1690. | Every preparation has the global members that affect expressions. | `TestStatementsOfAnotherSQLModeSpareTheSource` |
 | With 2,100 digests of an `ANSI_QUOTES` session, a cutover opened 3,232 connections to the source and timed out after 30 s. | The cutover asks the source only about statements that could block it. The check uses one connection. | The same |
-| Beside eight other large statements, a correlated subquery failed with error 3170 for its optional hash table. | The scans continue. | `TestSubqueryIsScannedIfItsHashTableExceedsTheMemory` |
+| Beside nine other large statements, a correlated subquery failed with error 3170 for its optional hash table. | The scans continue. | `TestSubqueryIsScannedIfItsHashTableExceedsTheMemory` |
 | Four planted bugs no longer applied or compiled, after renames. | They are updated, and each is caught again. | `TestPlantedBugsMatchTheSource`, for the replaced text only |
 
 The first fix for the lost writes only compared appends, and its test failed in some runs. A leader's repeated probe has no entries, so an idle cluster may never show the conflict. Hence the rule for reads.
