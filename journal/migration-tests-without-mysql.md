@@ -17,6 +17,16 @@ built-in upstream, which needs no event fence, has no reverse stream, and logs i
 The relay writes no result itself. It replaces a statement with a `SELECT` of constants or a `SIGNAL`, so pipelined responses keep their
 order. A takeover needed about 20 default rules. Rows, GTIDs and `super_read_only` are real, so a test can check which side accepts writes.
 
+## Result
+
+Coverage is 73%: `reverse` has 74%, `fence` 69%, `scan` 81% and `stream` 65%. The root package's tests take about 30 s on four cores, as before,
+because one older test mostly waits. The new tests also pass with twelve at a time on one core.
+
+Five planted bugs each failed a test: no drain of XA transactions, a rollback that accepts a small lag, relaxed settings that are not
+restored, a rolled-back XA transaction that is applied, and a `SHOW WARNINGS` that hides a lost `FOUND_ROWS()`.
+
+The spool, the resumed copy of a table without a key, batches in files and protocol compression are still reached only with real processes.
+
 ## Limits
 
 The fake shows what the migration sends and how it reacts. It does not show that MySQL behaves so: `test/migration` and `test/load` do.
