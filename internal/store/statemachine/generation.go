@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/storage"
 )
 
@@ -111,6 +112,9 @@ func (m *Machine) activateGeneration(number int, mustExist bool) error {
 	}
 	if err != nil {
 		return errors.Join(err, db.Close())
+	}
+	if state.AccessPolicy.Mode == logentry.AccessLoading {
+		db.DeferCompactions()
 	}
 	previous := m.generation
 	m.generation = &generation{machine: m, number: number, db: db}
