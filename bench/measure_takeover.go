@@ -112,6 +112,7 @@ func (r *takeoverRun) addCost(name, unit string, value float64) {
 
 func (r *takeoverRun) addApplicationResults(step string, usage sourceUsage) {
 	r.addSchemaResult(metric{step + ", application's rate", "tx/s", true}, r.name, float64(usage.records.Count(workload.Acknowledged))/usage.seconds)
+	r.addCost(step+", application's p50", "ms", usage.records.ComputeLatency(0.5).Seconds()*1000)
 	r.addCost(step+", application's p99", "ms", usage.records.ComputeLatency(0.99).Seconds()*1000)
 	r.addCost(step+", busy cores of the source", "", usage.cpuSeconds/usage.seconds)
 }
