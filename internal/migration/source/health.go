@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
 )
+
+const processListQuery = "SHOW PROCESSLIST"
 
 const (
 	// The sample interval grows with the process list, so that sampling costs the source about 1% of a core.
@@ -81,7 +84,7 @@ func (u *usage) measureActivity(ctx context.Context, duration time.Duration, que
 	var samples []int
 	startTime := time.Now()
 	for len(samples) == 0 || (ctx.Err() == nil && time.Since(startTime) < duration) {
-		sessions, err := query("SHOW PROCESSLIST")
+		sessions, err := query(processListQuery)
 		if err != nil {
 			return activity{}, err
 		}
@@ -93,20 +96,32 @@ func (u *usage) measureActivity(ctx context.Context, duration time.Duration, que
 }
 
 // startBaseline measures the application's activity on conn, which it then closes, while a snapshot opens. That saves
-// the suspension of reads. stop does not wait.
-func (u *usage) startBaseline(ctx context.Context, conn *Conn) (stop func()) {
+// the suspension of reads. wait takes up to firstBaselineDuration if the application is busy and has no baseline yet. stop does not wait.
+func (u *usage) startBaseline(ctx context.Context, conn *Conn) (wait, stop func()) {
 	ctx, stop = context.WithCancel(ctx)
+	startTime := time.Now()
+	var isRequired atomic.Bool
 	go func() {
 		defer conn.Close()
 		u.throttle.measureBaselineIfIdle(func() (activity, error) {
-			baseline, err := u.measureActivity(ctx, minimumBaselineAge, func(text string) ([][]string, error) { return conn.Query(context.WithoutCancel(ctx), text) })
+			baseline, err := u.measureActivity(ctx, minimumBaselineAge, func(text string) ([][]string, error) {
+				rows, err := conn.Query(context.WithoutCancel(ctx), text)
+				if text == processListQuery && u.throttle.baselineTime.IsZero() && u.countRunningStatements(rows) > 0 {
+					isRequired.Store(true)
+				}
+				return rows, err
+			})
 			if errors.Is(err, context.Canceled) {
 				err = nil
 			}
 			return baseline, err
 		})
 	}()
-	return stop
+	return func() {
+		if isRequired.Load() {
+			_ = poll.Sleep(ctx, firstBaselineDuration-time.Since(startTime)) // The end of ctx ends the measurement too.
+		}
+	}, stop
 }
 
 // computeTrimmedMean omits the highest quarter of samples, because a source's disk stalls briefly whether or not it is read.

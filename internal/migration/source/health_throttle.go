@@ -33,6 +33,7 @@ const (
 	minimumBaselineAge      = 15 * time.Second
 	maximumBaselineAge      = time.Minute
 	minimumBaselineDuration = 150 * time.Millisecond
+	firstBaselineDuration   = 300 * time.Millisecond
 	// maximumDrainDuration bounds the wait for running reads before a baseline, and settleDuration lets the application's queues empty.
 	maximumDrainDuration = 2 * time.Second
 	settleDuration       = 100 * time.Millisecond

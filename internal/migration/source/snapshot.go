@@ -28,6 +28,8 @@ type SnapshotOptions struct {
 	AdaptsCompression bool
 	// ReceiveBufferBytes bounds the memory of ReceivedTransactions.
 	ReceiveBufferBytes int64
+	// WaitsForBaseline may delay the snapshot until the health throttle has a baseline, so that reads need not stop for one.
+	WaitsForBaseline bool
 	// Feed, if set, shows the DDL after the snapshot. The snapshot then opens a binlog connection only if Feed falls behind.
 	Feed *Feed
 	// UnwatchedUUID is a server whose transactions the source may apply without logging them. The caller detects their DDL.
@@ -82,8 +84,9 @@ func (s *Snapshot) open(ctx context.Context) error {
 	}
 	// Each reader may need a guard session.
 	s.options.ConnectionCount = max(1, min(s.options.ConnectionCount, (connectionLimit-OtherConnectionCount)/2))
+	waitForBaseline := func() {}
 	if s.stopBaseline = func() {}; !s.config.IgnoresHealth && sampler.Capabilities().HasActivityStatistics {
-		s.stopBaseline = s.usage.startBaseline(ctx, sampler)
+		waitForBaseline, s.stopBaseline = s.usage.startBaseline(ctx, sampler)
 	}
 	defer s.stopBaseline()
 	linkRate, err := getLinkRate(ctx, s.config)
@@ -100,6 +103,9 @@ func (s *Snapshot) open(ctx context.Context) error {
 	}
 	if err := s.connectReaders(ctx, isCompressed, hasTwins && isCompressed); err != nil {
 		return err
+	}
+	if s.options.WaitsForBaseline {
+		waitForBaseline()
 	}
 	// The stream may receive the transactions after the snapshot before the watcher starts.
 	subscription := s.options.Feed.subscribeWithBacklog()
