@@ -105,3 +105,27 @@ With five nodes and the leader killed, the changes gain nothing that exceeds the
 
 The source averaged 3.1 cores in the takeover and 3.5 in verification, which reads the same rows in half the time. So something other than the reads limits that takeover; it was not identified.
 The p99 before the takeover was 200 to 390 ms, since it includes the start of the traffic, and is no baseline.
+
+## With separate cores for the clients
+
+The benchmark had two faults. Its clients shared the nodes' cores, and the first run's nodes could also use the source's. Besides, 500 tx/s saturate a source of `narrow` by themselves: one baseline had a p99 of 1,156 ms.
+
+These runs have 4 cores for the source, 2 for the clients and 26 for five nodes. In one load of 2 GB of `freight` at 1,000 tx/s, the read limit cycled through fixed values, one second each. Before it, the p50 was 3.1 ms and the p99 6.3 ms.
+
+| Read limit | The source's disk reads, MB/s | p50, ms | p90, ms | p99, ms | The same four, with reads at nice 10 |
+|---|---|---|---|---|---|
+| 0 | 39 | 4.0 | 7.1 | 15 | 28; 3.7; 6.1; 10 |
+| 1 | 20 | 3.9 | 6.7 | 75 | 28; 3.6; 7.4; 90 |
+| 2 | 42 | 3.7 | 6.3 | 12 | 36; 3.5; 5.7; 10 |
+| 4 | 105 | 4.2 | 8.4 | 93 | 39; 3.6; 6.0; 56 |
+| 8 | 210 | 5.9 | 47 | 103 | 175; 4.3; 10; 86 |
+| 16 | 318 | 11.4 | 52 | 103 | 330; 6.9; 19; 97 |
+
+Pauses from the fall to zero lasted into the next phases, so the disk's rate describes a row better than its limit. A byte of rows takes two of the disk.
+
+- The stream and the lookups of changed rows alone about double the p99. No read limit that reaches a useful rate meets the target on this source, so the tolerance stays.
+- Single stalls of 100 to 150 ms decide the p99, also at low rates. Their cause was not found. The one default run without such a stall had 5.7 ms before and 24 ms during the takeover. `narrow` at 250 tx/s had 21 and 60 ms.
+- A `RESOURCE_GROUP` hint on throttled reads was built for the last column, and not kept. With the default throttle it took 14.1 s against 13.1, in single runs. It also resets the processor affinity of the source's threads, which may explain its lower latencies.
+
+A snapshot opened in less time than a baseline needs, so each new leader suspended its reads for about 0.7 s. That baseline also included its own catch-up: 3.3 running statements against 1.9.
+A leader's first snapshot of a busy source now takes at least 0.3 s, and measures the baseline meanwhile.
