@@ -49,6 +49,16 @@ Three nodes and MySQL shared four cores of a busy host. Each figure is one run.
 
 The first run's cutover froze writes for 563 ms.
 
+600 MB of `many` with 100 tx/s and a leader kill, on the same four cores, alternated three times. Every `migrate verify` was equal. The new build also has other work on the load.
+
+| | 637b8e9 | 2ca9a6c9 |
+|---|---|---|
+| Takeover, s | 35.7, 33.7, 33.0 | 23.1, 23.6, 20.5 |
+| Of that, after the load, s | 12.1, 14.4, 13.8 | 4.0, 3.6, 2.5 |
+| CPU of all nodes, s/GB | 102, 93, 87 | 83, 67, 58 |
+
+That is 1.46x. The load itself is no faster there.
+
 ## What remains
 
 - Recurring renames, recurring DDL on views or programs, and tables with ever new names that are dropped during each attempt still prevent the first step.
