@@ -1,6 +1,6 @@
 # Independent check of zones, spills, cursors and overload
 
-A tester who wrote none of the code read it and ran it on real processes, at commits from `c2461eec` to `2ca9a6c9`. The oracle was MySQL 8.4.
+A tester who wrote none of the code read it and ran it on real processes, at commits from `c2461eec` to `56e7de24`. The oracle was MySQL 8.4.
 All runs had four cores of one busy host. None of the bugs below was in a release.
 
 ## Found and fixed
@@ -20,6 +20,7 @@ The first fix for the lost writes only compared appends, and its test failed in 
 | Feature | Check | Size |
 |---|---|---|
 | Zones and a non-voter | `TestExtendedMySQLTakeoverInZones`, with 3, 5 and 7 voters | 4 runs, 102 faults, 8 cutovers, 4 rollbacks, 48,917 acknowledged order transactions |
+| All changes up to `56e7de24` | The fault suite from MySQL 5.7, and through the proxy | 2 runs, 39 faults |
 | `proceed-without` | Five voters killed under writes, with their witnesses deleted. The leader and a follower stay dead; once with a reserved learner, once with the leader starting during the command. | 3 rounds, 8,173 writes |
 | Rolling upgrade | From 637b8e9 and 26026d2 while following. An old node sends a snapshot on several streams, and the receiver is killed. Then zones, the proxy, a cutover, kills of the preferred leader and a rollback. | 3 runs, 13,524 writes, each read back at once |
 | Spills, join search, hashed subqueries, scan workers | The generated differential test, on a build whose thresholds make a few rows take each path | 22,800 statements |
@@ -41,4 +42,4 @@ The third was the [documented](../docs/compatibility.md) rounding of a quotient 
 - A node that returns with lost writes is detected only if their term differs from that of their replacements. It can also serve a read just before the first append arrives.
 - Of ten concurrent spilling statements on a node with 512 MiB, the two `EXCEPT` queries also got error 3170.
 - After a pause of the leader, a write through a non-voter took 1.7 s, and one through a voter 0.7 s.
-- Not tried: separate machines, a real power loss, a full disk under spills or cursors, the limit of 4,096 cursors, a spilled window across a change of daylight saving time, the fault suite with MySQL 5.7, and the scale model.
+- Not tried: separate machines, a real power loss, a full disk under spills or cursors, the limit of 4,096 cursors, a spilled window across a change of daylight saving time, and the scale model.
