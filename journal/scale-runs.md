@@ -24,7 +24,7 @@ docs/performance-scale.md has the figures.
 
 - **A rebuild read from the leader** in one of the first two rebuilds that were inspected. The leader's first append arrived before any follower's report, and a transfer stays with its source. The receiver now waits up to one report timeout for a follower. Test: `TestSnapshotAwaitsTheFollowersReportsBeforeUsingTheLeader`.
 - **A short retention loses the check of the load.** The saved set of that check trails the stream by two to three rounds, because a hot row stays pending for a round and the checks are queued. At 6,000 tx/s and 2 GB/s, rounds took up to 37 s. With a retention of 90 s, the new leader could not read those transactions again, and compared all 300 GB. That is safe, and cannot happen with a retention of hours. The default of the run is now 5 minutes.
-- **The scrub was quadratic in the files.** For each file that a compaction had replaced since the start of the pass, it listed all live files. In the scale model that took 13% and 25% of two nodes' CPU. One listing now removes all replaced files from the pass. Test: `TestScrubSkipsAllObsoleteTablesAfterOneListing`.
+- **The scrub was quadratic in the files.** For each file that a compaction had replaced since the start of the pass, it listed all live files. In the scale model that took 13% and 25% of two nodes' CPU. One listing now removes all replaced files from the pass, which leaves 1 to 2%. The takeover took 237 s before and 223 s after, in one run each, with other changes between them. Test: `TestScrubSkipsAllObsoleteTablesAfterOneListing`.
 - On four cores the load's rate fell to a third once the indexes' compactions began. On 32 cores it did not fall within 300 GB. Whether it falls within 1.5 TB is open.
 - With a hard limit of 20,000 open files, the file cache of 5,000 was full from 160 GB on. The rate did not change there.
 - During a rebuild at 6,000 tx/s, the application slowed to a third after 10 s, and had not recovered 3 s after the transfer. All nodes shared one disk, and a compaction was about due. The cause is unproven; the time series now has the log's sync times and the running compactions. A transfer has only a fixed rate limit, and does not yield to the log.
