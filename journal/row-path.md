@@ -105,7 +105,15 @@ It also stops for an index whose keys have no neighbors, and pauses while reads 
 ### The event loop
 
 Go polls its sockets only on a free processor, or else every 10 ms. That is why the loop left a quarter of the cores unused.
-Now the workers park in turn after 16 tasks, and another worker starts one again. The cost in latency for writers beside saturating readers was not measured.
+Now the workers park in turn after 16 tasks, and another worker starts one again.
+I had expected that to delay writers. It helped them, and readers beside them lost a fifth. sysbench on one node with 2 cores, three alternated runs, with all the changes above:
+
+| | Before | After |
+|---|---|---|
+| 64 readers alone, thousands of point reads/s | 25; 32; 28 | 49; 60; 54 |
+| 128 readers beside 4 writers, thousands of point reads/s | 33; 41; 37 | 26; 33; 31 |
+| Those writers, tx/s | 261; 487; 419 | 517; 974; 713 |
+| Their p99, ms | 73; 67; 66 | 31; 16; 26 |
 
 ### What failed
 
