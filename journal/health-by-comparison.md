@@ -13,6 +13,10 @@ Only a [slow disk](slow-leader-disk.md) moved the leadership. `bench/faults` sho
 | Stalled disk | Gap of 2.3 s | 1.2 s | 1.2 s |
 | Only the source unreachable | The stream stopped for good, in an earlier test | 1.2 to 1.6 s | Under 2 s |
 
+Seven faults were also run on the leader during a load, a comparison and an index build, at 200 tx/s. Of those 21 cases, 20 met both targets. Syncs of 100 ms during an index build needed 6.1 s, because they cause no handover near bulk files.
+
+With three sites at 1.5 and 30 ms, the leader left the distant one by itself. The loss of a site gave a gap of at most 0.8 s. A `COMMIT` took 4.3 ms with the distant site, and 4.0 ms without it. Nothing was run at 6,000 tx/s.
+
 ## The measure
 
 Each member pings each other one, and reports the time in which a quorum responds. That is what a commit would wait for under its leadership.

@@ -24,6 +24,20 @@ A rejection has error 1213, which applications retry.
 - The disk probe of an overloaded leader took 61 ms, against 7 ms on the followers, and caused a handover. Its limit now rises with the scheduling delay.
 - Each forwarded session sent a heartbeat every second, for release 637b8e9. That was 6% of the leader's processor time. It now ends once every member is upgraded.
 
+## Results
+
+The target of 80% is not met on those four cores. The runs were not alternated, and their peak rates ranged from 1,000 to 2,500 tx/s, so they do not rank the versions.
+
+| Version | Share of the peak rate | Elections |
+|---|---|---|
+| Before | 51% | 3 |
+| The first limiter | 36%, 95% | 2, 0 |
+| The timeout from a series, and the other causes fixed | 72%, 79% | 0 |
+| A linear rise | 45%, 76% | 0 |
+| The newest first | 65%, 63%, 46% | 0 |
+
+The last version rejects about 70,000 transactions in a run, against 31,000 to 53,000 before. The clients spend the same cores on those, which may explain its lower share. The rate also falls below 10% for two seconds when the first clients time out. Their logins are the suspected cause. A run with separate cores for the clients is still needed.
+
 ## Limits
 
 Reads outside transactions and logins are not limited.
