@@ -59,6 +59,18 @@ The first run's cutover froze writes for 563 ms.
 
 That is 1.46x. The load itself is no faster there.
 
+1.2 GB with 500 tx/s, five nodes on tmpfs and a leader kill, on 16 cores of an idle machine, alternated three times. These runs had no full verification.
+
+| | 637b8e9 | 2ca9a6c9 |
+|---|---|---|
+| Takeover, s | 28.7, 25.4, 28.1 | 15.2, 14.5, 16.3 |
+| Of that, after the load, s | 11.4, 12.5, 13.1 | 1.9, 1.8, 2.4 |
+| CPU of all nodes, s/GB | 213, 175, 144 | 71, 71, 77 |
+| Source's CPU, in plain SELECTs | 2.9, 2.6, 3.3 | 1.7, 1.8, 1.8 |
+
+That is 1.85x, and misses the target of 3x. The nodes used about 6 of their 12 cores, and the source 3 of its 4.
+The next limit is therefore probably the source's processor time, and the throttle that protects its application.
+
 ## What remains
 
 - Recurring renames, recurring DDL on views or programs, and tables with ever new names that are dropped during each attempt still prevent the first step.
