@@ -87,7 +87,17 @@ All together, against `c2461eec`. One node or one MySQL 8.4 had 2 cores of a bus
 | `orders` | 1,609; 2,769; 3,289 | 1,835; 3,592; 4,144 | | 574; 474 |
 | `templates` | 16,858; 15,409; 15,336 | 33,125; 20,844; 27,611 | 17,069; 12,468; 16,240 | 89; 70; 130 |
 
-So no gain is shown for TPC-C. The replicated peers were not run.
+Commit `ae059cfd` then ran beside the peers on an otherwise idle virtual machine, with three nodes and 4 cores for the writer. The three workloads ran at once, on separate cores and one disk.
+Each cell has three alternated runs of 12 s, in tx/s, with the new build's ratio of medians. The final checks were skipped.
+
+| Workload | `ae059cfd` | `c2461eec` | One MySQL | Group Replication | Galera |
+|---|---|---|---|---|---|
+| TPC-C, 8 warehouses | 1,423; 1,294; 2,152 | 1,361; 1,646; 1,970 (0.86x) | 1,257; 1,200; 1,350 (1.13x) | 1,116; 1,026; 1,111 (1.28x) | 1,467; 1,410; 1,500 (0.97x) |
+| `orders`, 30,000 | 2,842; 6,274; 5,680 | 3,677; 5,814; 4,985 (1.14x) | 3,475; 4,336; 3,970 (1.43x) | 2,893; 3,274; 3,310 (1.73x) | 4,598; 4,436; 4,519 (1.26x) |
+| `templates` | 31,212; 40,483; 38,437 | 32,582; 32,307; 42,414 (1.18x) | 18,456; 19,998; 21,547 (1.92x) | | |
+
+**The ranges of the two builds overlap in every workload, so this run shows neither a gain nor a loss.** Only the CPU time of `orders` was lower in each round, by 8% to 14%.
+Both builds vary far more than the peers. The cause is unknown. The candidates are the compactions and the scrub that follow the load and the restart.
 
 ### Spans
 
