@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures freight catch-up on one host, with a source and three nodes in network namespaces whose links are rate-limited.
-# It needs root. See docs/performance-takeover.md.
+# It needs root. See docs/reference/performance-takeover.md.
 #
 #   catch-up-links.sh prepare                  dump the source, and then write the backlog
 #   catch-up-links.sh run TRANSLOAD [OPTIONS]  load the dump and time the backlog; OPTIONS are appended to the source URL

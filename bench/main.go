@@ -1,5 +1,5 @@
 // Command bench measures Transload beside tuned MySQL servers on this machine. The systems of a
-// measure run alternately, and the data is verified after each run. See docs/performance.md.
+// measure run alternately, and the data is verified after each run. See docs/reference/performance.md.
 package main
 
 import (
@@ -126,7 +126,7 @@ func parseSettings() (settings, error) {
 		names = append(names, measure.name)
 	}
 	defaultNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return strings.HasPrefix(name, "scale-") })
-	pflag.StringSliceVar(&s.measures, "measures", defaultNames, "measures to run; docs/performance-scale.md has five more")
+	pflag.StringSliceVar(&s.measures, "measures", defaultNames, "measures to run; docs/reference/performance-scale.md has five more")
 	pflag.StringSliceVar(&s.binaries, "binaries", []string{"transload=bin/transload"}, "Transload builds as `LABEL=PATH`; ratios are about the first, and the label unthrottled turns the health throttle off")
 	pflag.StringSliceVar(&s.peers, "peers", []string{singlePeerName, groupPeerName}, "some of mysql (one server), replicas (as many as --nodes), clone (replicas that clone the source) and group (Group Replication), or none (--peers=)")
 	pflag.StringArrayVar(&s.running, "running", nil, "empty servers to use instead of local ones, as `NAME=HOST:PORT,...`; NAME is source, a peer, or a label for Transload; may be repeated")

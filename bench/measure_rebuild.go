@@ -23,7 +23,7 @@ func measureRebuild(ctx context.Context, b *benchmark) error {
 	})
 }
 
-// measureLaggingFollower times a follower that has missed --missed-mb of changes: failure F3 of docs/guarantees.md.
+// measureLaggingFollower times a follower that has missed --missed-mb of changes: failure F3 of docs/reference/guarantees.md.
 func measureLaggingFollower(ctx context.Context, b *benchmark) error {
 	return b.measureOutages(ctx, "scale-lagging-follower", b.writeCompressibleRows)
 }

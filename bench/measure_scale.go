@@ -24,7 +24,7 @@ import (
 	"github.com/transload/transload/internal/testenv/workload"
 )
 
-// scaleSettings apply to the measures that record a time series. See docs/performance-scale.md.
+// scaleSettings apply to the measures that record a time series. See docs/reference/performance-scale.md.
 type scaleSettings struct {
 	outputDirectory                     string
 	sampleInterval, retention           time.Duration

@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their figures, and the choice. Package names and figures are those
-of the time. [docs/architecture.md](../docs/architecture.md) describes the current system.
+of the time. [docs/internals/architecture.md](../docs/internals/architecture.md) describes the current system.
 Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its fix, its test and its cost.
 
 ## Migration: load and verification

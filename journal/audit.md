@@ -48,7 +48,7 @@ realistic schema showed that at once; the test had no INSERT.
 
 | Finding | Effect |
 |---|---|
-| The statements under "Differences from MySQL" in `docs/schema-changes.md`; by reading, also a row that is too long for `ROW_FORMAT=COMPACT` | They stop the reverse stream. The status says so, and the rollback is refused |
+| The statements under "Differences from MySQL" in `docs/reference/schema-changes.md`; by reading, also a row that is too long for `ROW_FORMAT=COMPACT` | They stop the reverse stream. The status says so, and the rollback is refused |
 | `HAVING SUM(b.x)` or `HAVING b.x`, when an earlier table also has `x`, in some queries | Error 1054 for a valid query |
 | `ON DUPLICATE KEY UPDATE` reads a source column that is not selected; a value in `INSERT` reads an omitted column | Error 1054 for a valid statement |
 | `ORDER BY n` when two computed items have the alias `n`, in any letter case | Error 1052; MySQL takes the first |

@@ -2,7 +2,7 @@
 
 The tag `baseline` is commit `f9f088fc9c0bb3872dfbf4cb4f71d170da0ace9a`, an early version in which the whole takeover runs. Later versions are measured against it, with the later version's `bench` and `--binaries`.
 
-Five nodes on one 32-core virtual machine, three runs alternated with commit `12523e6`. [docs/performance.md](../docs/performance.md) has the flags and the peers. The host was disturbed during the first run of each.
+Five nodes on one 32-core virtual machine, three runs alternated with commit `12523e6`. [docs/reference/performance.md](../docs/reference/performance.md) has the flags and the peers. The host was disturbed during the first run of each.
 
 | Measure | `baseline` | `12523e6` | Gain of the medians |
 |---|---|---|---|

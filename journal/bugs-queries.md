@@ -451,7 +451,7 @@ Found by an independent model's test (`known_wrong_values.py`).
 
 **Fix.** The key is skipped, and the bound gets error 1235.
 
-**Test.** function_edge_cases.txt in internal/sql/engine/testdata, recorded on MySQL 8.4, and the example in docs/compatibility.md.
+**Test.** function_edge_cases.txt in internal/sql/engine/testdata, recorded on MySQL 8.4, and the example in docs/reference/sql-compatibility.md.
 
 **Cost.** No format changes. Speed was not measured.
 

@@ -346,7 +346,7 @@ Found by an independent model's test.
 
 Found by an independent model's test (`insert_select_through_temporary_table_sees_own_rows.py`).
 
-**Symptom.** Trigger: a stored function that reads the target, in the select list of a query with GROUP BY without an index, a sorted join, UNION ALL or SQL_BUFFER_RESULT. Result: each row gets another number. (docs/compatibility.md says that the order of calls depends on the plan, but MySQL has no other plan for the grouped statement.)
+**Symptom.** Trigger: a stored function that reads the target, in the select list of a query with GROUP BY without an index, a sorted join, UNION ALL or SQL_BUFFER_RESULT. Result: each row gets another number. (docs/reference/sql-compatibility.md says that the order of calls depends on the plan, but MySQL has no other plan for the grouped statement.)
 
 **Cause.** An earlier fix introduced it. planInsert (dml/plan_insert.go, 8e2ff03) sets isBuffered only if the query itself scans the target.
 
@@ -1470,7 +1470,7 @@ Found by an independent model's test (`update_with_subquery_reads_new_value.py`)
 
 **Siblings.** Of 16 forms, the seven that gave the old value in MySQL are refused. `ORDER BY`, `LIMIT`, `NOT IN`, `NOT EXISTS`, aggregates and lookups of a unique key give the new value, and still work.
 
-**Test.** The script, now in test/repro/regression. Also the example in docs/compatibility.md.
+**Test.** The script, now in test/repro/regression. Also the example in docs/reference/sql-compatibility.md.
 
 **Cost.** No format changes. Speed was not measured.
 

@@ -1,6 +1,6 @@
 # Independent check of the changes after 4e7f83e
 
-A model that had written none of the code read the diffs against the promises of docs/guarantees.md, and wrote a test for each suspicion before any fix.
+A model that had written none of the code read the diffs against the promises of docs/reference/guarantees.md, and wrote a test for each suspicion before any fix.
 
 ## Violations
 

@@ -43,7 +43,7 @@ These arrived: counters advanced by rollbacks, `IGNORE`, upserts, triggers, XA a
 
 ## What remains
 
-[The guarantees](../docs/guarantees.md) list the first three as limits.
+[The guarantees](../docs/reference/guarantees.md) list the first three as limits.
 
 - Every comparison uses the load's decoder.
 - DDL with `sql_log_bin=0` is missed after the cutover has compared the definitions.

@@ -35,7 +35,7 @@ The first fix for the lost writes only compared appends, and its test failed in 
 | The load | Recurring tables with triggers and cascades, and changed tables without a key | 1 run |
 
 Three statements of the second generator differed from MySQL, in all three builds. In two, MySQL's `INTERSECT ALL` and `EXCEPT ALL` lost rows with `TEXT` values; it agrees with `hash_set_operations=off`.
-The third was the [documented](../docs/compatibility.md) rounding of a quotient in an aggregate. MySQL also rejects a cursor on `SELECT ... INTO` and on `WITH ... UPDATE`, which Transload executes.
+The third was the [documented](../docs/reference/sql-compatibility.md) rounding of a quotient in an aggregate. MySQL also rejects a cursor on `SELECT ... INTO` and on `WITH ... UPDATE`, which Transload executes.
 
 ## Remaining
 

@@ -66,12 +66,12 @@ The record does not identify 8.0.17 to 8.0.21, so those clusters still need `SET
 In the last seed, these numbers of 2,500 cases differ in rows or in success: `BIGINT` 25, `FLOAT(8,2)` 49, `DOUBLE(10,2)` 406, `DATETIME` 62, `TIME` 128, utf8mb3 12.
 So do 91 of the 1,708 parameter cases. Samples were classified, not every case.
 
-- Most are contradictions of MySQL that docs/compatibility.md lists. For example, MySQL 8.4 does not find 1.14 in a `DOUBLE(10,2)` that stores it.
+- Most are contradictions of MySQL that docs/reference/sql-compatibility.md lists. For example, MySQL 8.4 does not find 1.14 in a `DOUBLE(10,2)` that stores it.
 - Sixteen are regressions. Three are scans that MySQL's statistics select. Seven have an invalid `TIME` parameter. Six have the text `'2.5'` for an integer, or follow a change of a parameter's type.
 - A `DECIMAL` parameter beside a `FLOAT(M,D)` in a select list, and the `ON` clause of an outer join whose first table has one row, still differ.
 - Program variables showed no regression, and 69 older differences. The sampled ones have a `VARCHAR` variable beside a `BIGINT`, `TIME` or `DATETIME`, or that outer join.
 - `migrate check` uses the cluster's version, so it also warns of `? / ?` for a source of 8.0.21.
-- Seven attempts did not reproduce the accepted aliases that docs/compatibility.md mentions. Warnings, error numbers, column lengths, name case and `user_variables_by_thread` were not changed.
+- Seven attempts did not reproduce the accepted aliases that docs/reference/sql-compatibility.md mentions. Warnings, error numbers, column lengths, name case and `user_variables_by_thread` were not changed.
 
 ## Second check
 

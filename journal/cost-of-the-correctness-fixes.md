@@ -102,6 +102,6 @@ go run ./bench --measures point-read,read-write --distributions uniform --peers=
 
 - A cutover, its write freeze, the reverse stream and a rollback.
 - The leader's own comparison, which starts 3 to 6 s after a table's copy. The benchmark calls `migrate verify` immediately. In a longer takeover, more of that comparison may overlap the load or the catch-up.
-- Schemas other than `freight`, sources above 1 GB, data beyond the caches, and separate machines. Verification takes a [larger share](../docs/performance-takeover.md) on the other schemas.
+- Schemas other than `freight`, sources above 1 GB, data beyond the caches, and separate machines. Verification takes a [larger share](../docs/reference/performance-takeover.md) on the other schemas.
 - Analytic queries, skewed keys, DDL, the proxy, and any MySQL peer.
 - The cost of any single fix, and the takeover and catch-up after `0f959b2`.

@@ -36,7 +36,7 @@ package of `migration`, and about half of the top packages of `consensus` and `s
 - Nine timeouts in `consensus` were untyped integers that meant election timeouts. `context.WithTimeout(ctx, changeTimeout)` would have
   compiled, as 30 ns. They have the type `relativeDuration`.
 - Files with several jobs were split in `cli`, `commit`, `ddl`, `migration`, `mysqlcompat`, `sqlserver` and `statemachine`.
-- The package table in `docs/architecture.md` allowed any import inside a row and omitted ten packages. It is now a total order, which
+- The package table in `docs/internals/architecture.md` allowed any import inside a row and omitted ten packages. It is now a total order, which
   `test/repository` reads and checks; swapping two entries makes the test fail. That needed two subpackages to be listed apart from
   their parents: `catalog` imports `rowcodec/scalar`, and `mysqlcompat` imports `sqlengine/syntax`. A lint rule was the other option,
   but it would have been a second copy of the table.

@@ -45,7 +45,7 @@ would meet:
 - `amount + ?` with a string parameter went through DOUBLE. MySQL derives the parameter's type from the other operand.
   The first fix also changed literals, which the plan cache turns into parameters; the two are now told apart.
 
-Several differences were MySQL's own faults. `docs/compatibility.md` lists them, and the grammar avoids them.
+Several differences were MySQL's own faults. `docs/reference/sql-compatibility.md` lists them, and the grammar avoids them.
 
 Where MySQL's result depends on its internal item classes, we refuse instead of imitating. That is about 1% of the
 generated statements, which mix types far more than applications do.

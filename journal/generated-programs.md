@@ -20,7 +20,7 @@ records the path and the values. A differing case is reduced by deleting stateme
 | Seed 7 | 54,854 | 11 |
 | Seed 8 | 54,744 | 4 |
 
-docs/compatibility.md has the last runs. Part of the decline comes from the grammar, which now avoids the listed faults of MySQL and two known differences.
+docs/reference/sql-compatibility.md has the last runs. Part of the decline comes from the grammar, which now avoids the listed faults of MySQL and two known differences.
 
 ## Decisions
 

@@ -34,7 +34,7 @@ The switches left 18 of 100,000 statements of the generator of names (seeds 9101
 | 1 | `LIMIT 3` returns two rows | The query without `LIMIT`, which has three |
 | 2 | An outer aggregate in the `WHERE` or derived table of a subquery | The same value as a column. The test cannot make this rewrite. |
 
-The proof shows only that no single answer exists. An application may still depend on the answer of MySQL's usual plan, so docs/compatibility.md lists these faults.
+The proof shows only that no single answer exists. An application may still depend on the answer of MySQL's usual plan, so docs/reference/sql-compatibility.md lists these faults.
 
 ## Types of user variables
 

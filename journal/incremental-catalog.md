@@ -14,4 +14,4 @@ Each DDL statement copied all maps of the catalog several times, and apply then 
 | **The whole catalog, then the later changes (kept)** | An entry of format 4 appends its change. Any other entry, or as many changes as definitions, rewrites the catalog and deletes them |
 
 The leader uses format 4 only above 100 definitions and once all members support it. The rewrite still delays apply, once in 10,000 changes at 10,000 tables.
-In memory each map has 128 shards that versions share, so a change copies and compares a 128th of the tables. The two changes were measured only together; see docs/storage.md.
+In memory each map has 128 shards that versions share, so a change copies and compares a 128th of the tables. The two changes were measured only together; see docs/internals/storage.md.

@@ -1,6 +1,6 @@
 # What the leader spends on client traffic
 
-Current figures and the profile are in docs/performance-traffic.md. Unless stated, runs used five machines of 8 cores.
+Current figures and the profile are in docs/reference/performance-traffic.md. Unless stated, runs used five machines of 8 cores.
 
 ## Compressing entries in transit (kept)
 

@@ -2,7 +2,7 @@
 
 The generators cover the forms that their authors thought of. MariaDB's suite is a record of what users have reported, so its
 statements were sent to MySQL 8.4 and to one node. The method and the final counts are in
-[compatibility](../docs/compatibility.md#statements-of-mariadbs-test-suite). Its expected results were not used, since they are MariaDB's.
+[compatibility](../docs/reference/sql-compatibility.md#statements-of-mariadbs-test-suite). Its expected results were not used, since they are MariaDB's.
 
 The first valid run, of 54,164 statements in the 238 files closest to applications, had 192 differences. Most were no fault here.
 

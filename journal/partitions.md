@@ -21,7 +21,7 @@ If dropping partitions of many millions of rows becomes a bottleneck, physical p
 
 ## Gains
 
-2,000,000 rows in 20 partitions, one run of each version on 12 prioritized cores of a busy host, in ms. [partitions.md](../docs/partitions.md) compares with MySQL.
+2,000,000 rows in 20 partitions, one run of each version on 12 prioritized cores of a busy host, in ms. [partitions.md](../docs/reference/partitions.md) compares with MySQL.
 
 | Change | Statement | Before | After |
 |---|---|---|---|

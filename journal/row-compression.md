@@ -57,7 +57,7 @@ a duplicate primary key, which fell from 7.4% to 2.0% through the remembered gap
 
 ## Result
 
-On a real node the storage's CPU fell to 0.59, not to the replay's 0.5; docs/storage.md has the table. Flushes and compactions fell to a quarter. Lookups that miss the row cache are now the largest part.
+On a real node the storage's CPU fell to 0.59, not to the replay's 0.5; docs/internals/storage.md has the table. Flushes and compactions fell to a quarter. Lookups that miss the row cache are now the largest part.
 
 ## Locks of a large scan
 

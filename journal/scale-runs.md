@@ -20,7 +20,7 @@ Snappy compresses at most about 21 times, so a node still stores 7.2% of the sou
 
 ## What the first runs found
 
-docs/performance-scale.md has the figures.
+docs/reference/performance-scale.md has the figures.
 
 - **A rebuild read from the leader** in one of the first two rebuilds that were inspected. The leader's first append arrived before any follower's report, and a transfer stays with its source. The receiver now waits up to one report timeout for a follower. Test: `TestSnapshotAwaitsTheFollowersReportsBeforeUsingTheLeader`.
 - **A short retention loses the check of the load.** The saved set of that check trails the stream by two to three rounds, because a hot row stays pending for a round and the checks are queued. At 6,000 tx/s and 2 GB/s, rounds took up to 37 s. With a retention of 90 s, the new leader could not read those transactions again, and compared all 300 GB. That is safe, and cannot happen with a retention of hours. The default of the run is now 5 minutes.

@@ -1,6 +1,6 @@
 # What separate machines showed
 
-Current figures are in docs/performance-takeover.md and docs/performance-traffic.md.
+Current figures are in docs/reference/performance-takeover.md and docs/reference/performance-traffic.md.
 
 ## Hot rows collapsed once clients were a network away
 

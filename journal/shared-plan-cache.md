@@ -22,7 +22,7 @@ database and account, with up to 16 variants for settings, parameter types and t
 
 ## Gain of each change
 
-Medians of three alternated runs of 6 s, in statements per second; docs/performance-sql.md has the setup. The middle build has the new parser, binder
+Medians of three alternated runs of 6 s, in statements per second; docs/reference/performance-sql.md has the setup. The middle build has the new parser, binder
 and executor with the per-session cache, and also the other changes of main since d233862.
 
 | Workload | d233862 | New pipeline (runs) | With the node's cache | MySQL |

@@ -7,7 +7,7 @@ The README claimed a load of 750 MB/s and a takeover in 2.4 s. Those runs had on
 ## Design
 
 The source gets 4 cores, a small buffer pool, skewed traffic at 60% of its measured capacity and a report. MySQL generates the rows of the new schemas from a hash of the id, which fills 3 GB in 90 s.
-The size, and the roofline of the source's CPU, both come from one plain `SELECT *`. docs/performance-takeover.md has the results.
+The size, and the roofline of the source's CPU, both come from one plain `SELECT *`. docs/reference/performance-takeover.md has the results.
 
 ## What went wrong
 

@@ -1,6 +1,6 @@
 # Mixed traffic on separate machines
 
-The target is 6,000 freight tx/s for 30 minutes. [docs/performance-traffic.md](../docs/performance-traffic.md) has the current figures. This entry has the attempts behind them.
+The target is 6,000 freight tx/s for 30 minutes. [docs/reference/performance-traffic.md](../docs/reference/performance-traffic.md) has the current figures. This entry has the attempts behind them.
 
 ## The split of the connections, commit 3064608
 

@@ -1,5 +1,5 @@
 // Command faults measures what a slow, distant or overloaded node costs a cluster, and checks every acknowledged write.
-// It needs Linux, root and iproute2. All traffic stays in network namespaces of its own. See docs/performance.md.
+// It needs Linux, root and iproute2. All traffic stays in network namespaces of its own. See docs/reference/performance.md.
 package main
 
 import (

@@ -25,7 +25,7 @@ func TestGuaranteesPageNamesExistingTests(t *testing.T) {
 			return err
 		}))
 	}
-	page, err := fs.ReadFile(repository, "docs/guarantees.md")
+	page, err := fs.ReadFile(repository, "docs/reference/guarantees.md")
 	require.NoError(t, err)
 	references := regexp.MustCompile("`(Test\\w+)`(†)?").FindAllStringSubmatch(string(page), -1)
 	require.NotEmpty(t, references)

@@ -26,7 +26,7 @@ func listAnchors(markdown string) (anchors []string) {
 }
 
 func listPages(t *testing.T) []string {
-	pages, err := fs.Glob(root, "docs/*.md")
+	pages, err := fs.Glob(root, "docs/*/*.md")
 	require.NoError(t, err)
 	return append(pages, "README.md", "CHANGELOG.md", "journal/README.md")
 }

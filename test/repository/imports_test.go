@@ -29,9 +29,9 @@ func readFile(t *testing.T, name string) string {
 	return string(content)
 }
 
-// readPackageOrder returns the packages in the table of docs/architecture.md, from the highest to the lowest.
+// readPackageOrder returns the packages in the table of docs/internals/architecture.md, from the highest to the lowest.
 func readPackageOrder(t *testing.T) (order []string) {
-	_, section, _ := strings.Cut(readFile(t, "docs/architecture.md"), "\n## Packages\n")
+	_, section, _ := strings.Cut(readFile(t, "docs/internals/architecture.md"), "\n## Packages\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	for _, row := range regexp.MustCompile(`(?m)^\|.*`).FindAllString(section, -1) {
 		for _, match := range regexp.MustCompile("`([^`]+)`").FindAllStringSubmatch(row, -1) {
@@ -52,7 +52,7 @@ func findRank(order []string, name string) int {
 }
 
 func TestDiagramNamesExistingPackages(t *testing.T) {
-	sections := strings.Split(readFile(t, "docs/architecture.md"), "```")
+	sections := strings.Split(readFile(t, "docs/internals/architecture.md"), "```")
 	require.Len(t, sections, 3, "expected one diagram")
 	matches := regexp.MustCompile(`\[(.+?)]`).FindAllStringSubmatch(sections[1], -1)
 	require.NotEmpty(t, matches)
@@ -68,21 +68,21 @@ func TestImportsFollowTheDocumentedOrder(t *testing.T) {
 	order := readPackageOrder(t)
 	for _, name := range order {
 		_, err := fs.Stat(root, path.Join("internal", name))
-		assert.NoError(t, err, "docs/architecture.md lists %s", name)
+		assert.NoError(t, err, "docs/internals/architecture.md lists %s", name)
 	}
 	require.NoError(t, fs.WalkDir(root, "internal", func(name string, _ fs.DirEntry, err error) error {
 		if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
 			return err
 		}
 		rank := findRank(order, path.Dir(strings.TrimPrefix(name, "internal/")))
-		assert.NotEqual(t, -1, rank, "docs/architecture.md does not list the package of %s", name)
+		assert.NotEqual(t, -1, rank, "docs/internals/architecture.md does not list the package of %s", name)
 		file, err := parser.ParseFile(token.NewFileSet(), name, readFile(t, name), parser.ImportsOnly)
 		require.NoError(t, err)
 		for _, specification := range file.Imports {
 			importPath, err := strconv.Unquote(specification.Path.Value)
 			require.NoError(t, err)
 			if imported, isInternal := strings.CutPrefix(importPath, internalPrefix); isInternal {
-				assert.GreaterOrEqual(t, findRank(order, imported), rank, "%s imports %s, which docs/architecture.md does not list after it", name, imported)
+				assert.GreaterOrEqual(t, findRank(order, imported), rank, "%s imports %s, which docs/internals/architecture.md does not list after it", name, imported)
 			}
 		}
 		return nil

@@ -40,7 +40,7 @@ func TestQueriesThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 }
 
 func TestDocumentedExamplesAreRefused(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/compatibility.md")
+	page, err := os.ReadFile("../../../docs/reference/sql-compatibility.md")
 	require.NoError(t, err)
 	blocks := regexp.MustCompile("(?s)```sql( refused)?\n(.*?)```").FindAllStringSubmatch(string(page), -1)
 	require.NotEmpty(t, blocks)

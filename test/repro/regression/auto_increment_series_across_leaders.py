@@ -1,6 +1,6 @@
 """Concurrent sessions with different AUTO_INCREMENT series never get the ID of a committed row, despite rollbacks and leader changes.
 
-A new leader may repeat an ID that only an uncommitted transaction had; see docs/guarantees.md.
+A new leader may repeat an ID that only an uncommitted transaction had; see docs/reference/guarantees.md.
 The script has no control.
 """
 

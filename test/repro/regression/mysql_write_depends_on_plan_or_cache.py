@@ -1,4 +1,4 @@
-"""MySQL gives some writes several results, depending on its plan or table cache; see docs/compatibility.md.
+"""MySQL gives some writes several results, depending on its plan or table cache; see docs/reference/sql-compatibility.md.
 
 The cluster runs each statement without a hint. The script has no control.
 """

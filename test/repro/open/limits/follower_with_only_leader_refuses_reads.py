@@ -4,7 +4,7 @@ Trigger: in five nodes, a follower is cut off from the other followers, but not 
 Control: no partition.
 Expected: its reads succeed, as its writes do. Actual: every read gets 1290 after 3 s.
 Cause (documented): a follower confirms the leader's term with the other voters itself
-(docs/consensus.md "Reads"), and never falls back to asking the leader to do so.
+(docs/internals/consensus.md "Reads"), and never falls back to asking the leader to do so.
 """
 import time
 

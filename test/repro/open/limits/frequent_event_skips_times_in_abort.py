@@ -1,4 +1,4 @@
-"""docs/events.md: an event with an interval under a minute skips the times that fall within an aborted cutover.
+"""docs/reference/events.md: an event with an interval under a minute skips the times that fall within an aborted cutover.
 
 Trigger: a table lock keeps the cutover from fencing the source until its timeout, and the event's first time passes meanwhile.
 Expected: that time runs late. Actual: it never runs.
