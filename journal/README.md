@@ -32,6 +32,8 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [A comparison whose cost does not grow with its age](comparison-in-rounds.md)
 - [Dividing a table among connections](range-splitting.md)
 - [The nodes' work for narrow rows](load-compaction.md)
+- [The followers' work, and the time after a load](load-node-cost.md)
+- [Takeovers of many tables](many-tables.md)
 
 ## Migration: stream, cutover and rollback
 
@@ -75,6 +77,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Zones and non-voters](zones.md)
 - [A dead machine after a power loss](dead-machine-after-power-loss.md)
 - [The positional codecs stay](peer-codecs.md)
+- [A slow processor, slow links, and the path to the source](health-by-comparison.md)
 
 ## Storage and transactions
 
@@ -150,6 +153,9 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [session_track_gtids](gtid-tracking.md)
 - [The warnings of a moved session](warnings-of-moved-sessions.md)
 - [Server-side cursors](server-side-cursors.md)
+- [What an application sees without a quorum](no-quorum.md)
+- [Overload](overload.md)
+- [Equal binlog coordinates on every node](binlog-coordinates.md)
 
 ## Operations
 
@@ -178,6 +184,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [A cheaper CI, with the race detector](ci-cost.md)
 - [Documented limits that have a script](documented-limits.md)
 - [Testing the migration without MySQL](migration-tests-without-mysql.md)
+- [Runs at scale](scale-runs.md)
 
 ## Bugs
 
@@ -215,6 +222,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Independent check of the archive, online DDL and the restructured switchover](check-of-archive-and-online-ddl.md)
 - [Independent check of the one-pass check, the faster load and the fixed freeze](check-of-one-pass-and-freeze.md)
 - [Independent check of lookups, cold reads, the lock table and commit IDs](check-of-locks-and-outcomes.md)
+- [Independent check of zones, spills, cursors and overload](check-of-zones-and-spills.md)
 
 ## The former SQL engine, on go-mysql-server
 
