@@ -7,11 +7,12 @@ import (
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // ReplaceInflated follows Snapshot.AddToTransaction for MySQL 5.7, where an UPDATE advances no counter. On the cluster each
-// stored row does, so a temporary id can exhaust one. A counter that is over twice as high as the source's and every stored id
-// is replaced, since counters only advance.
+// stored row does, so a temporary id can exhaust one. A nearly exhausted counter that is over twice as high as the source's and
+// every stored id is replaced, since counters only advance. Any other is kept: a restart lowers the source's to its stored ids.
 func (c *Counters) ReplaceInflated(ctx context.Context, transaction *logentry.Transaction, machine *statemachine.Machine) error {
 	view := machine.View()
 	defer view.Close()
@@ -22,7 +23,9 @@ func (c *Counters) ReplaceInflated(ctx context.Context, transaction *logentry.Tr
 		}
 		value, err := view.Counter(table.AutoIncrementCounterID)
 		largest := counter.nextValue - 1
-		if err == nil && value/2 > largest {
+		if err == nil && !isNearlyExhausted(table, value) {
+			continue
+		} else if err == nil && value/2 > largest {
 			largest, err = schemachange.FindLargestAutoIncrement(ctx, view, table)
 		}
 		if err != nil {
@@ -41,4 +44,14 @@ func (c *Counters) ReplaceInflated(ctx context.Context, transaction *logentry.Tr
 		transaction.Counters = append(transaction.Counters, logentry.CounterAdvance{ID: change.LastID, Value: max(largest, counter.nextValue-1)})
 	}
 	return nil
+}
+
+// isNearlyExhausted reports whether value is in the last eighth of the range of the AUTO_INCREMENT column of table.
+func isNearlyExhausted(table *catalog.Table, value uint64) bool {
+	columnType := &table.Columns[table.FindAutoIncrementColumn()].Type
+	if !columnType.Kind.IsInteger() {
+		return false
+	}
+	_, maximum := rowcodec.GetIntegerRange(columnType)
+	return value > maximum-maximum/8
 }
