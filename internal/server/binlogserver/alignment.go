@@ -33,12 +33,23 @@ func (l *Log) Rotate(state *statemachine.State) error {
 	return l.rotate()
 }
 
-// markUnaligned notes that only this node starts a file at l.nextNumber. It requires l.mutex.
-func (l *Log) markUnaligned() error {
+// markSkippedRotation precedes a Restore of state. A snapshot without a new transaction may still include a rotation.
+func (l *Log) markSkippedRotation(state *statemachine.State) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isSnapshot := l.isRestored && l.checkReadable() == nil && state.ServerUUID == l.serverUUID
+	if l.isRestored = true; isSnapshot && l.nextNumber == state.ClientTransactionCount+1 && l.getActiveFile().FirstNumber < l.nextNumber {
+		return l.markUnaligned(l.getActiveFile().FirstNumber)
+	}
+	return nil
+}
+
+// markUnaligned notes that the files from firstNumber on may differ from those of the peers. It requires l.mutex.
+func (l *Log) markUnaligned(firstNumber uint64) error {
 	if l.needsRotation, l.commonBoundary = true, 0; l.firstUnalignedNumber != 0 {
 		return nil
 	}
-	l.firstUnalignedNumber = l.nextNumber
+	l.firstUnalignedNumber = firstNumber
 	marker, err := l.options.FS.Create(l.getUnalignedPath(), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = marker.Close() // The next manifest syncs the directory first.

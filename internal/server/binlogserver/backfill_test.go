@@ -151,6 +151,28 @@ func TestRebuiltNodeGetsTheFilesOfItsPeers(t *testing.T) {
 	}
 }
 
+func TestSnapshotWithoutNewTransactionsKeepsTheFilesEqual(t *testing.T) {
+	for _, skipsRotation := range []bool{false, true} {
+		for _, lastNumber := range []uint64{34, 37} {
+			var n *node
+			peer := openNode(t, binlogserver.Options{}, 0)
+			n = openNode(t, binlogserver.Options{PeerRanges: peer.serveRanges, RotateCluster: func(context.Context) error {
+				return errors.Join(peer.log.Rotate(peer.state), n.log.Rotate(n.state))
+			}}, 0)
+			n.applyUpTo(34)
+			if peer.applyUpTo(34); skipsRotation {
+				require.NoError(t, peer.log.Rotate(peer.state))
+			}
+			require.NoError(t, n.log.Restore(n.state))
+			n.applyUpTo(lastNumber)
+			peer.applyUpTo(lastNumber)
+			n.requireCompleteBackfill()
+			request := binlog.DumpRequest{GTIDSet: &gtid.Set{}}
+			require.Equal(t, peer.requireEvents(request).events, n.requireEvents(request).events, "skipsRotation %t, lastNumber %d", skipsRotation, lastNumber)
+		}
+	}
+}
+
 func TestAlignmentKeepsTransactionsThatNoPeerHas(t *testing.T) {
 	var n *node
 	n = openNode(t, binlogserver.Options{RotateCluster: func(context.Context) error { return n.log.Rotate(n.state) }}, 34)

@@ -106,6 +106,8 @@ type Log struct {
 	needsRotation        bool
 	// commonBoundary, unless it is zero, starts a file on every node.
 	commonBoundary uint64
+	// isRestored is true after the first Restore, which has the state at the node's start.
+	isRestored bool
 	// detachedFiles precede a gap before files, in ascending order.
 	detachedFiles []*file
 	// files is empty until Restore gives the cluster's UUID. Its last element is open in writer, except

@@ -23,8 +23,8 @@ type rowScratch struct {
 // Restore detaches the files if state is beyond them, as it is after a snapshot installation, and discards them
 // if it has another UUID. A state without a UUID has yet to replay its first entries.
 func (l *Log) Restore(state *statemachine.State) error {
-	if state.ServerUUID == [16]byte{} {
-		return nil
+	if err := l.markSkippedRotation(state); err != nil || state.ServerUUID == [16]byte{} {
+		return err
 	}
 	return l.continueAt(state.ServerUUID, state.ClientTransactionCount+1, false)
 }
@@ -59,7 +59,7 @@ func (l *Log) continueAt(serverUUID [16]byte, number uint64, isOnEveryNode bool)
 	defer l.mutex.Unlock()
 	l.serverUUID, l.nextNumber, l.encoder = serverUUID, number, binlog.NewEncoder(GetServerID(serverUUID))
 	if number > 1 && !isOnEveryNode {
-		if err := l.markUnaligned(); err != nil {
+		if err := l.markUnaligned(l.nextNumber); err != nil {
 			return err
 		}
 	}

@@ -122,7 +122,7 @@ func (l *Log) detachThrough(target *file) error {
 		return l.err
 	}
 	if target == l.getActiveFile() {
-		if err := errors.Join(l.rotate(), l.markUnaligned()); err != nil {
+		if err := errors.Join(l.rotate(), l.markUnaligned(l.nextNumber)); err != nil {
 			return err
 		}
 	}
