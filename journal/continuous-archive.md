@@ -42,7 +42,7 @@ until the binlog is shipped. The recovery time now advances to the start of the 
 
 ## Measurements
 
-`docs/guide/backup.md` has the figures. The backup is bound by its default rate limit.
+`docs/internals/archive.md` has the figures. The backup is bound by its default rate limit.
 
 The replay is the migration's stream. At first one goroutine decompressed and verified the events, in 33 µs for each freight transaction of 14 KB, and a second parsed them.
 Each row below has three alternated restores of 169,571 transactions into tmpfs, on four cores of a busy host. The times include a backup of 180 MB.

@@ -15,7 +15,7 @@ A DBA could not see who blocks whom or which statements take the time: `INNODB_T
 This measures the recording alone, not two builds; it omits one clock read for each transaction, and the lexing of statements that the plan cache does not hold.
 
 End to end, against a build without `recordExecution`, the counters and that clock read, the shared host was the limit. Five alternating 6 s runs of one build ranged from 32 to 37 µs of CPU for each read.
-Many short alternating runs gave the figures in [diagnosis.md](../docs/guide/diagnosis.md#cost), of which 3.7% ± 2.6% for prepared reads exceeds the target. Running both builds at once on the same two cores, at a load average above 100,
+Many short alternating runs gave the figures in [monitoring.md](../docs/reference/monitoring.md#cost), of which 3.7% ± 2.6% for prepared reads exceeds the target. Running both builds at once on the same two cores, at a load average above 100,
 was worse: pairs differed by -10% to +8%. Profiles give at most 1.6%, but omit the clock read and any effect on caches.
 
 An idle 8-core virtual machine did not decide it either: runs of one build ranged from 28 to 53 µs for each text read. sysbench had four cores and 16 connections for each node.
