@@ -56,7 +56,7 @@ The hash notices an error of the load's decoder, but that only sends the range t
 
 ## What still needs a second pass
 
-[The manual](../docs/guide/load.md#the-check-of-the-load) lists the tables. The costly cases are a large child of a cascade whose parent has deletes, and a large table without [a selective index](many-tables.md) that gets inserts. The first could be narrowed to the rows with the deleted parent key.
+[The manual](../docs/internals/migration.md#the-check-of-the-load) lists the tables. The costly cases are a large child of a cascade whose parent has deletes, and a large table without [a selective index](many-tables.md) that gets inserts. The first could be narrowed to the rows with the deleted parent key.
 
 ## The preflight's disk check
 
