@@ -35,6 +35,30 @@ With all but the third, followers used 0.3 to 1 core during a load of 0.7 GB of 
 
 It sends more bytes, also between zones. `TestLinkHasSpareCapacityOnlyFarBelowItsPeakRate` covers the rule. It was not run on a limited link.
 
+## 56e7de24 against 637b8e9
+
+The [earlier method](end-to-end-speed.md#method) applies, with seed 7. `freight` (1.4 GB, 1,000 tx/s) ran beside `narrow` (0.6 GB, 250 tx/s) on one disk.
+Each had 4 cores for the source, one for the clients and 11 for five nodes. The builds alternated, the leader was killed, and all 12 full verifications were equal.
+
+| | `freight`, old | `freight`, new | `narrow`, old | `narrow`, new |
+|---|---|---|---|---|
+| Takeover, MB/s | 54.9; 50.4; 59.1 | 101; 113; 114 | 18.2; 20.4; 22.4 | 34.3; 38.9; 39.3 |
+| Loaded after, s | 11.3; 12.8; 11.8 | 11.0; 10.5; 10.4 | 25.1; 20.4; 18.1 | 13.2; 11.4; 11.2 |
+| Compared after, s | 25.3; 27.6; 23.5 | 13.8; 12.3; 12.1 | 32.9; 29.3; 26.6 | 17.4; 15.3; 15.2 |
+| CPU of all nodes, s/GB | 93; 81; 57 | 41; 36; 35 | 532; 482; 424 | 210; 188; 187 |
+| Source's CPU, in plain SELECTs | 3.35; 3.24; 3.30 | 1.86; 1.51; 1.50 | 4.29; 3.38; 3.82 | 1.94; 1.70; 1.66 |
+| p50 before, ms | 3.1; 3.4; 3.1 | 3.3; 3.4; 3.4 | 5.7; 8.5; 6.6 | 8.8; 6.2; 7.4 |
+| p50 during, ms | 7.0; 8.0; 6.9 | 7.8; 6.3; 6.5 | 10; 15; 13 | 16; 13; 13 |
+| p99 before, ms | 77; 17; 76 | 74; 74; 15 | 26; 92; 69 | 94; 41; 75 |
+| p99 during, ms | 74; 72; 90 | 85; 19; 125 | 120; 101; 124 | 133; 91; 99 |
+| Full `verify`, MB/s | 144; 103; 144 | 160; 193; 214 | 114; 108; 87 | 104; 100; 142 |
+| Its CPU of all nodes, s/GB | 31; 36; 20 | 20; 18; 14 | 57; 57; 51 | 95; 99; 72 |
+
+- The ratios of the medians are 2.06x and 1.91x. Commit 5697f68 had 2.05x and 1.30x, the latter with more data and traffic. So wide rows gained nothing, and both miss 3x.
+- About 40 s per GB of `narrow` moved into the verification, probably as deferred compactions.
+- The p50 about doubles. The source stalls without any read too, so these runs give no ratio for the p99.
+- Alone on the machine, shortly before that commit, single runs reached 151 MB/s on 2 GB of `freight`, 185 without the throttle, and 57 on `narrow`.
+
 ## Not built
 
 - **Starting the index check when the load is published.** It would miss the entries that the stream writes for the last round.
