@@ -58,21 +58,37 @@ func (d *DB) ReclaimSpace(ctx context.Context) error {
 			return err
 		}
 		// Pebble drops the tombstones of the last level by itself.
-		tables := slices.Concat(levels[:len(levels)-1]...)
-		for i := 0; len(attempted) == 0 && i < len(tables); i++ {
-			sequenceLimit = max(sequenceLimit, tables[i].LargestSeqNum)
+		levels = levels[:len(levels)-1]
+		if len(attempted) == 0 {
+			for _, table := range slices.Concat(levels...) {
+				sequenceLimit = max(sequenceLimit, table.LargestSeqNum)
+			}
 		}
-		index := slices.IndexFunc(tables, func(table pebble.SSTableInfo) bool {
+		// A listing reads every file, so each serves a whole level.
+		tables := selectDisjointTables(levels, func(table pebble.SSTableInfo) bool {
 			return table.Properties.NumDeletions > 0 && table.LargestSeqNum <= sequenceLimit && !attempted[table.FileNum]
 		})
-		if index < 0 {
+		if len(tables) == 0 {
 			return nil
 		}
-		table := tables[index]
-		attempted[table.FileNum] = true
-		err = d.db.Compact(ctx, table.Smallest.UserKey, slices.Concat(table.Largest.UserKey, []byte{0}), false)
-		if err != nil && !errors.Is(err, errCompactionAbandoned) {
-			return err
+		for _, table := range tables {
+			attempted[table.FileNum] = true
+			err = d.db.Compact(ctx, table.Smallest.UserKey, slices.Concat(table.Largest.UserKey, []byte{0}), false)
+			if err != nil && !errors.Is(err, errCompactionAbandoned) {
+				return err
+			}
 		}
 	}
+}
+
+// selectDisjointTables returns the eligible tables of the first level that has any, but only one of level 0, whose tables overlap.
+func selectDisjointTables(levels [][]pebble.SSTableInfo, isEligible func(pebble.SSTableInfo) bool) (selected []pebble.SSTableInfo) {
+	for level := 0; level < len(levels) && len(selected) == 0; level++ {
+		for _, table := range levels[level] {
+			if isEligible(table) && (level > 0 || len(selected) == 0) {
+				selected = append(selected, table)
+			}
+		}
+	}
+	return selected
 }
