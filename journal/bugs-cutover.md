@@ -1249,7 +1249,7 @@ Found by an independent model's test (`rollback_makes_retained_binlog_unreadable
 
 Noted by an independent model's fault run, and settled by reading.
 
-The wait for the source, the comparisons and the freeze each have `--timeout`, as in 443ddc7. Writes stop only during the last. docs/guide/migration.md now says so.
+The wait for the source, the comparisons and the freeze each have `--timeout`, as in 443ddc7. Writes stop only during the last. docs/guide/cutover-and-rollback.md now says so.
 
 <a id="rounded-invalid-date-stops-old-source"></a>
 

@@ -19,7 +19,7 @@ Only the chosen options were built; the others were rejected by reasoning.
 | Prepared statements | Prepared again at first use, under the settings saved before the session changed them | Preparing all of them lengthens the gap. |
 | False differences in the rehearsal | One snapshot pair from `verify`'s mechanism, a second one to confirm, and a lexical list of what may legally differ | Ignoring every read with `LIMIT` would skip most ORM queries, so a mismatch repeats the read without it. |
 
-docs/guide/proxy.md has the figures. With HikariCP, SQLAlchemy, mysql2 and go-sql-driver together, the last at 2,000 tx/s, the gaps of cutover, rollback and cutover were
+docs/internals/migration.md has the figures. With HikariCP, SQLAlchemy, mysql2 and go-sql-driver together, the last at 2,000 tx/s, the gaps of cutover, rollback and cutover were
 52/67/32, 63/60/52 and 40/55/35 ms (`TestPoolsFollowCutoversAndRollback -proxy.rate 2000 -proxy.relax-replica`, 8 cores).
 
 ## State that a statement's text does not show
