@@ -66,4 +66,4 @@ From reading the constants and the snapshot, retention, scrub and index check co
 - A scrub pass of 850 GB takes 7 hours, and a requested pass waits for the running one.
 - One corrupt file on the sender, or its absence for 10 minutes, restarts a transfer from its first byte.
 - The check of one table's indexes holds one view of a follower, and starts over if that follower fails.
-- On a nearly full disk, `ReclaimSpace` reads the properties of every file again before each of its compactions.
+- On a nearly full disk, `ReclaimSpace` read the properties of every file again before each of its compactions. It now does so once for each level; the gain was not measured.
