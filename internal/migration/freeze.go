@@ -103,7 +103,7 @@ func (c *leaderController) commitCutover(current state.Record, final gtid.Set, s
 	failpoint.Trigger("cutover-before-enable")
 	return c.store.CommitRecord(&current, func(latest state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
 		err := snapshot.AddToTransaction(transaction, applied, &latest, c.manager.config.Engine.IsEventSchedulerOn(applied))
-		if err == nil && latest.SourceIsMySQL57 {
+		if err == nil && latest.SourceIsMySQL57 && snapshot.HasRunSince(latest.StartedAt) {
 			err = snapshot.Counters.ReplaceInflated(c.ctx, transaction, c.machine)
 		}
 		return state.CutoverCompleted{

@@ -2,6 +2,8 @@ package unlogged
 
 import (
 	"context"
+	"strconv"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/schemachange"
@@ -10,9 +12,16 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
+// HasRunSince reports whether the source's process was running at startTime. A restart of MySQL 5.7 lowers its counters to the
+// stored ids, so ReplaceInflated would then reuse those of deleted rows.
+func (s *Snapshot) HasRunSince(startTime time.Time) bool {
+	seconds, err := strconv.ParseInt(s.ServerStart, 10, 64)
+	return err == nil && seconds <= startTime.Unix()
+}
+
 // ReplaceInflated follows Snapshot.AddToTransaction for MySQL 5.7, where an UPDATE advances no counter. On the cluster each
 // stored row does, so a temporary id can exhaust one. A nearly exhausted counter that is over twice as high as the source's and
-// every stored id is replaced, since counters only advance. Any other is kept: a restart lowers the source's to its stored ids.
+// every stored id is replaced, since counters only advance. Any other excess only skips ids.
 func (c *Counters) ReplaceInflated(ctx context.Context, transaction *logentry.Transaction, machine *statemachine.Machine) error {
 	view := machine.View()
 	defer view.Close()

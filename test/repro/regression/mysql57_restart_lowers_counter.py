@@ -11,7 +11,8 @@ def scenario() -> None:
     cluster = Cluster(1)
     source.query("CREATE DATABASE d", "CREATE TABLE d.jobs (id INT AUTO_INCREMENT PRIMARY KEY)", INSERT)
     cluster.follow(source)
-    (committed_id,), = source.query(*[INSERT] * 9, "DELETE FROM d.jobs WHERE id > 1", READ_ID)
+    (committed_id,), = source.query("INSERT INTO d.jobs VALUES (2000000000)", INSERT, "DELETE FROM d.jobs WHERE id > 1", READ_ID)
+    source.query("DO SLEEP(1)")  # The source reports its start in whole seconds.
     source.kill(signal.SIGTERM)
     source.start()
     cluster.run("migrate", "cutover", "--source-restarts-read-only")
