@@ -447,7 +447,7 @@ Found by a tester of [the fix for promotion](bugs-cutover.md#promote-reissues-au
 
 **Cause and fix.** The stream advanced the counter for each updated row, which InnoDB does only since MySQL 8. It now follows the source's version.
 
-**Later fix.** If the temporary id is committed, the stored row still advances the counter. Without that, a promotion could reissue a stored id. The cutover now gives the table a new counter if the old one is in the last eighth of its column's range, and over twice as high as both the source's counter and the largest stored id (`test/repro/regression/mysql57_id_swap_exhausts_counter.py`). A smaller excess only skips ids. A promotion still keeps the high counter.
+**Later fix.** If the temporary id is committed, the stored row still advances the counter. Without that, a promotion could reissue a stored id. The cutover now gives the table a new counter if the old one is in the last eighth of its column's range, and over twice as high as both the source's counter and the largest stored id (`test/repro/regression/mysql57_id_swap_exhausts_counter.py`). A smaller excess only skips ids. A promotion still keeps the high counter. So does a cutover from a source that has [restarted](check-of-counters-and-coordinates.md) during the migration.
 
 **Test.** `TestMySQL57IDSwapKeepsCounter`. **Cost.** None.
 
