@@ -1,6 +1,6 @@
 # The check on separate machines, with data beyond the page cache
 
-Earlier runs of `checktakeover` had all data in the page cache. Here a filled tmpfs left each node 1.2 GB for its process and its cache. [docs/reference/guarantees.md](../docs/reference/guarantees.md#last-run) has the last attempt.
+Earlier runs of `checktakeover` had all data in the page cache. Here a filled tmpfs left each node 1.2 GB for its process and its cache. [docs/reference/guarantees.md](../docs/internals/testing.md#last-run) has the last attempt.
 
 | Attempt | Nodes; tx/s | Result |
 |---|---|---|

@@ -145,7 +145,7 @@ transactions and their readers now pause in proportion to their duration. Then 1
 | 432 seeds before the last fixes, 240 of them with MySQL; 6,040 faults | All passed. |
 | 3, 5 and 7 machines; 500 MB, 600 transactions/s requested | The violation above on seven. Eight clients reached under 300 transactions/s, so their number now follows the rate. |
 | The same with the fix, 1,000 transactions/s requested | No violation on three and five. The run on seven was stopped in its final comparison, which then read one node at a time. |
-| The last runs | See [docs/reference/guarantees.md](../docs/reference/guarantees.md#last-run). |
+| The last runs | See [docs/reference/guarantees.md](../docs/internals/testing.md#last-run). |
 
 ## After recopy, the proxy, repair and reads on followers
 
@@ -190,7 +190,7 @@ concurrent clients with invariants on a queue, on 120,000 locked rows, on indexe
 |---|---|
 | 63 runs of the suite before the fixes | 62 passed, and seed 70645 failed as above. |
 | Five machines before the fixes; 1.2 GB growing to 2.9 GB on disk, 768 MiB of memory, 599,354 transactions at about 1,600 a second, 16 faults | The checks after the cutover and the rollback passed. The program's timeout, which does not grow with the data, ended the comparison after the second cutover; over half of the run was comparisons. |
-| The last run, with less data | See [docs/reference/guarantees.md](../docs/reference/guarantees.md#last-run). |
+| The last run, with less data | See [docs/reference/guarantees.md](../docs/internals/testing.md#last-run). |
 
 ## The suite on the final code
 
