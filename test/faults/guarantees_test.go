@@ -25,13 +25,15 @@ func TestGuaranteesPageNamesExistingTests(t *testing.T) {
 			return err
 		}))
 	}
-	page, err := fs.ReadFile(repository, "docs/reference/guarantees.md")
-	require.NoError(t, err)
-	references := regexp.MustCompile("`(Test\\w+)`(†)?").FindAllStringSubmatch(string(page), -1)
-	require.NotEmpty(t, references)
-	for _, reference := range references {
-		isTagged, exists := needsMySQL[reference[1]]
-		require.True(t, exists, "%s does not exist", reference[1])
-		require.Equal(t, isTagged, reference[2] != "", "the † mark of %s must match its build tag", reference[1])
+	for _, pagePath := range []string{"docs/reference/guarantees.md", "docs/internals/testing.md"} {
+		page, err := fs.ReadFile(repository, pagePath)
+		require.NoError(t, err)
+		references := regexp.MustCompile("`(Test\\w+)`(†)?").FindAllStringSubmatch(string(page), -1)
+		require.NotEmpty(t, references)
+		for _, reference := range references {
+			isTagged, exists := needsMySQL[reference[1]]
+			require.True(t, exists, "%s names %s, which does not exist", pagePath, reference[1])
+			require.Equal(t, isTagged, reference[2] != "", "the † mark of %s must match its build tag", reference[1])
+		}
 	}
 }
