@@ -185,6 +185,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Documented limits that have a script](documented-limits.md)
 - [Testing the migration without MySQL](migration-tests-without-mysql.md)
 - [Runs at scale](scale-runs.md)
+- [Sustained writes and a rebuild on separate disks](separate-disks.md)
 
 ## Bugs
 
@@ -223,6 +224,7 @@ Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its f
 - [Independent check of the one-pass check, the faster load and the fixed freeze](check-of-one-pass-and-freeze.md)
 - [Independent check of lookups, cold reads, the lock table and commit IDs](check-of-locks-and-outcomes.md)
 - [Independent check of zones, spills, cursors and overload](check-of-zones-and-spills.md)
+- [Independent check of counters, binlog coordinates and the replay](check-of-counters-and-coordinates.md)
 
 ## The former SQL engine, on go-mysql-server
 
