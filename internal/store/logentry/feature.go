@@ -6,7 +6,7 @@ const (
 	MinimumFormatVersion = 8
 	// NewestFormatVersion is the version that this release reports to its peers, and the highest that a Decoder accepts.
 	// It changes with each release, so a condition must name a Feature instead.
-	NewestFormatVersion = 10
+	NewestFormatVersion = 11
 )
 
 // Feature is a stored format or a behavior that a member of an earlier release would misread or drop.
