@@ -25,6 +25,7 @@ func TestIndexedVirtualColumns(t *testing.T) {
 		for name, test := range map[string]func(*fixture){
 			"LookupsSendEachValueOnce":                   testLookupsSendEachValueOnce,
 			"LookupsFindEntriesOfEveryType":              testLookupsFindEntriesOfEveryType,
+			"LookupsMayGetAnotherCachedTableThanTheScan": testLookupsMayGetAnotherCachedTableThanTheScan,
 			"PreflightReportsUncopyableIndexes":          testPreflightReportsUncopyableIndexes,
 			"VerifyComparesInferredValues":               testVerifyComparesInferredValues,
 			"ZeroDateLiteralLeavesInvalidDatesForbidden": testZeroDateLiteralLeavesInvalidDatesForbidden,
@@ -83,6 +84,15 @@ func testLookupsFindEntriesOfEveryType(f *fixture) {
 		name := fmt.Sprint("t", index)
 		assert.Equal(f.t, fmt.Sprint(f.listSourceValues(name)), fmt.Sprint(f.listClusterValues(name)), definition)
 	}
+}
+
+// The padding exceeds the socket buffers, so the scan still occupies the table object that the writer has cached when the lookups open theirs.
+func testLookupsMayGetAnotherCachedTableThanTheScan(f *fixture) {
+	f.createNumbers(6)
+	f.execute("SET div_precision_increment = 12", "CREATE TABLE t (input INT, padding LONGBLOB, v DECIMAL(30, 20) AS (input / 7), UNIQUE v (v))",
+		"INSERT INTO t (input, padding) SELECT n, REPEAT('x', 1 << 19) FROM numbers", defaultSettings)
+	f.load(load.Options{ConnectionCount: 1})
+	require.Equal(f.t, f.listSourceValues("t"), f.listClusterValues("t"))
 }
 
 func TestCascadeComputesInTheWritersZone(t *testing.T) {

@@ -261,7 +261,7 @@ func (v *virtualIndex) resolveWithSettings(ctx context.Context, rows []*pendingR
 			continue
 		}
 		pending.triedValues = append(pending.triedValues, values)
-		if v.findsOnlyValues(settings) && values != v.encodeValues(pending.row) {
+		if v.findsOnlyValues(settings) {
 			// Rows with any settings have NULL. If no lookup has excluded the source's value, another row may well have a rounded one.
 			if slices.ContainsFunc(v.resolvedColumns, func(columnIndex int) bool { return candidate[columnIndex] == nil }) ||
 				!settings.changesDateModes && !v.canFindRow(candidate) {
@@ -280,7 +280,23 @@ func (v *virtualIndex) resolveWithSettings(ctx context.Context, rows []*pendingR
 		v.copyValues(triedRows[candidateIndex], candidates[candidateIndex])
 		isResolved[triedRows[candidateIndex]] = true
 	})
+	if settings == nil && !isCovering(v.rangeQuery.Table, v.index) {
+		for _, pending := range triedRows {
+			// The lookup has computed the row again, so it has excluded nothing if its table object has another scale than the scan's.
+			if !isResolved[pending] && v.dependsOnDivisionScale(ctx, pending.row) {
+				pending.triedValues = pending.triedValues[:len(pending.triedValues)-1]
+			}
+		}
+	}
 	return slices.DeleteFunc(rows, func(pending *pendingRow) bool { return isResolved[pending] }), err
+}
+
+// dependsOnDivisionScale reports whether any div_precision_increment gives row other values. MySQL 8.4 keeps that of its opener in each table object.
+func (v *virtualIndex) dependsOnDivisionScale(ctx context.Context, row rowcodec.Row) bool {
+	values := v.encodeValues(row)
+	return slices.ContainsFunc(v.settings, func(settings *writerSettings) bool {
+		return settings != nil && settings.session.DivisionScaleIncrement != nil && v.encodeValues(v.computeCandidate(ctx, settings, row)) != values
+	})
 }
 
 // inferValues gives pending the first values that no lookup has excluded, and reports whether there are any.
