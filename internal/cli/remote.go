@@ -3,11 +3,9 @@ package cli
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -102,13 +100,9 @@ func loadClientTLSConfig(authorityPath string, skipsVerification bool) (*tls.Con
 	if authorityPath == "" {
 		return &tls.Config{InsecureSkipVerify: skipsVerification}, nil
 	}
-	content, err := os.ReadFile(authorityPath)
+	authorities, err := secret.ReadAuthorities(authorityPath)
 	if err != nil {
-		return nil, err
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("--tls-ca: %s has no PEM certificate", authorityPath)
+		return nil, fmt.Errorf("--tls-ca: %w", err)
 	}
 	return &tls.Config{RootCAs: authorities}, nil
 }

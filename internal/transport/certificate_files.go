@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/transload/transload/internal/base/secret"
 )
 
 // CertificateFiles holds the last valid content of a certificate, its key and, for peers, their authorities.
@@ -32,7 +34,7 @@ func OpenPeerCertificates(directory string) (*CertificateFiles, error) {
 // OpenServerCertificate reads a certificate for clients that present none.
 func OpenServerCertificate(certificatePath, keyPath string) (*CertificateFiles, error) {
 	return openCertificateFiles(certificatePath, func() (*tls.Config, error) {
-		certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+		certificate, err := secret.ReadKeyPair(certificatePath, keyPath)
 		return &tls.Config{Certificates: []tls.Certificate{certificate}}, err
 	})
 }

@@ -16,6 +16,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"time"
+
+	"github.com/transload/transload/internal/base/secret"
 )
 
 // The files that GenerateCertificates writes. A node's directory has the first
@@ -69,7 +71,7 @@ func loadOrCreateAuthority(directory string) (*tls.Certificate, error) {
 			return nil, err
 		}
 	}
-	authority, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	authority, err := secret.ReadKeyPair(certificatePath, keyPath)
 	return &authority, err
 }
 
@@ -129,18 +131,13 @@ func writePEM(path, blockType string, content []byte) error {
 // LoadTLSConfig returns the mutual TLS configuration of a node from a directory
 // with ca.crt, node.crt and node.key.
 func LoadTLSConfig(directory string) (*tls.Config, error) {
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, NodeCertificateName), filepath.Join(directory, NodeKeyName))
+	certificate, err := secret.ReadKeyPair(filepath.Join(directory, NodeCertificateName), filepath.Join(directory, NodeKeyName))
 	if err != nil {
 		return nil, fmt.Errorf("load the node certificate from %s: %w", directory, err)
 	}
-	authorityPath := filepath.Join(directory, AuthorityCertificateName)
-	encodedAuthority, err := os.ReadFile(authorityPath)
+	authorities, err := secret.ReadAuthorities(filepath.Join(directory, AuthorityCertificateName))
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate authority: %w", err)
-	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(encodedAuthority) {
-		return nil, fmt.Errorf("%s contains no certificate", authorityPath)
 	}
 	return &tls.Config{
 		Certificates: []tls.Certificate{certificate},

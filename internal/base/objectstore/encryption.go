@@ -11,10 +11,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
+	"strings"
 
 	"github.com/minio/sio"
+
+	"github.com/transload/transload/internal/base/secret"
 )
 
 // An encrypted object is encryptionMagic, the key's ID, a random salt, and the content in the format DARE 2.0.
@@ -37,11 +39,11 @@ func ReadKey(path string) (*Key, error) {
 	if path == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := secret.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	key, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
+	key, err := hex.DecodeString(strings.TrimSpace(text))
 	if err != nil || len(key) != len(Key{}) {
 		return nil, fmt.Errorf("%s must hold 64 hexadecimal digits, as from `openssl rand -hex 32`", path)
 	}

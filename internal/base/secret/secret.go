@@ -1,4 +1,4 @@
-// Package secret reads and generates passwords that are kept in files.
+// Package secret reads passwords, keys and certificates from files, and generates passwords.
 package secret
 
 import (
@@ -15,6 +15,8 @@ const (
 	PasswordVariable = "TRANSLOAD_PASSWORD"
 	// PasswordFileName is the file in a data directory that holds root's generated password.
 	PasswordFileName = "password"
+
+	byteOrderMark = "\ufeff"
 )
 
 // Read returns the content of path without the byte order mark and the line end that editors add.
@@ -23,7 +25,7 @@ func Read(path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	value := strings.TrimRight(strings.TrimPrefix(string(content), "\ufeff"), "\r\n")
+	value := strings.TrimRight(strings.TrimPrefix(string(content), byteOrderMark), "\r\n")
 	if value == "" {
 		return "", fmt.Errorf("%s is empty", path)
 	}

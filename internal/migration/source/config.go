@@ -10,9 +10,10 @@ import (
 	"log/slog"
 	"net"
 	"net/url"
-	"os"
 	"strconv"
 	"strings"
+
+	"github.com/transload/transload/internal/base/secret"
 )
 
 // TLSMode says how a connection is protected. The names are those of MySQL's --ssl-mode.
@@ -76,11 +77,11 @@ func ParseURL(text string) (Config, error) {
 		case "ssl-mode":
 			config.TLSMode = TLSMode(strings.ReplaceAll(strings.ToLower(value), "_", "-"))
 		case "ssl-ca":
-			content, err := os.ReadFile(value)
+			content, err := secret.ReadPEM(value)
 			if err != nil {
 				return Config{}, fmt.Errorf("read ssl-ca of the source URL: %w", err)
 			}
-			config.CertificateAuthorities = string(content)
+			config.CertificateAuthorities = content
 		case "ssl-ca-pem":
 			config.CertificateAuthorities = value
 		case "compression":
