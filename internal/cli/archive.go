@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -68,7 +69,7 @@ func probeArchive(ctx context.Context, session *remote, setting archive.Setting)
 		if _, isRejection := errors.AsType[*admin.RejectionError](err); isRejection {
 			return fmt.Errorf("member %s cannot use the archive: %w", member.SQLAddress, err)
 		} else if err != nil {
-			fmt.Fprintf(session.progressOutput, "Warning: the access of member %s was not checked: %v\n", member.SQLAddress, err)
+			fmt.Fprintf(session.progressOutput, "Warning: the access of member %s was not checked: %v\n", cmp.Or(member.SQLAddress, member.PeerAddress), err)
 		}
 	}
 	return err

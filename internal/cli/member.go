@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -42,12 +45,33 @@ func newMemberAddCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	isNonVoter := command.Flags().Bool("non-voter", false, "add a replica that serves clients, and never votes or leads")
-	return newMemberChangeCommand(func(ctx context.Context, client *admin.Client, request admin.MemberRequest) (admin.Empty, error) {
-		if *isNonVoter {
-			return admin.AddNonVoter.Call(ctx, client, request)
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
+		if err := rejectSQLAddress(ctx, session, session.arguments[0]); err != nil {
+			return err
 		}
-		return admin.AddMember.Call(ctx, client, request)
-	}, command)
+		if *isNonVoter {
+			return changeMember(ctx, session, admin.AddNonVoter.Call)
+		}
+		return changeMember(ctx, session, admin.AddMember.Call)
+	})
+}
+
+// rejectSQLAddress fails if a node serves SQL at address, which would become a member that is never reachable.
+// It probes only a port on which a member serves SQL, because a peer port would not respond before the timeout.
+func rejectSQLAddress(ctx context.Context, session *remote, address string) error {
+	status, err := session.client.WaitForLeader(ctx)
+	_, port, _ := net.SplitHostPort(address)
+	if err != nil || !slices.ContainsFunc(status.Nodes, func(member consensus.MemberStatus) bool { return strings.HasSuffix(member.SQLAddress, ":"+port) }) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	endpoint := session.endpoints[0]
+	endpoint.Address = address
+	if _, err := admin.GetStatus.CallNode(ctx, endpoint, admin.Empty{}); err == nil {
+		return fmt.Errorf("%s is the SQL address of a node; pass its peer address, which is its --peer-advertise or --peer-listen", address)
+	}
+	return nil
 }
 
 func newPreferZonesCommand() *cobra.Command {
@@ -86,19 +110,21 @@ func removeMember(ctx context.Context, client *admin.Client, request admin.Membe
 }
 
 func newMemberChangeCommand(change memberChange, command *cobra.Command) *cobra.Command {
-	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
-		var request admin.MemberRequest
-		if len(session.arguments) > 0 {
-			request.Address = session.arguments[0]
-		}
-		if _, err := change(ctx, session.client, request); err != nil {
-			return err
-		}
-		if _, err := session.client.WaitForLeader(ctx); err != nil {
-			return err
-		}
-		return listMembers(ctx, session)
-	})
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) error { return changeMember(ctx, session, change) })
+}
+
+func changeMember(ctx context.Context, session *remote, change memberChange) error {
+	var request admin.MemberRequest
+	if len(session.arguments) > 0 {
+		request.Address = session.arguments[0]
+	}
+	if _, err := change(ctx, session.client, request); err != nil {
+		return err
+	}
+	if _, err := session.client.WaitForLeader(ctx); err != nil {
+		return err
+	}
+	return listMembers(ctx, session)
 }
 
 func listMembers(ctx context.Context, session *remote) error {

@@ -108,7 +108,7 @@ func newStartCommand() *cobra.Command {
 		Use:   "start",
 		Short: "Check the source, then record a migration that loads and follows it",
 		Example: `  TRANSLOAD_SOURCE_PASSWORD=secret transload migrate start --cluster db1:4000 \
-    --source 'mysql://migrator@old-db:3306?ssl-ca=ca.pem' --databases orders,billing --max-rate 200MB`,
+    --source 'mysql://migrator@old-db:3306?ssl-mode=verify-ca&ssl-ca=ca.pem' --databases orders,billing --max-rate 200MB`,
 	}, func(ctx context.Context, session *remote, request migration.StartRequest) error {
 		return callAndPrint(ctx, session, admin.StartMigration, request, printMigrationStatus)
 	})

@@ -61,7 +61,10 @@ func (f *nodeFlags) resolvePeers() (err error) {
 		if len(config.InitialPeers) > 0 {
 			return errors.New("--peers requires --peer-listen")
 		}
-		return nil
+		if f.tlsDirectory != "" && f.config.SQLCertificate == nil {
+			f.config.SQLCertificate, err = transport.OpenPeerCertificates(f.tlsDirectory)
+		}
+		return err
 	}
 	if err := errors.Join(checkReachable("advertise", config.SQLAddress), checkReachable("peer-advertise", config.PeerAddress),
 		validateAddresses("peers", config.InitialPeers...)); err != nil {

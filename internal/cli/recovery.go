@@ -70,5 +70,5 @@ func printRecovery(output io.Writer, recovery consensus.Recovery) {
 		fmt.Fprintf(output, "%d later log entries were dropped, because a file that they need is missing.\n", recovery.DroppedEntryCount)
 	}
 	fmt.Fprintln(output, "Start it, then start the other nodes with empty data directories.")
-	fmt.Fprintln(output, "It may wait for them before it serves. If it must serve alone, start it once with --trust-disk.")
+	fmt.Fprintln(output, "It may wait for them, and for up to 45 s, before it serves. If it must serve alone, start it once with --trust-disk.")
 }

@@ -31,9 +31,9 @@ func newStandbyRequest(session *remote, url string) (migration.StandbyRequest, e
 func newStandbyStartCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "start", Short: "Make a restored cluster follow its original",
-		Example: "  transload standby start --cluster west1:4000 --source 'mysql://root@east:4000?ssl-ca=ca.crt'",
+		Example: "  transload standby start --cluster west1:4000 --source 'mysql://root@east:4000?ssl-mode=verify-ca&ssl-ca=ca.crt'",
 	}
-	url := command.Flags().String("source", "", "`URL` of the primary: mysql://USER[:PASSWORD]@HOST:PORT[?ssl-ca=FILE]")
+	url := command.Flags().String("source", "", "`URL` of the primary: mysql://USER[:PASSWORD]@HOST:PORT[?ssl-mode=MODE&ssl-ca=FILE]")
 	requireFlags(command, "source")
 	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
 		request, err := newStandbyRequest(session, *url)
@@ -47,7 +47,7 @@ func newStandbyStartCommand() *cobra.Command {
 func newSwitchoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "switchover", Short: "Move writes to the standby without loss, and make the former primary its standby",
-		Example: "  transload standby switchover --cluster west1:4000 --primary east1:4000 --reverse-source 'mysql://root@west:4000?ssl-ca=ca.crt'",
+		Example: "  transload standby switchover --cluster west1:4000 --primary east1:4000 --reverse-source 'mysql://root@west:4000?ssl-mode=verify-ca&ssl-ca=ca.crt'",
 	}
 	var cutover migration.CutoverRequest
 	var primaryAddresses nameList

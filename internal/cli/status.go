@@ -45,10 +45,10 @@ func printStatus(output io.Writer, status admin.Status) {
 	if reporter.DiskProblem != "" {
 		fmt.Fprintln(output, reporter.DiskProblem)
 	}
+	printAwaitedMembers(output, reporter.AwaitedMembers)
 	if reporter.WaitingFor != "" {
 		fmt.Fprintln(output, "It is waiting for:", reporter.WaitingFor)
 	}
-	printAwaitedMembers(output, reporter.AwaitedMembers)
 	if len(status.PreferredZones) > 0 {
 		fmt.Fprintf(output, "Preferred leader zones: %s.\n", strings.Join(status.PreferredZones, ", "))
 	}
@@ -56,8 +56,10 @@ func printStatus(output io.Writer, status admin.Status) {
 		fmt.Fprintf(output, "Warning: %s.\n", warning)
 	}
 	fmt.Fprintln(output)
-	printMembers(output, status.Nodes)
-	fmt.Fprintln(output)
+	if len(reporter.AwaitedMembers) == 0 { // A node that awaits members has no reports, so it would list running ones as unreachable.
+		printMembers(output, status.Nodes)
+		fmt.Fprintln(output)
+	}
 	for _, change := range status.SchemaChanges {
 		fmt.Fprintf(output, "Schema change of %s: %s\n", change.Table, change.State)
 	}

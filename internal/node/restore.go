@@ -113,7 +113,7 @@ func (n *node) lockEmptyDirectory() (*os.File, error) {
 	if slices.ContainsFunc(names, func(name string) bool {
 		return name != "lost+found" && (name != restoreDirectory || !n.hasInterruptedCopy())
 	}) {
-		err = fmt.Errorf("directory %s is not empty", n.DataDirectory)
+		err = fmt.Errorf("directory %s is not empty; stop its node and move its files away, or pass another --data-dir", n.DataDirectory)
 	}
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())

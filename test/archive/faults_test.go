@@ -2,10 +2,12 @@ package archive
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -250,4 +252,14 @@ func TestArchiveWaitsForTheUpgradeOfEveryMember(t *testing.T) {
 	old.Executable = clustertest.GetBinaryPath(t)
 	clustertest.Restart(t, old)
 	retryCLI(t, cluster, "archive", "enable", "--to", location)
+}
+
+func TestNewLocationOmitsTheErrorsOfThePreviousOne(t *testing.T) {
+	t.Parallel()
+	cluster, location := clustertest.Start(t, 1), filepath.Join(t.TempDir(), "archive")
+	enableArchive(cluster, location)
+	waitUntilArchived(t, cluster)
+	clustertest.WaitUntil(t, func() error { return errors.Join(os.RemoveAll(location), os.WriteFile(location, nil, 0o600)) })
+	waitForStatus(t, cluster, func(status *archive.Status) bool { return status.Error != "" })
+	require.NotContains(t, cluster.RunCLI("archive", "enable", "--to", t.TempDir()), "Error:")
 }

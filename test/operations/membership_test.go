@@ -116,3 +116,19 @@ func TestTrustDiskIsRefusedInAConfigurationFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("trust-disk = true\n"), 0o600))
 	requireCLIFailure(t, "would apply to every start", "node", "--config", path)
 }
+
+func TestMemberAddRejectsASQLAddress(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, 3)
+	output, err := cluster.TryCLI("member", "add", cluster.Nodes[1].Address)
+	require.Error(t, err)
+	require.Contains(t, output, "pass its peer address")
+	require.Len(t, cluster.Status().Nodes, 3)
+}
+
+func TestUnopenableLockFileIsNotReportedAsInUse(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "LOCK"), 0o700))
+	requireCLIFailure(t, "lock data directory", "upstream", "--data-dir", directory, "--listen", "127.0.0.1:0")
+}

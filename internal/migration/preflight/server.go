@@ -39,7 +39,8 @@ var requiredVariables = []struct {
 }{
 	{"log_bin", []string{"1", "ON"}, SeverityError, "there is no change stream", "restart the source with --log-bin"},
 	{"gtid_mode", []string{"ON"}, SeverityError, "transactions have no GTID",
-		"SET PERSIST enforce_gtid_consistency = ON, then raise gtid_mode to OFF_PERMISSIVE, ON_PERMISSIVE and ON in turn"},
+		"SET PERSIST enforce_gtid_consistency = ON, then SET PERSIST gtid_mode to OFF_PERMISSIVE, ON_PERMISSIVE and ON in turn, " +
+			"completing each step on its replicas too; before ON, wait until Ongoing_anonymous_transaction_count is 0 and the replicas have caught up"},
 	{"binlog_format", []string{"ROW"}, SeverityError, "the stream has statements in place of rows",
 		"SET PERSIST binlog_format = ROW, and reconnect the application"},
 	{"sync_binlog", []string{"1"}, SeverityError, "after a power loss the source may lose streamed transactions and reuse their GTIDs",

@@ -99,6 +99,10 @@ func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn
 		return nil, fmt.Errorf("connect to source %s: %w; add ssl-mode=verify-ca&ssl-ca=FILE to the URL, "+
 			"or ssl-mode=required to encrypt without verification", config, err)
 	}
+	if rejection, isServerError := errors.AsType[*mysql.MyError](err); isServerError && rejection.Code == mysql.ER_ACCESS_DENIED_ERROR {
+		return nil, fmt.Errorf("connect to source %s: %w; check that the account accepts the host of every node, "+
+			"and the password in the URL, --source-password-file or $TRANSLOAD_SOURCE_PASSWORD", config, rejection)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to source %s: %w", config, err)
 	}

@@ -26,7 +26,7 @@ const (
 
 var (
 	// ErrNoLeader means that no reachable node is the leader.
-	ErrNoLeader = errors.New("the cluster has no leader: a majority of its nodes must be running and connected")
+	ErrNoLeader = errors.New("the cluster has no leader: a majority of its nodes must be running and connected; `transload status` says what they wait for")
 
 	errLeaderChanged = errors.New("the leader changed during the call")
 )

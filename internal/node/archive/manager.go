@@ -181,7 +181,8 @@ func (m *Manager) GetStatus() *Status {
 	}
 	if setting.ServerUUID != state.ServerUUID {
 		status.Error = "this cluster was restored or recovered, so it does not write to the original cluster's archive; run `transload archive enable` with a new location"
-	} else if current := m.writer.Load(); current != nil {
+	} else if current := m.writer.Load(); current != nil && current.setting.Location == setting.Location {
+		// The writer of the previous location runs until it notices the new setting.
 		status.BackupSavedBytes, status.BackupTotalBytes, status.Error = current.savedBytes.Load(), current.totalBytes.Load(), current.formatErrors()
 	}
 	return status
