@@ -37,6 +37,8 @@ type LockWait struct {
 	// IndexID is 0 unless Kind is LockKindRow.
 	IndexID   uint32
 	StartedAt time.Time
+	// HasLaterWaiter says that another request is queued behind this one for the same lock.
+	HasLaterWaiter bool
 }
 
 // TransactionStatus describes an open transaction.
@@ -128,6 +130,7 @@ func (k LockKind) IsDataLock() bool { return k == LockKindRow || k == LockKindGa
 
 func (w *waiter) describeWait(blocker *Session) LockWait {
 	wait := LockWait{Requester: w.scope.session.describeOwner(), Blocker: blocker.describeOwner(), Kind: w.lock.getKind(), StartedAt: w.startedAt}
+	wait.HasLaterWaiter = len(w.lock.waiters) > 0 && w.lock.waiters[len(w.lock.waiters)-1] != w
 	if wait.Kind == LockKindRow {
 		wait.IndexID, _ = rowcodec.DecodeIndexID([]byte(strings.TrimPrefix(w.lock.key, uniqueLockPrefix)))
 	}
