@@ -23,12 +23,13 @@ SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE PROCESSLIST_ID IS NO
 
 // unblockProxiedWrites ends the idle transactions that block a lock wait, until no node has a running write or proxy.UnblockTimeout has passed.
 // responses are those of the drain.
-func (c *leaderController) unblockProxiedWrites(ctx context.Context, current state.Record, responses map[string]proxy.Response) {
+func (c *leaderController) unblockProxiedWrites(ctx context.Context, current state.Record, responses map[string]proxy.Response, endDirectBlockers func()) {
 	const pollInterval = 20 * time.Millisecond
 	unblockContext, cancel := context.WithTimeout(ctx, proxy.UnblockTimeout)
 	defer cancel()
 	hasRunningWrite := func(response proxy.Response) bool { return response.HasRunningWrite }
 	for delay := time.Duration(0); slices.ContainsFunc(slices.Collect(maps.Values(responses)), hasRunningWrite) && poll.Sleep(unblockContext, delay) == nil; delay = pollInterval {
+		endDirectBlockers()
 		// The end of unblockContext must not fail listBlockers, because nil Blockers select every old transaction.
 		request := proxy.Request{UnblocksWrites: true, Blockers: c.listBlockers(ctx, current)}
 		callContext, cancelCall := context.WithTimeout(ctx, proxy.UnblockTimeout)

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
@@ -135,20 +137,44 @@ func (c *leaderController) listUnproxiedAccounts(ctx context.Context, conn *sour
 		host, _, _ := net.SplitHostPort(peer)
 		hosts = append(hosts, host)
 	}
+	addressesByNode := make([][]netip.Addr, len(hosts))
+	for index, host := range hosts {
+		addressesByNode[index] = resolveNodeHost(ctx, host, net.DefaultResolver.LookupNetIP)
+	}
 	for _, account := range set.List() {
 		if account.IsReserved() || account.IsLocal || account.Locked {
 			continue
 		}
-		for _, host := range hosts {
-			address, err := netip.ParseAddr(strings.Replace(host, "localhost", "127.0.0.1", 1))
-			if matched := set.Match(account.User, address); err == nil && (matched == nil || !set.HaveSamePrivileges(account.Name, matched.Name)) {
+		isAccepted := func(address netip.Addr) bool {
+			matched := set.Match(account.User, address)
+			return matched != nil && set.HaveSamePrivileges(account.Name, matched.Name)
+		}
+		for _, addresses := range addressesByNode {
+			if len(addresses) > 0 && !slices.ContainsFunc(addresses, isAccepted) {
 				warnings = append(warnings, fmt.Sprintf("warning: account %s cannot use the proxy, because the source sees the address of a node, such as %s. "+
-					"Remedy: create that user for the nodes' addresses on the source, with the same password and grants.", account.Name, address))
+					"Remedy: create that user for the nodes' addresses on the source, with the same password and grants.", account.Name, addresses[0]))
 				break
 			}
 		}
 	}
 	return warnings, nil
+}
+
+// resolveNodeHost returns the addresses from which a node on host may reach the source, or none if host does not resolve.
+func resolveNodeHost(ctx context.Context, host string, lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)) (addresses []netip.Addr) {
+	if address, err := netip.ParseAddr(strings.Replace(host, "localhost", "127.0.0.1", 1)); err == nil {
+		return []netip.Addr{address}
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	resolved, _ := lookUp(ctx, "ip", host)
+	for _, address := range resolved {
+		// Debian maps a machine's own name to 127.0.1.1, which the source never sees.
+		if !address.IsLoopback() {
+			addresses = append(addresses, address.Unmap())
+		}
+	}
+	return addresses
 }
 
 // checkSessionInspection rejects a source on which the proxy would fail to read the state of a session.

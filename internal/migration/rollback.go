@@ -80,7 +80,7 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 		c.reverse.WaitForLowLag(ctx, checked)
 	}
 	throttle.Stop() // The drain waits for commits.
-	c.drainProxies(ctx, checked, proxy.DrainRequest{AttemptNumber: checked.AttemptNumber + 1})
+	c.drainProxies(ctx, checked, proxy.DrainRequest{AttemptNumber: checked.AttemptNumber + 1}, func() {})
 	return c.store.CommitEvent(nil, state.RollbackBegan{
 		CheckedAttemptNumber: checked.AttemptNumber, Time: time.Now(), Timeout: timeout, ClusterIsReadOnly: c.epoch.State().AccessPolicy.Mode == logentry.AccessReadOnly,
 	})

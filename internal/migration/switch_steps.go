@@ -92,7 +92,10 @@ func (s *switchSession) StopWrites(ctx context.Context) error {
 	if err := s.DisableSourceEvents(ctx, current); err != nil {
 		return err
 	}
-	drainedNodes, areAllDrained := s.leader.controller.drainProxies(ctx, current, proxy.DrainRequest{AttemptNumber: current.AttemptNumber, IsCommitted: true})
+	request := proxy.DrainRequest{AttemptNumber: current.AttemptNumber, IsCommitted: true}
+	drainedNodes, areAllDrained := s.leader.controller.drainProxies(ctx, current, request, func() {
+		_ = s.EndDirectBlockers(ctx, current) // After a failure, the fence interrupts the waiting write.
+	})
 	failpoint.Trigger("cutover-before-fence")
 	if s.leader.freezeStart.IsZero() {
 		s.leader.freezeStart = time.Now()

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/server/proxy"
 )
 
@@ -101,6 +102,23 @@ func (s Session) EndClientSessions(ctx context.Context, heldLock, query string) 
 		s.store.Logger.Warn("ended a session of the old source", "connection_id", client.connectionID, "held", heldLock)
 	}
 	return nil
+}
+
+// EndDirectBlockers ends the idle unproxied sessions whose row locks block a proxied statement that is older than the
+// drain timeout. They could commit no write after the fence. Only MySQL 8 shows them.
+func (s Session) EndDirectBlockers(ctx context.Context, current state.Record) error {
+	if current.Proxy == nil || s.Dialect() == source.MySQL57 || s.Dialect() == source.Transload {
+		return nil
+	}
+	const proxiedIDs = "(SELECT PROCESSLIST_ID FROM performance_schema.session_connect_attrs WHERE ATTR_NAME = '" + proxy.NodeAttribute + "')"
+	timeoutPicoseconds := 1000 * current.Proxy.DrainTimeout.Nanoseconds()
+	return s.EndClientSessions(ctx, "a row lock that blocks a proxied write", fmt.Sprintf(`
+SELECT DISTINCT holder.PROCESSLIST_ID FROM performance_schema.data_lock_waits
+  JOIN performance_schema.threads waiter ON waiter.THREAD_ID = REQUESTING_THREAD_ID
+  JOIN performance_schema.events_statements_current statement ON statement.THREAD_ID = REQUESTING_THREAD_ID
+  JOIN performance_schema.threads holder ON holder.THREAD_ID = BLOCKING_THREAD_ID
+WHERE holder.PROCESSLIST_COMMAND = 'Sleep' AND statement.TIMER_WAIT >= %d
+  AND waiter.PROCESSLIST_ID IN %[2]s AND holder.PROCESSLIST_ID NOT IN %[2]s`, timeoutPicoseconds, proxiedIDs))
 }
 
 // ListDirectClients returns the unproxied clients that two consecutive lists have. One list is no snapshot: a session that ends

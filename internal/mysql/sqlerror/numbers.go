@@ -257,6 +257,7 @@ const (
 	SameNamePartition                                     = 1517
 	ConsecutiveReorganizePartitions                       = 1519
 	ReorganizeOutsideRange                                = 1520
+	PluginIsNotLoaded                                     = 1524
 	WrongValue                                            = 1525
 	NoPartition                                           = 1526
 	EventAlreadyExists                                    = 1537

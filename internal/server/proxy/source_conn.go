@@ -93,7 +93,8 @@ func (p *Proxy) connectToSource(ctx context.Context, login *Login) (*sourceConn,
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
 	conn, err := dialSource(ctx, p.getRoute(), login, p.config.NodeAddress)
-	if rejection, isServerError := sqlerror.As(err); isServerError && rejection.Number == sqlerror.AccessDenied {
+	// MySQL authenticates an unknown account with a random plugin, which may be the disabled mysql_native_password.
+	if rejection, isServerError := sqlerror.As(err); isServerError && (rejection.Number == sqlerror.AccessDenied || rejection.Number == sqlerror.PluginIsNotLoaded) {
 		return nil, sqlerror.New(sqlerror.AccessDenied, "%s; the source sees the address of the node, so the account must accept that host too", rejection.Message)
 	} else if err != nil {
 		return nil, convertConnectError(err)

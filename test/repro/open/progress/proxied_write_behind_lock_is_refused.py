@@ -1,4 +1,4 @@
-"""PROXY-1: a proxied autocommit UPDATE that waits for the lock of a direct client of the source gets error 1317 at a cutover.
+"""PROXY-1: a proxied autocommit UPDATE that waits for the lock of a direct client's long statement gets error 1317 at a cutover.
 
 Cause: the fence interrupts the statement, and the proxy cannot repeat it safely. Control: no lock.
 """
@@ -19,6 +19,7 @@ def check_writes():
     holder = source.connect(database="shop")
     if not IS_CONTROL:
         query(holder, "BEGIN", "SELECT * FROM t FOR UPDATE")
+        pool.submit(query, holder, "DO SLEEP(5)")
     write = pool.submit(query, node.connect(user="admin", database="shop"), "UPDATE t SET n = n + 1")
     time.sleep(0.1)
     cluster.run("migrate", "cutover")
