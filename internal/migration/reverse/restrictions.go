@@ -67,8 +67,8 @@ func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.S
 // readUnavailableWords sets ReservedWords and MissingFunctions of limits.
 func readUnavailableWords(ctx context.Context, conn *source.Conn, limits *ddl.SourceLimits) error {
 	const firstNewerVersion, firstVersionWithoutClassicHashes = 90000, 90600
-	// Some releases reject these words as names, but do not mark them in information_schema.KEYWORDS.
-	for _, word := range []string{"EXTERNAL", "MANUAL", "PARALLEL", "QUALIFY", "SETS", "TABLESAMPLE"} {
+	// Only some releases reject these words as names, and not all of those mark them in information_schema.KEYWORDS.
+	for _, word := range []string{"CUBE", "EXTERNAL", "MANUAL", "PARALLEL", "QUALIFY", "SETS", "TABLESAMPLE"} {
 		if _, err := conn.Query(ctx, "SELECT 1 AS "+word); source.GetErrorNumber(err) == sqlerror.ParseError {
 			limits.ReservedWords = append(limits.ReservedWords, word)
 		} else if err != nil {

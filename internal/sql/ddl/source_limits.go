@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -38,14 +39,18 @@ type ExternalReference struct {
 	Column string `json:"column"`
 }
 
-// CheckWords refuses a logged statement that has one of ReservedWords as an identifier, or defines a table with one of MissingFunctions.
+// CheckWords refuses a logged statement that has an interval unit or one of ReservedWords as an identifier, or defines a table with one of MissingFunctions.
 // A stored program resolves its functions only when it runs.
 func (l *SourceLimits) CheckWords(sql string, mode lexer.Mode, resolvesFunctions bool) error {
+	const reservedNameFormat = "the unquoted name %s, which the old source reserves,"
+	if name := parser.FindUnitAsName(sql, mode); name != "" {
+		return NewReplayError(reservedNameFormat, name)
+	}
 	for cursor, isQualified := lexer.NewCursor(sql, mode), false; cursor.Token.Kind != lexer.End && cursor.Err() == nil; isQualified = cursor.Advance().Is(".") {
 		switch next := cursor.Peek(); {
 		case isQualified || next.Is("."):
 		case cursor.IsAt(l.ReservedWords...):
-			return NewReplayError("the unquoted name %s, which the old source reserves,", cursor.Token.Text)
+			return NewReplayError(reservedNameFormat, cursor.Token.Text)
 		case resolvesFunctions && cursor.IsAt(l.MissingFunctions...) && next.Is("("):
 			return NewReplayError("the function %s, which the old source lacks,", cursor.Token.Text)
 		}

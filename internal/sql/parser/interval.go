@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 var (
@@ -83,4 +84,25 @@ func (c *cursor) parseTimestampArithmetic(functionName string) ast.Expression {
 		return newOperation("+ interval", c.parseExpression(), first, unit)
 	}
 	return newOperation(functionName, first, c.parseExpression(), unit)
+}
+
+// FindUnitAsName returns the first unquoted name in text that is a unit such as year_month, or "". MySQL reserves those, but
+// isAtIdentifier accepts them. It reads only tokens, so text may be any statement.
+func FindUnitAsName(text string, mode lexer.Mode) string {
+	openIntervalCount, followsOperand := 0, false
+	for c := lexer.NewCursor(text, mode); c.Token.Kind != lexer.End && c.Err() == nil; c.Advance() {
+		startsInterval := c.IsAt("interval", "every")
+		switch next := c.Peek(); {
+		case c.Previous.Is(".") || c.Previous.Is("@") || next.Is("."):
+		case c.Previous.Is("(") && next.Is("from"): // EXTRACT
+		case startsInterval:
+			openIntervalCount++
+		case c.IsAt(compoundUnits...) && openIntervalCount == 0:
+			return c.Token.Text
+		case c.IsAt(compoundUnits...), c.IsAt(simpleUnits...) && followsOperand && openIntervalCount > 0:
+			openIntervalCount--
+		}
+		followsOperand = c.Token.Is(")") || c.Token.Kind != lexer.Symbol && !c.Token.IsReserved() && !startsInterval
+	}
+	return ""
 }

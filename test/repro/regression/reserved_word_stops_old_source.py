@@ -11,9 +11,11 @@ def scenario() -> None:
     cluster.follow(source)
     cluster.run("migrate", "cutover")
     node.query("CREATE TABLE d.t (id INT PRIMARY KEY, `qualify` INT, external INT)")
-    wait_until(lambda: source.query("SHOW TABLES FROM d"), "the reverse stream")
+    node.query("CREATE VIEW d.quoted AS SELECT EXTRACT(YEAR_MONTH FROM NOW() + INTERVAL id DAY_HOUR) `year_month`, id `cube` FROM d.t")
+    wait_until(lambda: source.query("SHOW TABLES FROM d LIKE 'quoted'"), "the reverse stream")
     source.kill()
-    for statement in "CREATE TABLE d.u (qualify INT)", "CREATE VIEW d.v AS SELECT id AS qualify FROM d.t":
+    for statement in ("CREATE TABLE d.u (qualify INT)", "CREATE VIEW d.v AS SELECT id AS qualify FROM d.t",
+                      "CREATE VIEW d.v AS SELECT id AS cube FROM d.t", "CREATE PROCEDURE d.p() SELECT id year_month FROM d.t"):
         try:
             outcome = node.query(statement)
         except pymysql.MySQLError as error:
