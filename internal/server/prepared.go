@@ -61,9 +61,11 @@ func (c *connection) prepare(ctx context.Context, encoded []byte) (err error) {
 	return wire.WritePrepared(c.writer, c.login.Capabilities, id, prepared.parameters.Count, parameterTypes, fields, c.getStatusFlags())
 }
 
-// describeStatement returns the result columns of a statement of the engine. Only the leader knows the session's temporary tables.
+// describeStatement returns the result columns of a statement of the engine. Only the leader knows the session's temporary tables,
+// and whether its transaction there overrides a read-only session.
 func (c *connection) describeStatement(ctx context.Context, parsed statement) (fields []*wire.Field, err error) {
-	if c.remote == nil || !c.remote.hasTemporaryTables {
+	mayOverrideReadOnly := c.hasRemoteTransaction() && c.session.engine.GetTransactionState().IsNextReadOnly && !c.session.engine.InTransaction()
+	if !mayOverrideReadOnly && (c.remote == nil || !c.remote.hasTemporaryTables) {
 		return c.session.engine.Describe(ctx, parsed.engine)
 	}
 	parsed.describedFields = &fields

@@ -72,3 +72,27 @@ func TestProgramInAReadOnlyTransactionCombinesLocksAndItsSnapshot(t *testing.T) 
 	time.Sleep(time.Second) // The follower closes its link to the former leader meanwhile.
 	idleReader.requireError(sqlerror.Deadlock, "CALL assign_both()")
 }
+
+func TestPreparationOfAWriteFollowsTheAccessMode(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, 3)
+	database := createDatabase(t, cluster.Leader().Endpoint, "CREATE TABLE t (id INT PRIMARY KEY)")
+	for _, node := range cluster.Nodes {
+		session := connect(t, node.Endpoint, database)
+		for _, step := range []struct {
+			statement  string
+			isReadOnly bool
+		}{
+			{"SET TRANSACTION READ ONLY", true}, {"COMMIT", false}, {"BEGIN", false}, {"SET SESSION TRANSACTION READ ONLY", false}, {"COMMIT", true},
+			{"START TRANSACTION READ WRITE", false}, {"DELETE FROM t", false}, {"COMMIT", true},
+		} {
+			session.execute(step.statement)
+			if prepared, err := session.PrepareContext(t.Context(), "INSERT INTO t VALUES (?)"); step.isReadOnly {
+				requireErrorNumber(t, sqlerror.CannotExecuteInReadOnlyTransaction, err, step.statement)
+			} else {
+				require.NoError(t, err, step.statement)
+				require.NoError(t, prepared.Close())
+			}
+		}
+	}
+}

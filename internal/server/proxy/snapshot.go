@@ -24,6 +24,8 @@ var (
 	parsingVariables = []string{"sql_mode", "character_set_client", "collation_connection"}
 	// implicitVariables change through statements that do not name them, or matter too much to depend on equal defaults.
 	implicitVariables = []string{"character_set_results", "autocommit", "time_zone", "transaction_isolation", "transaction_read_only", "last_insert_id"}
+	// accessModeVariables are restored last, because a read-only session cannot prepare a write.
+	accessModeVariables = []string{"transaction_read_only", "tx_read_only"}
 	// skippedVariables follow from others, or cannot be read back.
 	skippedVariables = []string{"character_set_connection", "character_set_database", "collation_database", "identity", "rand_seed1", "rand_seed2", "pseudo_thread_id"}
 )
@@ -97,6 +99,7 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 		return nil, errors.New("it has a user variable name or PREPARE statement that is not ASCII, and character_set_client is " + characterSet)
 	}
 	var assignments []string
+	var statements, accessModeStatements snapshot
 	index := fixedColumnCount
 	for _, name := range systemVariables {
 		value := formatSystemValue(row[index], columns[index])
@@ -110,10 +113,14 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 				value = "DEFAULT"
 			}
 		}
-		assignments = append(assignments, expressions[index]+" = "+value)
+		if slices.Contains(accessModeVariables, name) && len(request.namedStatements) > 0 {
+			statements = append(statements, "SET "+expressions[index]+" = 0")
+			accessModeStatements = append(accessModeStatements, "SET "+expressions[index]+" = "+value)
+		} else {
+			assignments = append(assignments, expressions[index]+" = "+value)
+		}
 		index++
 	}
-	var statements snapshot
 	for ; index < len(row); index += columnsPerUserVariable {
 		if unchecked := formatInvalidTextAssignment(expressions[index], string(row[index+1]), string(row[index+2])); unchecked != nil {
 			statements = append(statements, unchecked...)
@@ -149,7 +156,7 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 			statements = append(statements, formatPrepare(name, request.namedStatements[name], sqlMode)...)
 		}
 	}
-	return statements, nil
+	return append(statements, accessModeStatements...), nil
 }
 
 // formatPrepare uses a variable for a text with supplementary characters, because MySQL converts a literal there to utf8mb3.

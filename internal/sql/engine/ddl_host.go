@@ -40,12 +40,7 @@ func (s *Session) getSchemaLocks() ddlexec.SchemaLocks {
 	return ddlexec.SchemaLocks{Owner: s.locks, Timeout: s.settings.MetadataLockTimeout}
 }
 
-func (h *ddlHost) IsReadOnly() bool {
-	if h.transaction != nil {
-		return h.current.ReadOnly
-	}
-	return h.isNextTransactionReadOnly()
-}
+func (h *ddlHost) IsReadOnly() bool { return h.isReadOnly() }
 
 func (h *ddlHost) ReleaseTableLocks() { h.releaseTableLocks() }
 

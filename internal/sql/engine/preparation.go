@@ -62,7 +62,7 @@ func (s *Statement) ImportHistory(encoded []byte) error {
 
 // prepareQuery reports the errors that MySQL finds when it prepares query, the command of statement. It returns the result columns.
 func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, query *ast.Query) (columns []binder.Column, err error) {
-	isReadOnly := s.InTransaction() && s.current.ReadOnly
+	isReadOnly := s.isReadOnly()
 	err = s.runWithoutTransaction(ctx, func() error {
 		bound, err := s.describeQuery(ctx, query)
 		if columns = bound.Columns; statement.history != nil {

@@ -75,6 +75,14 @@ func (s *Session) GetTransactionState() effects.TransactionState {
 // arrived, which must be an autocommit read. Its snapshot then needs no quorum.
 func (s *Session) SetReadConfirmed(isConfirmed bool) { s.isReadConfirmed = isConfirmed }
 
+// isReadOnly returns the access mode of the open transaction, or else of the next one.
+func (s *Session) isReadOnly() bool {
+	if s.transaction != nil {
+		return s.current.ReadOnly
+	}
+	return s.isNextTransactionReadOnly()
+}
+
 func (s *Session) isNextTransactionReadOnly() bool {
 	if s.next.ReadOnly != nil {
 		return *s.next.ReadOnly
