@@ -70,17 +70,19 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	if settings.DerivesParameterTypes() && (left.isDecimalParameter() || right.isDecimalParameter()) { // It has the largest scale.
 		m.general = m.general.WithoutTolerance()
 	}
-	m.general.DateText = getDateTextRule(left, right)
+	if m.general.DateText = getDateTextRule(left, right); left.IsParameter && left.Type.Class() == sqlvalue.ClassString {
+		m.general.DateText = sqlvalue.DateTextParameter
+	}
 	m.general.TruncatesTextToDate = slices.Contains(comparisonOperators, operation) && (castsToDate(left, right) || castsToDate(right, left))
+	m.acceptsInvalidDate = settings.DerivesParameterTypes() && (left.isTextProgramVariable() || right.isTextProgramVariable()) &&
+		(operation == "nullif" || slices.Contains(comparisonOperators, operation))
 	if err != nil || left.IsConstant || !right.IsConstant || right.Type.Kind == sqlvalue.KindNull || general.Type.Class() == sqlvalue.ClassJSON {
 		return m, err
 	}
 	kind, isText := left.Type.Kind, right.Type.Class() == sqlvalue.ClassString
-	isTextVariable := isText && right.IsProgramVariable && settings.DerivesParameterTypes()
+	isTextVariable := right.isTextProgramVariable() && settings.DerivesParameterTypes()
 	if isTextVariable && general.Type.Class() == sqlvalue.ClassDateTime && slices.Contains(comparisonOperators, operation) {
-		m.hasDateVariable, m.acceptsInvalidDate = left.Type.IsColumn, operation != "=" || !left.Type.IsColumn
-	} else if isTextVariable && operation == "nullif" {
-		m.acceptsInvalidDate = true
+		m.hasDateVariable = left.Type.IsColumn
 	}
 	if right.IsUserVariable && isText && settings.ComparesDatesAsText() && general.Type.Class() == sqlvalue.ClassDateTime && slices.Contains(comparisonOperators, operation) {
 		m.hasDateVariable, m.acceptsInvalidDate = true, true
@@ -109,6 +111,10 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 // isTemporalUserVariable reports whether a is a text user variable that the statement does not assign, and other a date or time column.
 func (a *Argument) isTemporalUserVariable(other *sqlvalue.Type) bool {
 	return a.IsUserVariable && !a.MayChangeType && a.Type.Class() == sqlvalue.ClassString && other.IsColumn && other.Kind.IsTemporal()
+}
+
+func (a *Argument) isTextProgramVariable() bool {
+	return a.IsProgramVariable && a.Type.Class() == sqlvalue.ClassString
 }
 
 func (a *Argument) isDecimalParameter() bool {
@@ -329,7 +335,7 @@ func (m *Comparator) prepareConstant(c *Call, index int) Operand {
 		c.Reject("comparing a TIME column with several strings of which '%.32s' is no time", c.ToUTF8(v))
 	}
 	if m.general.Type.Class() == sqlvalue.ClassDateTime && v.Type.Class() == sqlvalue.ClassString && !v.IsNull() && !c.function.arguments[index].IsParameter &&
-		!m.acceptsInvalidDate && (!m.hasDateVariable || c.function.isRequiredEquality) {
+		!m.acceptsInvalidDate {
 		rule := m.general.DateText
 		if !c.function.isCondition {
 			rule = sqlvalue.DateTextComputed
@@ -356,8 +362,8 @@ func (b *binder) newOperatorComparator(leftIndex, rightIndex int) *Comparator {
 		otherIndex := indexes[1-side]
 		if m.general.Type.Class() == sqlvalue.ClassDateTime && b.types[index].Class() == sqlvalue.ClassString {
 			b.checkConstants(step{index, func(c *Call, _ int) { m.convertArgument(c, index, otherIndex, side) }})
-			if b.name == "=" && b.DerivesParameterTypes() && b.arguments[index].isTemporalUserVariable(b.types[otherIndex]) {
-				b.constantChecks = append(b.constantChecks, step{index, validateEqualDateVariable})
+			if b.name == "=" && b.DerivesParameterTypes() && (m.hasDateVariable || b.arguments[index].isTemporalUserVariable(b.types[otherIndex])) {
+				b.equalityChecks = append(b.equalityChecks, step{index, m.validateDateVariable})
 			}
 		} else if convertsConstant(b.types[otherIndex], b.types[index]) {
 			b.checkConstants(asIs(index))
@@ -366,9 +372,9 @@ func (b *binder) newOperatorComparator(leftIndex, rightIndex int) *Comparator {
 	return m
 }
 
-func validateEqualDateVariable(c *Call, index int) {
-	if c.function.isRequiredEquality && c.isInvalidDateText(index) {
-		c.failWithInvalidDate(c.get(index))
+func (m *Comparator) validateDateVariable(c *Call, index int) {
+	if v := m.convertDateVariable(&c.Context, c.get(index)); v.Type.Class() == sqlvalue.ClassString && c.isInvalidDateText(index) {
+		c.failWithInvalidDate(v)
 	}
 }
 

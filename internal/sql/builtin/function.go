@@ -83,11 +83,11 @@ type Function struct {
 	hasNoBackslashEscapes bool
 	// isCondition is set by MarkCondition.
 	isCondition bool
-	// isNegated is set by MarkNegated, and isRequiredEquality by MarkRequiredEquality.
-	isNegated, isRequiredEquality bool
-	collations                    []catalog.Collation
-	constantChecks                []step
-	evaluate                      func(*Call) datum
+	// isNegated is set by MarkNegated.
+	isNegated                      bool
+	collations                     []catalog.Collation
+	constantChecks, equalityChecks []step
+	evaluate                       func(*Call) datum
 }
 
 // IsConstant reports whether the function has one value during a statement.
@@ -103,10 +103,6 @@ func (f *Function) DependsOnCollation(collation catalog.Collation) bool {
 
 // MarkNegated says that the function is the operand of an odd number of NOTs. It must be called before execution.
 func (f *Function) MarkNegated() { f.isNegated = true }
-
-// MarkRequiredEquality says that the function is an equality that a condition reaches through only AND and OR. MySQL's optimizer
-// rebuilds such an equality, and then treats a variable in it as a literal. It must be called before execution.
-func (f *Function) MarkRequiredEquality() { f.isRequiredEquality = true }
 
 // Arguments returns what the function was bound to.
 func (f *Function) Arguments() []Argument { return f.arguments }
@@ -170,6 +166,7 @@ func Bind(settings *sqlvalue.Settings, name string, arguments []Argument) (*Func
 		return nil, err
 	}
 	function.arguments, function.constantChecks, function.number = arguments, b.constantChecks, lastFunctionNumber.Add(1)
+	function.equalityChecks = b.equalityChecks
 	function.hasNoBackslashEscapes, function.collations = settings.Mode.NoBackslashEscapes, b.collations
 	function.isConstant = !function.IsVolatile && !slices.ContainsFunc(arguments, func(argument Argument) bool { return !argument.IsConstant })
 	function.ReadsClock = function.ReadsClock || slices.ContainsFunc(arguments, func(argument Argument) bool { return argument.ReadsClock })
@@ -182,9 +179,9 @@ type binder struct {
 	name      string
 	arguments []Argument
 	types     []*sqlvalue.Type
-	// constantChecks is filled by checkConstants.
-	constantChecks []step
-	collations     []catalog.Collation
+	// constantChecks is filled by checkConstants. equalityChecks are the steps of Call.CheckEquality.
+	constantChecks, equalityChecks []step
+	collations                     []catalog.Collation
 }
 
 // recordCollation adds collation to those that Function.DependsOnCollation reports.

@@ -125,3 +125,13 @@ func (c *Call) CheckConstants(environment *Environment, function *Function, oper
 	defer c.finish()
 	c.runSteps(function.constantChecks)
 }
+
+// HasEqualityChecks reports whether CheckEquality can fail.
+func (f *Function) HasEqualityChecks() bool { return len(f.equalityChecks) > 0 }
+
+// CheckEquality is CheckConstants for an equality that MySQL's optimizer rebuilds, whereby it treats a variable as a literal.
+func (c *Call) CheckEquality(environment *Environment, function *Function, operands Operands) {
+	c.start(environment, function, operands)
+	defer c.finish()
+	c.runSteps(function.equalityChecks)
+}

@@ -22,7 +22,7 @@ func (p *writePlanner) cacheConstants(f *feedback, query plan.Node) plan.Node {
 	for _, e := range plan.ListExpressions(query) {
 		expression.Visit(e, func(operand plan.Expression) {
 			if _, isVariable := operand.(*expression.UserVariable); isVariable {
-				p.builder.Properties.Record(operand, false)
+				p.builder.Properties.Record(operand)
 			}
 		})
 	}

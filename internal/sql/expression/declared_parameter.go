@@ -13,7 +13,7 @@ func (f *Properties) RecordPlaceholders(root Expression) {
 			parameter.IsPlaceholder = true
 		}
 	})
-	f.Record(root, false)
+	f.Record(root)
 }
 
 // HasIntegerOperand reports whether the type of an integer placeholder affects that of an expression.

@@ -14,7 +14,8 @@ type Properties struct {
 	RegisterCount int
 	Contexts      ParameterContexts
 	// checkedCalls have constant arguments that MySQL evaluates before it reads a row.
-	checkedCalls []*Call
+	checkedCalls      []*Call
+	rebuiltEqualities []rebuiltEquality
 	// parameterUses maps the index of a placeholder to its use. It omits those that are stored, cast, read as text or
 	// compared with a date, whose earlier types do not matter.
 	parameterUses   map[int]parameterUse
@@ -35,9 +36,24 @@ func WarnDeprecatedOperators(ctx *Context, operators []string) {
 	}
 }
 
-// Record notes the facts of an expression as it was bound. isCondition is true in WHERE, ON and HAVING.
-func (f *Properties) Record(root Expression, isCondition bool) {
-	markPredicates(root, false, isCondition)
+// Record notes the facts of expressions as they were bound.
+func (f *Properties) Record(expressions ...Expression) {
+	for _, e := range expressions {
+		f.recordPredicates(e, predicateNesting{})
+		f.recordNodes(e, false)
+	}
+}
+
+// RecordConditions is Record for the conjuncts of a WHERE, ON or HAVING clause.
+func (f *Properties) RecordConditions(conjuncts []Expression) {
+	nesting := predicateNesting{chain: &logicalChain{operator: "and", operands: slices.Clone(conjuncts)}}
+	for _, conjunct := range conjuncts {
+		f.recordPredicates(conjunct, nesting)
+		f.recordNodes(conjunct, true)
+	}
+}
+
+func (f *Properties) recordNodes(root Expression, isCondition bool) {
 	Visit(root, func(e Expression) {
 		switch e := e.(type) {
 		case *Call:
@@ -54,7 +70,7 @@ func (f *Properties) Record(root Expression, isCondition bool) {
 				f.recordComparedOperands([]Expression{element, e.Query.Columns[i]})
 			}
 			for _, check := range e.dateChecks {
-				f.Record(check, isCondition)
+				f.recordNodes(check, isCondition)
 			}
 		case *UserVariable:
 			if e.initialType != nil {
@@ -64,21 +80,6 @@ func (f *Properties) Record(root Expression, isCondition bool) {
 			}
 		}
 	})
-}
-
-// markPredicates tells each predicate in e how it is nested. isNegated is true under an odd number of NOTs, and isRequired if
-// only AND, OR and NOT lie between e and the root of a condition.
-func markPredicates(e Expression, isNegated, isRequired bool) {
-	call, isCall := e.(*Call)
-	isLogical := isCall && (call.Name == "and" || call.Name == "or" || call.Name == "not")
-	if isCall && isNegated {
-		call.Function.MarkNegated()
-	} else if isCall && isRequired && call.Name == string(Equal) {
-		call.Function.MarkRequiredEquality()
-	}
-	for _, operand := range e.Operands() {
-		markPredicates(operand, isLogical && isNegated != (call.Name == "not"), isLogical && isRequired)
-	}
 }
 
 // RecordPlanned adds the checks that Record omitted because they need the operator of a subquery.
@@ -102,7 +103,7 @@ func (f *Properties) HasSameVariableTypes(ctx *Context) bool {
 // CheckDefinition returns the error that a constant in e, an expression of a new table, causes in MySQL. ctx.IsStrict applies.
 func CheckDefinition(ctx *Context, e Expression) error {
 	var properties Properties
-	properties.Record(e, false)
+	properties.Record(e)
 	err := properties.CheckConstants(ctx)
 	Visit(e, func(e Expression) {
 		if comparison, left, right, isComparison := MatchComparison(e); isComparison && err == nil && IsConstant(left) != IsConstant(right) {
@@ -128,7 +129,7 @@ func (f *Properties) CheckConstants(ctx *Context) error {
 	for range f.assignmentCount {
 		Warn(ctx, warningAssignment)
 	}
-	if err := f.checkStoredTexts(ctx); err != nil || len(f.checkedCalls) == 0 {
+	if err := f.checkStoredTexts(ctx); err != nil || len(f.checkedCalls)+len(f.rebuiltEqualities) == 0 {
 		return err
 	}
 	ctx.AllocateRegisters(f.RegisterCount)
@@ -136,8 +137,8 @@ func (f *Properties) CheckConstants(ctx *Context) error {
 	for _, frame.call = range f.checkedCalls {
 		frame.CheckConstants(&ctx.Environment, frame.call.Function, frame)
 		if frame.memory.Release(ctx); ctx.HasFailed() {
-			break
+			return ctx.TakeError()
 		}
 	}
-	return ctx.TakeError()
+	return f.checkRebuiltEqualities(frame)
 }

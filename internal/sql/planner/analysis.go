@@ -20,8 +20,10 @@ func (b *Builder) analyzeNode(node plan.Node) {
 	expressions, inputs := plan.ListExpressions(node), plan.ListInputs(node)
 	_, isFilter := node.(*plan.Filter)
 	_, isJoin := node.(*plan.Join)
-	for _, e := range expressions {
-		b.Properties.Record(e, isFilter || isJoin)
+	if isFilter || isJoin {
+		b.Properties.RecordConditions(expressions)
+	} else {
+		b.Properties.Record(expressions...)
 	}
 	plan.RecordWindowFunctions(&b.Properties, node)
 	switch node := node.(type) {

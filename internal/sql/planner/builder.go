@@ -99,7 +99,7 @@ func (b *Builder) BuildRows(root plan.Node, required expression.ColumnSet) (exec
 
 // BuildExpression plans the subqueries of an expression that no node of the statement holds.
 func (b *Builder) BuildExpression(e plan.Expression) (plan.Expression, error) {
-	b.Properties.Record(e, false)
+	b.Properties.Record(e)
 	b.countReferences(e)
 	e = b.compile(e)
 	return e, b.finish()
