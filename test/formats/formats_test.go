@@ -3,6 +3,7 @@
 package formats
 
 import (
+	"bytes"
 	"database/sql"
 	"encoding/json"
 	"flag"
@@ -31,6 +32,8 @@ const (
 	responsesName = "answers.json"
 	// unfinishedSourcePort is the source's port in the fixture format-1. Its migration is not finished, so the node connects to it.
 	unfinishedSourcePort = 15841
+	// identityQuery has another answer after a restore.
+	identityQuery = "SELECT @@gtid_executed, @@gtid_purged, @@server_uuid"
 	// lowercaseQuery succeeds only with lower_case_table_names=1.
 	lowercaseQuery = "SELECT @@lower_case_table_names, name FROM SHOP.Names"
 )
@@ -52,7 +55,8 @@ var dataQueries = []string{
 
 // allQueries are those of a new fixture. Each fixture keeps its own with their answers.
 var allQueries = append([]string{
-	"SELECT @@gtid_executed, @@gtid_purged, @@server_uuid",
+	identityQuery,
+	"SELECT * FROM shop.scores",
 	"SELECT * FROM shop.archive",
 	"SELECT * FROM shop.hits, shop.logins",
 	"SELECT id FROM shop.parcels FORCE INDEX (by_code) WHERE label ->> '$.code' = 'é'",
@@ -91,30 +95,46 @@ func checkFixture(t *testing.T, path string) {
 	require.NoError(t, json.Unmarshal(content, &expected))
 
 	server := clustertest.StartUpstream(t, retentionFlag)
-	replaceData := func(fill func() error) {
-		require.NoError(t, server.Kill(t.Context()))
-		require.NoError(t, os.RemoveAll(server.DataDirectory))
-		require.NoError(t, fill())
-		clustertest.Restart(t, server)
+	_, err = os.Stat(filepath.Join(directory, archiveName))
+	hasArchive := err == nil
+	if hasArchive {
+		server.Arguments = append(server.Arguments, formatKeyFlag(directory))
 	}
-	replaceData(func() error { return os.Rename(filepath.Join(directory, "data"), server.DataDirectory) })
+	replaceData(t, server, func() { require.NoError(t, os.Rename(filepath.Join(directory, "data"), server.DataDirectory)) })
 	require.Equal(t, expected, computeResponses(t, server, slices.Collect(maps.Keys(expected))))
 	require.Contains(t, clustertest.RunCLI(t, "migrate", "status", "--cluster", server.Address), "completed")
 	clustertest.Execute(t, clustertest.Connect(t, server.Endpoint, "shop"), "INSERT INTO items (name) VALUES ('new')", "DELETE FROM notes WHERE line = 'twice'")
+	if hasArchive {
+		continueIndexBuild(t, server)
+		checkArchive(t, server, directory, expected)
+	}
 
-	replaceData(func() error {
-		clustertest.RunCLI(t, "restore", "--input", filepath.Join(directory, "backup"), "--data-dir", server.DataDirectory)
-		return nil
-	})
+	restoreData(t, server, "--input", filepath.Join(directory, "backup"))
 	backupQueries := slices.DeleteFunc(append([]string{lowercaseQuery}, dataQueries...), func(query string) bool { return expected[query].RowCount == 0 })
 	require.NotEmpty(t, backupQueries)
 	require.Subset(t, expected, computeResponses(t, server, backupQueries))
 }
 
+// replaceData restarts server with the data directory that create writes.
+func replaceData(t *testing.T, server *localcluster.Process, create func()) {
+	require.NoError(t, server.Kill(t.Context()))
+	require.NoError(t, os.RemoveAll(server.DataDirectory))
+	create()
+	clustertest.Restart(t, server)
+}
+
+func restoreData(t *testing.T, server *localcluster.Process, flags ...string) {
+	replaceData(t, server, func() {
+		clustertest.RunCLI(t, append([]string{"restore", "--data-dir", server.DataDirectory}, flags...)...)
+	})
+}
+
 // writeFixture stores a node that has taken over from a source and then crashed with rows only in its log.
 func writeFixture(t *testing.T, path string) {
 	require.NoFileExists(t, path)
-	source, server, directory := clustertest.StartUpstream(t), clustertest.StartUpstream(t, retentionFlag, "--memory=256MiB"), t.TempDir()
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, keyName), bytes.Repeat([]byte("7"), 64), 0o600))
+	source, server := clustertest.StartUpstream(t), clustertest.StartUpstream(t, retentionFlag, "--memory=256MiB", formatKeyFlag(directory))
 	clustertest.Execute(t, clustertest.Connect(t, source.Endpoint, ""),
 		"CREATE DATABASE shop",
 		`CREATE TABLE shop.items (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, name VARCHAR(20), code CHAR(3) CHARACTER SET latin1,
@@ -134,6 +154,7 @@ func writeFixture(t *testing.T, path string) {
 	clustertest.RunCLI(t, "backup", "--cluster", server.Address, "--output", filepath.Join(directory, "backup"))
 	// Applying a file flushes the state, so the fixture gets a copy from before the remaining entries.
 	flushedDirectory := copyState(t, server)
+	enableArchive(t, server, directory)
 	pool = clustertest.Connect(t, server.Endpoint, "shop")
 	// The insert exceeds 1/64 of the memory, so its entry has row files.
 	clustertest.Execute(t, pool, "CREATE TABLE archive (id INT PRIMARY KEY, content LONGBLOB)",
@@ -157,7 +178,18 @@ func writeFixture(t *testing.T, path string) {
 	// These writes cancel out, so the answers of the backup stay valid.
 	clustertest.Execute(t, pool, "INSERT INTO notes VALUES ('logged')", "DELETE FROM notes WHERE line = 'logged'")
 
-	archiveFixture(t, server, allQueries, flushedDirectory, directory, path)
+	// These entries have features of version 10: a rotation, a commit's receipt, and a checkpoint with its change log.
+	session, err := pool.Conn(t.Context())
+	require.NoError(t, err)
+	defer session.Close()
+	clustertest.Execute(t, session, "FLUSH LOGS", "CREATE TABLE scores (id INT PRIMARY KEY, points INT)",
+		"TRANSLOAD COMMIT ID", "INSERT INTO scores VALUES (1, 10), (2, 20)")
+	interruptIndexBuild(t, server, "UPDATE shop.scores SET points = 30 WHERE id = 1")
+	waitForArchive(t, server, directory)
+	// Otherwise the fixture's node would write to this absolute path.
+	clustertest.RunCLI(t, "archive", "disable", "--cluster", server.Address)
+
+	packFixture(t, server, allQueries, flushedDirectory, directory, path)
 }
 
 func completeMigration(t *testing.T, server *localcluster.Process, sourceURL string) {
@@ -176,8 +208,8 @@ func copyState(t *testing.T, server *localcluster.Process) string {
 	return flushedDirectory
 }
 
-// archiveFixture writes directory to path, with the answers to queries and the data of server, whose state it replaces by flushedDirectory.
-func archiveFixture(t *testing.T, server *localcluster.Process, queries []string, flushedDirectory, directory, path string) {
+// packFixture writes directory to path, with the answers to queries and the data of server, whose state it replaces by flushedDirectory.
+func packFixture(t *testing.T, server *localcluster.Process, queries []string, flushedDirectory, directory, path string) {
 	stateDirectory := filepath.Join(server.DataDirectory, "state")
 	responses, err := json.Marshal(computeResponses(t, server, queries))
 	require.NoError(t, err)

@@ -30,6 +30,6 @@ func TestWriteLowercaseFixture(t *testing.T) {
 	completeMigration(t, server, source.FormatURL())
 	clustertest.Execute(t, clustertest.Connect(t, server.Endpoint, "SHOP"), "INSERT INTO ITEMS (name) VALUES ('bolt')", "INSERT INTO NOTES VALUES ('twice')")
 	clustertest.RunCLI(t, "backup", "--cluster", server.Address, "--output", filepath.Join(directory, "backup"))
-	archiveFixture(t, server, []string{lowercaseQuery, "SELECT * FROM shop.notes", "SHOW TABLES FROM Shop"}, flushedDirectory, directory, path)
+	packFixture(t, server, []string{lowercaseQuery, "SELECT * FROM shop.notes", "SHOW TABLES FROM Shop"}, flushedDirectory, directory, path)
 	checkFixture(t, path)
 }
