@@ -63,6 +63,8 @@ test-faults:
 lint:
 	go vet -tags $(MYSQL_TAGS),failpoints,plantedbugs,repro ./...
 	$(GOLANGCI_LINT) run
+	pyflakes3 test
+	shellcheck .ci/run bench/*.sh
 
 bench: build
 	go run -trimpath ./bench $(BENCH_FLAGS)

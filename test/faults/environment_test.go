@@ -26,6 +26,8 @@ type environment struct {
 	// links[from][to] carries the connections that node from dials to node to.
 	links              [localcluster.MaximumNodeCount][localcluster.MaximumNodeCount]*proxy.Proxy
 	failpointDirectory string
+	// nonVoterAddress is the peer address of the node that the test has added as a non-voter, or empty.
+	nonVoterAddress string
 }
 
 func startEnvironment(t *testing.T, nodeCount int, nodeArguments ...string) *environment {
@@ -105,7 +107,7 @@ func (e *environment) deleteWatermarks(nodes ...int) error {
 	return e.forEachNode(nodes, func(node *localcluster.Process) error { return os.RemoveAll(getWatermarkDirectory(node)) })
 }
 
-// waitUntilWhole returns the leader's index once every node serves, and none awaits its promotion.
+// waitUntilWhole returns the leader's index once every node serves, and all but e.nonVoterAddress vote.
 func (e *environment) waitUntilWhole(ctx context.Context) (leaderIndex int, err error) {
 	for _, node := range e.Nodes {
 		if err := node.WaitUntilServing(ctx); err != nil {
@@ -117,10 +119,13 @@ func (e *environment) waitUntilWhole(ctx context.Context) (leaderIndex int, err 
 		if err != nil {
 			return err
 		}
-		isPending := func(member consensus.MemberStatus) bool {
-			return member.Role != consensus.RoleLeader && member.Role != consensus.RoleFollower && (!member.NeverVotes || member.Role != consensus.RoleLearner)
+		hasUnexpectedRole := func(member consensus.MemberStatus) bool {
+			if member.PeerAddress == e.nonVoterAddress {
+				return !member.NeverVotes || member.Role != consensus.RoleLearner
+			}
+			return member.NeverVotes || member.Role != consensus.RoleLeader && member.Role != consensus.RoleFollower
 		}
-		if len(status.Nodes) != len(e.Nodes) || slices.ContainsFunc(status.Nodes, isPending) {
+		if len(status.Nodes) != len(e.Nodes) || slices.ContainsFunc(status.Nodes, hasUnexpectedRole) {
 			return fmt.Errorf("the cluster is not whole: %+v", status.Nodes)
 		}
 		leaderIndex = slices.IndexFunc(e.Nodes, func(node *localcluster.Process) bool { return node.Address == status.Leader })

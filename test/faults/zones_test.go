@@ -38,7 +38,8 @@ func (e *environment) configureZones(t *testing.T) {
 	last := len(e.Nodes) - 1
 	e.RunCLI("member", "remove", e.GetPeerAddress(last))
 	require.NoError(t, errors.Join(e.kill(t.Context(), last), os.RemoveAll(e.Nodes[last].DataDirectory)))
-	e.RunCLI("member", "add", "--non-voter", e.GetPeerAddress(last))
+	e.nonVoterAddress = e.GetPeerAddress(last)
+	e.RunCLI("member", "add", "--non-voter", e.nonVoterAddress)
 	for index, node := range e.Nodes {
 		node.Arguments = append(node.Arguments, "--zone", getZone(index))
 		clustertest.Restart(t, node)

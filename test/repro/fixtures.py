@@ -51,6 +51,14 @@ def run_client(source: MySQL, program: str, *arguments: str, script: bytes = b""
     return subprocess.run(command, input=script, env=os.environ | {"MYSQL_PWD": PASSWORD}, stdout=subprocess.PIPE, check=True).stdout
 
 
+def make_dump(source: MySQL, *options: str) -> str:
+    path = DIRECTORY / "dump.sql"
+    subprocess.run([f"{source.prefix}/bin/mysqldump", "--no-defaults", "--host=127.0.0.1", f"--port={source.port}", f"--user={source.user}",
+                    f"--password={PASSWORD}", "--single-transaction", "--source-data=2", "--set-gtid-purged=ON", f"--result-file={path}", *options],
+                   check=True, capture_output=True)
+    return str(path)
+
+
 def unpack_fixture(name: str, release: str, prepare: Callable[[Cluster, Path], object]) -> tuple[Cluster, Path]:
     """Returns a stopped cluster with the fixture's data, and the directory with the files that prepare has added."""
     reserve_ports()

@@ -1,6 +1,5 @@
 """A repair continues after the disk was full while it prepared the intact files."""
 import contextlib
-import shutil
 import signal
 import subprocess
 import time

@@ -3,7 +3,7 @@ import time
 
 import pymysql
 
-from harness import IS_CONTROL, Cluster, expect, run_scenario, wait_until
+from harness import IS_CONTROL, Cluster, expect, run_scenario
 
 CREATE = "CREATE USER app IDENTIFIED BY 'correct' FAILED_LOGIN_ATTEMPTS 3 PASSWORD_LOCK_TIME 1"
 

@@ -1,6 +1,5 @@
 """A founder that rebooted before its cluster grew catches up from a copy of its disk from that time."""
 import shutil
-import time
 
 from harness import DIRECTORY, IS_CONTROL, WITNESS_DIRECTORY, Cluster, expect, run_scenario, wait_until
 

@@ -1,0 +1,25 @@
+"""A crashed MyISAM table over 64 MiB stops the old source, and so the rollback.
+
+Trigger: the old source is killed with unwritten keys. Control: the table is small.
+Cause: the leader does not check a large table, because that would delay the reverse stream.
+"""
+from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until
+
+TABLE_MIB = 1 if IS_CONTROL else 65
+
+
+def scenario() -> None:
+    source, cluster = MySQL(), Cluster(1)
+    source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, padding LONGBLOB) ENGINE = MyISAM DELAY_KEY_WRITE = 1")
+    cluster.follow(source)
+    cluster.run("migrate", "cutover")
+    cluster.nodes[0].query(*(f"INSERT INTO d.t VALUES ({-index}, REPEAT('x', 1 << 20))" for index in range(TABLE_MIB)), "INSERT INTO d.t (id) VALUES (1), (2)")
+    wait_until(lambda: source.query("SELECT id FROM d.t WHERE id = 2"), "the rows")
+    source.kill()
+    cluster.nodes[0].query("INSERT INTO d.t (id) VALUES (3)")
+    source.start()
+    result = cluster.run("migrate", "rollback", "--timeout", "5s", check=False)
+    expect(result.returncode == 0, result.stderr[:300])
+
+
+run_scenario(scenario)
