@@ -29,6 +29,8 @@ const (
 	FeatureResumableSchemaChanges Feature = 10
 	// FeatureArchive: every member keeps the binlog that the archive lacks, and ships it as the leader.
 	FeatureArchive Feature = 10
+	// FeatureArchivedSettings: every leader records and ships the changes of settings for the archive, and keeps the archive's ID.
+	FeatureArchivedSettings Feature = 11
 	// FeatureBinlogRotation: every member ends its binlog file at the transaction of statemachine.NewRotation.
 	FeatureBinlogRotation Feature = 10
 	// FeatureCommitIDs: every member stores Transaction.Receipt, and every leader writes it for a request with a CommitID.
