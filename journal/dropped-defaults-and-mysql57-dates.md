@@ -43,3 +43,14 @@ Twelve of 960 comparisons gave other rows than MySQL 8.4. `times_beside_text.txt
 The 40 cases had two causes. MySQL's optimizer rebuilds each equality that a condition reaches through AND and OR, and then converts a variable as it does a literal.
 The cluster binds `a <> b` as `NOT a = b`, so it had to learn how each predicate is nested. And MySQL 8.4 turns `BETWEEN` with equal constants into an equality.
 The transcript invalid_dates_in_equalities.txt has both.
+
+### Optional filters
+
+That change broke the idiom `v = '' OR day = v`: MySQL drops a branch that a constant decides before it rebuilds the equalities. Each execution now evaluates those constants first.
+Exempting every equality beside a constant would have been simpler, but returns rows where MySQL fails for `v = 'x'`.
+
+A matrix found it: 50 forms, in a condition and in the select list, with five date operands, four invalid texts, and a literal, user variable, program variable or parameter.
+It found two more causes. A program variable beside a constant date, as in `v > NOW()`, got error 1525. And `? < NOW()` was true instead of NULL, because only the right operand chose how text is read.
+
+Without the refusals (error 1235), 800 of the 8,000 statements differed from MySQL 8.4 before, and 303 after. The rest have a unique key, a subquery, a row, `NULLIF`, a parameter before `IN`,
+or February 30 in an index lookup. `test/repro/open/limits/invalid_date_in_variable_differs.py` shows some.

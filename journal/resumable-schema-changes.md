@@ -76,3 +76,20 @@ A statement has at least two more log entries.
 after 12 minutes under the race detector, while it still applied changes. The probable cause is that each checkpoint lifts the throttle, so each part of the scan builds a new backlog.
 Writers now stay delayed during a step if applying their changes took longer than the previous step. The delay doubles while that is so, and halves otherwise.
 The test then took 24 s under the race detector, with an unlimited writer.
+
+## Saturating writers
+
+Open; `test/repro/open/progress/saturating_writers_prolong_index_build.py` shows it. One node with a million rows and unlimited sysbench writers shared five cores. Each figure is one run, ended after 25 s.
+
+| Writers | Index | Type change | Index, reserved share | Type change, reserved share |
+|---|---|---|---|---|
+| None | 0.5 s | 0.6 s | | |
+| 256, one row each | 3.5 s | 4.5 s | | |
+| 64, 100 rows each | 20.5 s | Over 25 s | Over 25 s | Over 25 s |
+| 16, 2,000 rows each | Over 25 s | Over 25 s | 18 s | 25 s |
+
+The writers' rates suggest two causes. Updates of 2,000 rows need [slots](admission-control.md) too, and go first as the shorter statements. The scan then hardly advances, and the throttle never starts.
+With 100 rows the scan ends, but leaves a backlog of a million changes or more, which one goroutine applies beside the throttled writers.
+
+**What failed.** Reserving every third slot for online statements let both end beside the largest updates. The throttle then raised the longest write from 1.5 to 3.2 s,
+and the case of 100 rows gained nothing, so it was not kept. A fix must also bound the backlog during the first round.

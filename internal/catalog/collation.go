@@ -55,6 +55,9 @@ func (c Collation) IsSupported() bool { return c.Implementation() != nil }
 
 // Implementation returns the comparison and weight functions of c.
 func (c Collation) Implementation() colldata.Collation {
+	if c.IsUCA400() {
+		return uca400Collations[c]
+	}
 	if implementation := colldata.Lookup(collations.ID(c)); implementation != nil {
 		return implementation
 	}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -46,6 +47,9 @@ type Table struct {
 	// Recopy is nil unless a migration must copy the table again. A change of it keeps Version.
 	Recopy *Recopy `json:",omitempty"`
 }
+
+// GetExpressionCollation returns the collation_connection of the expressions in the definition of t.
+func (t *Table) GetExpressionCollation() Collation { return cmp.Or(t.Collation, CollationDefault) }
 
 // VersionRange is an inclusive range of Table.Version.
 type VersionRange struct{ First, Last uint32 }

@@ -156,6 +156,8 @@ type binder struct {
 	writes, buffersResult bool
 	// isTableDefinition says that the values may be stored in an index, so the version of MySQL must not change them.
 	isTableDefinition bool
+	// literalCollation, unless zero, replaces collation_connection for literals.
+	literalCollation catalog.Collation
 }
 
 // Bind binds a query, INSERT, UPDATE or DELETE. database is the default database, or empty.
@@ -179,18 +181,6 @@ func Bind(ctx *expression.Context, environment Environment, database string, tre
 			reject("this kind of statement")
 		}
 	})
-}
-
-// BindRowExpression binds an expression of the definition of table, such as that of a generated column.
-func BindRowExpression(ctx *expression.Context, environment Environment, table *catalog.Table, tree ast.Expression) (bound plan.RowExpression, err error) {
-	s := scope{binder: &binder{ctx: ctx, environment: environment, isTableDefinition: true}, database: table.Database, block: &block{}, clause: clauseSelect}
-	err = catchFailure(func() {
-		reference := &Reference{Relation: Relation{Table: table}, Database: table.Database, Name: table.Name}
-		s.visible = newNamespace(s.bindStoredTable(&ast.Table{}, reference))
-		bound = plan.RowExpression{Value: s.bindScalar(tree), Columns: reference.scan.Output}
-		rejectIf(expression.HasSubquery(bound.Value), "a subquery in a table definition")
-	})
-	return bound, err
 }
 
 // countNode accounts for one node of the syntax tree.

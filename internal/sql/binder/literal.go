@@ -27,7 +27,7 @@ var (
 // getTextCollation returns the collation_connection under which the text at s was written.
 func (s *scope) getTextCollation() catalog.Collation {
 	if len(s.views) == 0 {
-		return s.ctx.Collation
+		return cmp.Or(s.literalCollation, s.ctx.Collation)
 	}
 	return cmp.Or(s.views[len(s.views)-1].Collation, s.ctx.Collation)
 }

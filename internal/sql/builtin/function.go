@@ -272,6 +272,8 @@ func (b *binder) checkConversions(collation catalog.Collation, types []*sqlvalue
 					c.FailWith(sqlvalue.NewCollationError(b.name, types))
 				}
 			}})
+		} else if !isKnown && t.IsFromStoredFunction && (slices.Contains(comparisonOperators, b.name) || slices.Contains([]string{"in", "between", "like"}, b.name)) {
+			continue // The comparison converts each value, and fails for one without an equivalent.
 		} else if !isConvertible && !isKnown {
 			b.Reject("%s of computed %s text and %s text", b.name, t.Collation.CharsetName(), collation.CharsetName())
 		} else if !isConvertible {

@@ -56,7 +56,7 @@ func (p *likePattern) match(text string) bool {
 func (c *Call) getLikePattern(index, escapeIndex int, collation catalog.Collation) *likePattern {
 	return deriveOnce(c, index, func() *likePattern {
 		text, escape := c.ToString(c.get(index), collation), c.getEscape(escapeIndex, collation)
-		pattern := &likePattern{general: collation.Implementation().Wildcard([]byte(text), '_', '%', escape), length: len(text)}
+		pattern := &likePattern{general: compilePattern(collation, []byte(text), escape), length: len(text)}
 		if collation == catalog.CollationDefault {
 			pattern.ascii, pattern.hasASCII = sqlvalue.CompileASCIIPattern(text, escape)
 		}

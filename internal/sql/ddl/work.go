@@ -129,8 +129,10 @@ func (b *tableBuilder) planStorage() {
 	work.KeepsPrimaryKeys = b.hasSameEntries(b.old.Primary, b.table.Primary) && !slices.ContainsFunc(b.table.Primary.Parts, func(part catalog.IndexPart) bool {
 		return work.Columns[part.Column].changesValue() || (work.NumbersRows && b.table.Columns[part.Column].AutoIncrement)
 	})
+	// Row IDs have no weights, and their order is that of the rows.
+	work.KeepsPrimaryKeys = work.KeepsPrimaryKeys && (!b.session.RecomputesWeights || b.table.HasRowID())
 	b.result.KeepsColumnValues = b.keepsColumnValues()
-	rewrites := work.NumbersRows || !work.KeepsPrimaryKeys || slices.ContainsFunc(work.Columns, func(source ColumnSource) bool { return source.changesValue() })
+	rewrites := b.session.RecomputesWeights || work.NumbersRows || !work.KeepsPrimaryKeys || slices.ContainsFunc(work.Columns, func(source ColumnSource) bool { return source.changesValue() })
 	if !rewrites {
 		b.planRemoval()
 	}

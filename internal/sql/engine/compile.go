@@ -10,7 +10,6 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
-	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/schemachange"
@@ -99,13 +98,7 @@ func (s *Session) compileRowExpression(ctx *expression.Context, table *catalog.T
 // bindRowExpression binds an expression of a table's definition. Its value does not depend on the session's collation or on
 // NO_BACKSLASH_ESCAPES.
 func (s *Session) bindRowExpression(ctx *expression.Context, table *catalog.Table, text string) (plan.RowExpression, error) {
-	defer func(settings sqlvalue.Settings) { ctx.Settings = settings }(ctx.Settings)
-	ctx.Collation, ctx.Mode.NoBackslashEscapes = catalog.CollationDefault, false
-	tree, err := parser.ParseExpression(text)
-	if err != nil {
-		return plan.RowExpression{}, err
-	}
-	return binder.BindRowExpression(ctx, &environment{session: s, ctx: ctx}, table, tree)
+	return binder.BindStoredDefinition(ctx, &environment{session: s, ctx: ctx}, table, text)
 }
 
 // writeHost implements dml.Host.

@@ -49,7 +49,7 @@ func (b definitionBinder) checkExpressions(table *catalog.Table, mode sqlvalue.M
 		b.ctx.Mode, b.ctx.IsStrict = mode, mode.Strict
 		_, err := dml.NewRules(table, func(text string) (*dml.RowExpression, error) {
 			compiled, err := b.session.compileRowExpression(b.ctx, table, text)
-			if err != nil {
+			if err = cmp.Or(b.rejectCollationConflict(table, text), err); err != nil {
 				return nil, err
 			}
 			return compiled, compiled.CheckConstants(b.ctx)
@@ -59,11 +59,14 @@ func (b definitionBinder) checkExpressions(table *catalog.Table, mode sqlvalue.M
 	if err != nil {
 		return err
 	}
+	// MySQL derives the type of a functional key in the session's collation.
+	inDefaultCollation := *table
+	inDefaultCollation.Collation = catalog.CollationDefault
 	resolveType := func(text string) (catalog.Type, error) {
 		b.ctx.ValidatesIndexLength = true
 		defer func() { b.ctx.ValidatesIndexLength = false }()
-		compiled, err := b.session.compileRowExpression(b.ctx, table, text)
-		if err != nil {
+		compiled, err := b.session.compileRowExpression(b.ctx, &inDefaultCollation, text)
+		if err = cmp.Or(b.rejectCollationConflict(table, text), err); err != nil {
 			return catalog.Type{}, err
 		}
 		if err := compiled.CheckConstants(b.ctx); err != nil && !sqlerror.HasNumber(err, sqlerror.NotSupportedYet) {
@@ -78,6 +81,15 @@ func (b definitionBinder) checkExpressions(table *catalog.Table, mode sqlvalue.M
 		if err := b.run(func() error { return ddl.ValidateFunctionalIndex(table, index, resolveType) }); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// rejectCollationConflict returns the error that binder.BindStoredDefinition suppresses.
+func (b definitionBinder) rejectCollationConflict(table *catalog.Table, text string) error {
+	_, err := binder.BindDefinition(b.ctx, &environment{session: b.session, ctx: b.ctx}, table, text, table.GetExpressionCollation())
+	if binder.IsCollationConflict(err) {
+		return err
 	}
 	return nil
 }

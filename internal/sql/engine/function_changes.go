@@ -2,10 +2,12 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -41,11 +43,27 @@ var functionChanges = []functionChange{
 	{2, []string{"nullif"}, func(operands []expression.Expression) bool {
 		return operands[0].Type().Kind.IsTemporal() || operands[0].Type().Kind == catalog.KindYear
 	}},
+	// A named zone had the rules of the leader's host.
+	{3, []string{"convert_tz"}, func(operands []expression.Expression) bool {
+		return slices.ContainsFunc(operands[1:], mayHaveText(func(zone string) bool { return !strings.Contains(zone, ":") && !strings.EqualFold(zone, "UTC") }))
+	}},
+	// A pattern with that many % matched nothing.
+	{3, []string{"like"}, func(operands []expression.Expression) bool {
+		return mayHaveText(func(pattern string) bool { return strings.Count(pattern, "%") >= 32 })(operands[1])
+	}},
 }
 
 func matchAnyOperand(isChanged func(*sqlvalue.Type) bool) func([]expression.Expression) bool {
 	return func(operands []expression.Expression) bool {
 		return slices.ContainsFunc(operands, func(operand expression.Expression) bool { return isChanged(operand.Type()) })
+	}
+}
+
+// mayHaveText returns a predicate that is false only for a literal whose text does not satisfy matches.
+func mayHaveText(matches func(text string) bool) func(expression.Expression) bool {
+	return func(e expression.Expression) bool {
+		constant, isConstant := e.(*expression.Constant)
+		return !isConstant || matches(fmt.Sprint(constant.Value.Datum))
 	}
 }
 
@@ -72,7 +90,8 @@ func (b definitionBinder) hasChangedSince(version int, table *catalog.Table, tex
 	_ = b.run(func() error {
 		bound, err := b.session.bindRowExpression(b.ctx, table, text)
 		// The changes before version 1 are not listed.
-		hasChanged = err == nil && (version == 0 || version < 2 && hasChangedCharacterSet(text, bound.Value) || expression.Contains(bound.Value, isChangedCall))
+		hasChanged = err == nil && (version == 0 || version < 2 && hasChangedCharacterSet(text, bound.Value) || expression.Contains(bound.Value, isChangedCall) ||
+			version < 3 && binder.DependsOnTableCollation(b.ctx, &environment{session: b.session, ctx: b.ctx}, table, text))
 		return err
 	})
 	return hasChanged
@@ -103,7 +122,7 @@ func (e *Engine) findStaleKeys(state *statemachine.State, table *catalog.Table) 
 	key := staleKeysCacheKey{table, state.GetTableFunctionsVersion(table.ID)}
 	if key.functionsVersion >= statemachine.FunctionsVersion {
 		if hasReplacedIndex(table, state.Catalog.TableByID(table.ID)) { // The snapshot of table may predate the rebuild.
-			return e.newDefinitionBinder(context.Background(), state.Catalog).listStaleKeys(statemachine.FunctionsVersion-1, table)
+			return e.newDefinitionBinder(context.Background(), state.Catalog).listStaleKeys(1, table)
 		}
 		return stale
 	}

@@ -189,7 +189,7 @@ func hasRandomSequence(value ast.Expression) (isFound bool) {
 func (f *fileSource) evaluateAssignment(ctx *expression.Context, assignment *fileAssignment) (dml.Input, error) {
 	s := f.session
 	if assignment.query != nil {
-		value, err := s.evaluate(ctx, &frame{reusesPlans: true}, assignment.query)
+		value, err := s.evaluate(ctx, &frame{reusesPlans: true, isStrict: ctx.IsStrict}, assignment.query)
 		if sqlerror.HasNumber(err, sqlerror.UnknownColumn) && f.namesOwnColumn(assignment.query) {
 			err = sqlerror.NewUnsupported("a value of LOAD DATA with both a subquery and a loaded column; read the field into a user variable")
 		}

@@ -178,7 +178,7 @@ func (s *Session) bindStoredFunction(ctx *expression.Context, name ast.Name, arg
 	}
 	object, resultType := p.Object, result.Type()
 	if resultType.Class() == sqlvalue.ClassString {
-		resultType = resultType.With(func(t *sqlvalue.Type) { t.IsFromStoredFunction = true })
+		resultType = resultType.With(func(t *sqlvalue.Type) { t.IsFromStoredFunction, t.Coercibility = true, sqlvalue.CoercibilityLiteral })
 	}
 	return expression.NewFunction(&expression.FunctionDefinition{
 		Name: strings.ToLower(object.Database + "." + object.Name), MaximumCount: len(arguments), Type: resultType,

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"strings"
-	_ "time/tzdata" // Named time zones must not depend on the host.
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/gtid"

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -29,6 +30,10 @@ const (
 	contextComparedInteger
 	contextComparedDecimal
 	contextComparedDate
+	// contextListedDate converts only a number that is no date. It applies where contextComparedDate does not, as in BETWEEN and IN.
+	contextListedDate
+	// contextNullSafeDate is contextComparedDate for <=>. It keeps a number that is no date, which as NULL would match other rows.
+	contextNullSafeDate
 	// contextComparedTime converts only a DATETIME, and a string that is not wholly a time.
 	contextComparedTime
 	// contextTruncatedInteger is that of a YEAR or BIT. A string without a sign ends at its decimal point, and the client is not told to send an integer.
@@ -205,13 +210,19 @@ var integerOperandIndexes = map[string][]int{
 func (f *Properties) recordParameterContexts(c *Call) {
 	switch c.Name {
 	case "=", "<=>", "<>", "<", "<=", ">", ">=":
-		if slices.ContainsFunc(c.operandList, func(e Expression) bool { return e.Type().IsColumn && e.Type().Class() == sqlvalue.ClassDateTime }) {
-			f.setContext(contextComparedDate, c.operandList)
+		if f.recordComparedOperands(c.operandList); c.Name != "<=>" {
+			f.recordListedDates(c.operandList)
 		}
+		if slices.ContainsFunc(c.operandList, func(e Expression) bool { return e.Type().IsColumn && e.Type().Class() == sqlvalue.ClassDateTime }) {
+			f.setContext(generic.IfElse(c.Name == "<=>", contextNullSafeDate, contextComparedDate), c.operandList)
+		}
+	case "between":
+		f.recordListedDates(c.operandList)
 		fallthrough
-	case "between", "field":
+	case "field":
 		f.recordComparedOperands(c.operandList)
 	case "in":
+		f.recordListedDates(c.operandList)
 		// builtin.Comparator converts a constant list to the type of a TIME column.
 		if f.recordComparedOperands(c.operandList); slices.ContainsFunc(c.operandList[1:], func(e Expression) bool { return !IsConstant(e) }) {
 			f.recordComparedTimes(c.operandList)
@@ -246,7 +257,9 @@ func (f *Properties) recordParameterContexts(c *Call) {
 	if width := len(c.operandList) / 2; strings.HasPrefix(c.Name, RowCallPrefix) {
 		for i := range width {
 			pair := []Expression{c.operandList[i], c.operandList[width+i]}
-			f.recordComparedOperands(pair)
+			if f.recordComparedOperands(pair); !strings.HasSuffix(c.Name, "<=>") {
+				f.recordListedDates(pair)
+			}
 			f.recordComparedTimes(pair)
 		}
 	}
@@ -327,6 +340,14 @@ func (f *Properties) RecordWindowFunction(function *Aggregate) {
 func (f *Properties) recordComparedTimes(operands []Expression) {
 	if getTemporalContext(operands) == contextTime {
 		f.setContext(contextTime, operands)
+	}
+}
+
+// recordListedDates gives contextListedDate to the placeholders among operands that are compared with a date.
+func (f *Properties) recordListedDates(operands []Expression) {
+	if context := getTemporalContext(operands); context == contextDate || context == contextDateTime ||
+		operands[0].Type().Class() == sqlvalue.ClassDateTime && listUntypedPlaceholders(operands[0]) == nil {
+		f.setContext(contextListedDate, slices.DeleteFunc(slices.Clone(operands), func(e Expression) bool { return len(e.Operands()) > 0 }))
 	}
 }
 

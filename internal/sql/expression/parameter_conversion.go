@@ -76,7 +76,9 @@ func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlval
 	case v.Type.Class() == sqlvalue.ClassDecimal && state.DerivesParameterTypes() &&
 		(c == contextUnconverted || c == contextUnsignedQuotient || c == contextQuotient || c == contextStoredQuotient):
 		return contextDecimalQuotient.convertQuotientOperand(state, v)
-	case c == contextUnconverted:
+	case (c == contextComparedDate || c == contextListedDate) && v.Type.IsNumber() && state.DerivesParameterTypes():
+		return c.convertComparedDateNumber(state, v)
+	case c == contextUnconverted, c == contextListedDate:
 	case c == contextUnsignedQuotient:
 		return contextUnsigned.convertValue(state, v)
 	case c == contextDecimalQuotient, c == contextDoubleQuotient:
@@ -126,13 +128,27 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return contextInteger.convertComparedNumber(state, v)
 	case c == contextComparedDecimal:
 		return contextDecimal.convertComparedNumber(state, v)
-	case c == contextComparedDate:
+	case c == contextComparedDate, c == contextNullSafeDate:
 		return removeDateSuffix(state, v), true
 	case c == contextTime:
 		return convertToTime(state, v)
 	default:
 		return c.convertToDate(state, v)
 	}
+}
+
+// convertComparedDateNumber returns NULL for a number that is no date. Only an operator on a column accepts February 30.
+func (c parameterContext) convertComparedDateNumber(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	if isValid = v.IsNull(); !isValid {
+		state.Try(func(dryRun *sqlvalue.Context) {
+			dryRun.Mode.AllowInvalidDates = dryRun.Mode.AllowInvalidDates || c == contextComparedDate
+			_, isValid = dryRun.ToDateTime(v, sqlvalue.DateRules{AllowInvalidDates: dryRun.Mode.AllowInvalidDates})
+		})
+	}
+	if !isValid {
+		v = sqlvalue.Value{Type: sqlvalue.TypeDate}
+	}
+	return v, isValid
 }
 
 // convertComparedNumber keeps an invalid string unless it is blank, which raises a warning only as a parameter.

@@ -15,7 +15,6 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/expression"
-	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -42,6 +41,10 @@ type compiledKey struct {
 	inputs                                    []int
 	inputTypes                                []catalog.Type
 	hasDates, dependsOnTimeZone, extractsWeek bool
+	// resultType is that of the expression in a session, from which MySQL derives the type of the key.
+	resultType *sqlvalue.Type
+	// dependsOnTableCollation says that the same expression in a query may have another value.
+	dependsOnTableCollation bool
 	// evaluations holds idle values of *evaluation.
 	evaluations sync.Pool
 }
@@ -66,13 +69,17 @@ func (environment) BindFunction(ast.Name, []plan.Expression, []*catalog.Object) 
 
 // compileKey returns nil if text cannot be bound.
 func compileKey(table *catalog.Table, text string) *compiledKey {
-	tree, err := parser.ParseExpression(text)
-	if err != nil {
+	key := &compiledKey{dependsOnTimeZone: table.MayDependOnTimeZone(text), extractsWeek: catalog.ExtractsWeek(text)}
+	ctx := &newEvaluation().Context
+	var err error
+	if key.RowExpression, err = binder.BindDefinition(ctx, environment{}, table, text, defaultSettings.Collation); err != nil {
 		return nil
 	}
-	key := &compiledKey{dependsOnTimeZone: table.MayDependOnTimeZone(text), extractsWeek: catalog.ExtractsWeek(text)}
-	if key.RowExpression, err = binder.BindRowExpression(&newEvaluation().Context, environment{}, table, tree); err != nil {
-		return nil
+	key.resultType = key.Value.Type()
+	if key.dependsOnTableCollation = binder.DependsOnTableCollation(ctx, environment{}, table, text); key.dependsOnTableCollation {
+		if key.RowExpression, err = binder.BindStoredDefinition(ctx, environment{}, table, text); err != nil {
+			return nil
+		}
 	}
 	for _, id := range expression.ListColumns(key.Value) {
 		columnIndex := key.findIndex(id)
@@ -110,7 +117,7 @@ func (evaluator) DescribeKey(table *catalog.Table, text string, isUnique bool) *
 		slices.ContainsFunc(key.inputs, func(columnIndex int) bool { return table.Columns[columnIndex].IsVirtual() }) {
 		return nil
 	}
-	if keyType, isIndexable := getKeyType(key.Value.Type()); isIndexable {
+	if keyType, isIndexable := getKeyType(key.resultType); isIndexable {
 		return &catalog.ComputedKey{Type: keyType, Inputs: key.inputs}
 	}
 	return nil

@@ -68,7 +68,7 @@ func (m *Matcher) hasSameResults(key *compiledKey) bool {
 		call, isCall := e.(*expression.Call)
 		return isCall && (call.Name == "/" || call.Type().Scale == sqlvalue.MaxScale)
 	}
-	if !m.Settings.LimitsFloatText() && expression.Contains(key.Value, mayReadFloatText) {
+	if key.dependsOnTableCollation || !m.Settings.LimitsFloatText() && expression.Contains(key.Value, mayReadFloatText) {
 		return false
 	}
 	mode, hasQuotient := m.Settings.Mode, expression.Contains(key.Value, isQuotient)

@@ -15,7 +15,7 @@ func keepsKeyOrder(work *ddl.Work, session *ddl.Session) bool {
 	if work.KeepsPrimaryKeys || work.New.HasRowID() {
 		return true
 	}
-	return !work.NumbersRows && slices.EqualFunc(work.Old.Primary.Parts, work.New.Primary.Parts, func(old, part catalog.IndexPart) bool {
+	return !work.NumbersRows && !session.RecomputesWeights && slices.EqualFunc(work.Old.Primary.Parts, work.New.Primary.Parts, func(old, part catalog.IndexPart) bool {
 		source := &work.Columns[part.Column]
 		if source.ColumnIndex != old.Column || source.Expression != "" || old.Descending != part.Descending || old.PrefixLength != part.PrefixLength {
 			return false

@@ -143,10 +143,7 @@ func (e *Epoch) ensureIdentity() error {
 	failpoint.Trigger("before-identity")
 	transaction := &logentry.Transaction{Identity: logentry.NewIdentity(clusterID, e.State().Identity)}
 	if e.State().Catalog.TableCount() == 0 {
-		version := statemachine.FunctionsVersion
-		if !e.SupportsFeature(statemachine.FunctionsFeature) {
-			version--
-		}
+		version := statemachine.GetCommonFunctionsVersion(e.SupportsFeature)
 		transaction.Records = []logentry.RecordWrite{statemachine.NewFunctionsRecord(version)}
 	}
 	return e.Commit(e.ctx, transaction)

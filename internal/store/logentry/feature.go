@@ -41,4 +41,6 @@ const (
 	FeatureZones Feature = 10
 	// FeatureNonVoters: every leader keeps membership.Member.NeverVotes, and does not promote such a member.
 	FeatureNonVoters Feature = 10
+	// FeatureFunctionsVersion3: no member computes keys with the functions and the collation weights of release 96ea947.
+	FeatureFunctionsVersion3 Feature = 11
 )

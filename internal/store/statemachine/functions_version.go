@@ -8,12 +8,23 @@ import (
 
 const (
 	// FunctionsVersion increases in each release in which a deterministic SQL function gives another value. Package engine lists
-	// the changes. Release 637b8e9 has version 1, and the earlier ones have 0.
-	FunctionsVersion = 2
+	// the changes. Release 96ea947 has version 2, 637b8e9 has 1, and the earlier ones have 0.
+	FunctionsVersion = 3
 	// FunctionsFeature is supported by the members that have FunctionsVersion.
-	FunctionsFeature    = logentry.FeatureFunctionsVersion2
+	FunctionsFeature    = logentry.FeatureFunctionsVersion3
 	functionsRecordName = "functions_version"
 )
+
+// GetCommonFunctionsVersion returns the lowest functions version among the members.
+func GetCommonFunctionsVersion(isSupported func(logentry.Feature) bool) int {
+	switch {
+	case isSupported(FunctionsFeature):
+		return FunctionsVersion
+	case isSupported(logentry.FeatureFunctionsVersion2):
+		return 2
+	}
+	return 1
+}
 
 // NewFunctionsRecord returns the record that sets GetFunctionsVersion.
 func NewFunctionsRecord(version int) logentry.RecordWrite {

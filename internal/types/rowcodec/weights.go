@@ -52,7 +52,7 @@ func getWeightEncoder(collation catalog.Collation) *weightEncoder {
 // ComparesMalformedBytes reports whether MySQL compares UTF-8 text in collation by its bytes from the first malformed one on.
 func ComparesMalformedBytes(collation catalog.Collation) bool {
 	_, isUCA := collation.Implementation().(*colldata.Collation_uca_legacy)
-	return !isUCA && collation.PadsSpace() && strings.HasPrefix(collation.CharsetName(), "utf8")
+	return !isUCA && !collation.IsUCA400() && collation.PadsSpace() && strings.HasPrefix(collation.CharsetName(), "utf8")
 }
 
 func newWeightEncoder(collation catalog.Collation) *weightEncoder {

@@ -1,32 +1,12 @@
 package sqlvalue
 
 import (
-	_ "embed"
 	"strings"
-	"sync"
 	"time"
-	_ "time/tzdata" // Every node must convert named time zones alike, whatever its host has installed.
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/types/scalar"
 )
-
-// zoneNames lists the entries of Go's lib/time/zoneinfo.zip. Package time finds a zone only by its exact spelling, and cannot list them.
-//
-//go:embed time_zone_names.txt
-var zoneNames string
-
-// getZoneLoaders maps each lowercase name to a function that parses the zone once.
-var getZoneLoaders = sync.OnceValue(func() map[string]func() (*time.Location, error) {
-	loaders := map[string]func() (*time.Location, error){}
-	for name := range strings.FieldsSeq(zoneNames) {
-		loaders[strings.ToLower(name)] = sync.OnceValues(func() (*time.Location, error) { return time.LoadLocation(name) })
-	}
-	return loaders
-})
-
-// ListTimeZoneNames returns the names of all zones.
-func ListTimeZoneNames() []string { return strings.Fields(zoneNames) }
 
 // ParseTimeZone parses a value of time_zone, ignoring case. SYSTEM is UTC, so that all nodes agree whatever their hosts use.
 func ParseTimeZone(name string) (zone *time.Location, isValid bool) {

@@ -94,6 +94,20 @@ func (b *Builder) newPointSpan(values []rowcodec.Value) Span {
 	return Span{Lower: lower, Upper: b.Buffers.keys.Retain(rowcodec.AppendPrefixEnd(b.Buffers.keys.GetFreeSpace(), lower)), Values: values}
 }
 
+// isMalformedPoint reports whether terms start with a BETWEEN of two equal strings that their column cannot store. Like an
+// equality, it matches nothing, although its bounds have the key of their valid prefix.
+func (b *Builder) isMalformedPoint(terms []Term) bool {
+	if len(terms) < 2 || terms[0].Comparison != expression.GreaterOrEqual || terms[1].Comparison != expression.LessOrEqual || terms[0].ColumnIndex != terms[1].ColumnIndex {
+		return false
+	}
+	lower, isText := b.Operands[terms[0].Operand].(string)
+	if upper, _ := b.Operands[terms[1].Operand].(string); !isText || lower != upper {
+		return false
+	}
+	bound, isFound := terms[0].Comparator.FindBound(b.Context, nil, &b.Table.Columns[terms[0].ColumnIndex].Type, lower)
+	return isFound && bound.Order == 0 && !bound.IsEqual()
+}
+
 // buildPart narrows parent by the conditions on the part after parent.Values, and each resulting point by the next part.
 func (b *Builder) buildPart(condition *Conjunction, parent Span) (spans []Span) {
 	spans = []Span{parent}
@@ -103,6 +117,9 @@ func (b *Builder) buildPart(condition *Conjunction, parent Span) (spans []Span) 
 	column := b.Index.Parts[len(parent.Values)].Column
 	for i := range condition.Terms {
 		if condition.Terms[i].ColumnIndex == column {
+			if b.isMalformedPoint(condition.Terms[i:]) {
+				return nil
+			}
 			spans = b.intersectTerms(spans, parent, condition.Terms[i:i+1])
 		}
 	}

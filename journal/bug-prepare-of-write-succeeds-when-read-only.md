@@ -1,0 +1,11 @@
+# PREPARE of a write succeeded in read-only mode (K48)
+
+**Found by** an independent model's check (`prepare_of_write_succeeds_when_read_only.py`).
+
+**Cause.** The check covered only an open transaction, and not the access mode of the next one.
+
+**Fix.** Both use `Session.isReadOnly`. A follower asks the leader if its transaction there overrides the session's mode. The proxy restores the access mode of a moved session after its prepared statements, which would otherwise fail.
+
+**Remaining.** MySQL also rejects a query of a writing function, `EXPLAIN UPDATE`, and a joined update of a temporary table at `PREPARE`. Here their `EXECUTE` fails.
+
+**Tests.** The script, `prepare_in_read_only_mode.txt`, `TestPreparationOfAWriteFollowsTheAccessMode` and `proxy_changes_session_state.py`. **Cost.** None.
