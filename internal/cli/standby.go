@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,9 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/node/admin"
 )
+
+// reversalTimeout is how long a switchover waits for the former primary to catch up.
+const reversalTimeout = 10 * time.Second
 
 func newStandbyCommand() *cobra.Command {
 	return newGroupCommand("standby", "Keep a second cluster that follows this one", newStandbyStartCommand(), newSwitchoverCommand())
@@ -77,6 +81,12 @@ func newSwitchoverCommand() *cobra.Command {
 		}
 		if err != nil {
 			return fmt.Errorf("writes have moved, but the former primary is only read-only and does not follow yet; fix this and repeat the command: %w", err)
+		}
+		// A stream that cannot start fails at once. One that merely lags needs no operator.
+		waitContext, cancel := context.WithTimeout(ctx, reversalTimeout)
+		defer cancel()
+		if _, err := primary.WaitForCatchUp(waitContext, func(migration.Status) {}); err != nil && waitContext.Err() == nil {
+			return fmt.Errorf("writes have moved, but the former primary does not follow: %w", err)
 		}
 		result.Notes = nil // They say that there is no way back.
 		return printResult(session, result, func(output io.Writer, result migration.CutoverResult) {

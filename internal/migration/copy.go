@@ -71,18 +71,19 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current state.Reco
 		Source: current.Source, Selection: current.Selection, Evaluator: c.manager.config.Evaluator, StoresUnencrypted: current.StoresUnencrypted,
 		MemoryBudget: c.manager.config.MemoryBudget, Progress: &c.streamProgress, Logger: c.logger, Received: &source.TransactionCache{},
 		UnmigratedPrograms: &stream.UnmigratedPrograms{}, Feed: &c.comparer.Feed,
+		PrepareConnection: func(ctx context.Context, conn *source.Conn) error {
+			return c.prepareStream(ctx, conn, current.Source.Address)
+		},
 		Locks: c.manager.config.Engine.GetTransactionManager(),
 	}
 	c.getLoadStatus(c.machine.State()) // The first reading starts the measurement of the rate.
 	startTime, isRecopy := time.Now(), isRecopying(c.machine.State())
 	checks := c.manager.newPreflightOptions(current, current.StoresUnencrypted)
-	checkReads, stopCopyCheck := c.comparer.StartCopyCheck(ctx, current)
-	defer stopCopyCheck()
 	err := load.Run(ctx, c.epoch, load.Options{
 		Source: current.Source, Selection: current.Selection, DumpPath: current.DumpPath, Throttle: c.throttle,
 		ReadCounts: &c.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator,
 		CheckTable: checks.CheckRecopiedTable, CheckPrivileges: checks.CheckRecopyPrivileges, ReportRetry: c.copyTask.setRetryError, Logger: c.logger,
-		CheckSource: stream.New(c.epoch, options).CheckSource, CheckReads: checkReads,
+		CheckSource: stream.New(c.epoch, options).CheckSource,
 		CatchUp: func(ctx context.Context, until gtid.Set, filter stream.Filter) error {
 			restricted := options
 			restricted.Until, restricted.Filter = &until, filter

@@ -59,6 +59,9 @@ func (c *leaderController) drainStream(ctx context.Context, session fence.Sessio
 	if err := c.waitForStream(ctx, func(applied *statemachine.State) bool { return !isRecopying(applied) }); err != nil {
 		return fmt.Errorf("tables are being copied again: %w", err)
 	}
+	if err := c.identifySource(ctx, session.Conn, current.Source.Address); err != nil {
+		return err
+	}
 	if err := c.comparer.RequestUnversionedChecks(ctx, session.Conn, current); err != nil {
 		return err
 	}

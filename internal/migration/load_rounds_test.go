@@ -11,18 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
-	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
-	"github.com/transload/transload/internal/migration/verify"
-	"github.com/transload/transload/internal/migration/verify/copycheck"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/sql/engine/enginetest"
 	"github.com/transload/transload/internal/store/logentry"
-	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // Each table is copied under several snapshots, and its rows change between them.
@@ -36,43 +31,41 @@ func TestLoadInRoundsEndsWithTheRowsOfTheSource(t *testing.T) {
 	cluster, selection, logger := enginetest.Start(t), source.Selection{Databases: []string{"shop"}}, slog.New(slog.NewTextHandler(t.Output(), nil))
 	epoch, feed, received := cluster.WaitForEpoch(t), &source.Feed{}, &source.TransactionCache{}
 	require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessLoading, Databases: selection.Databases}}))
-	checker := copycheck.New(t.Context(), copycheck.Options{
-		Source: config, Databases: selection.Databases, Machine: cluster.Machine, Feed: feed, MinimumLoadBytes: 1, SaveProgress: func([]byte) {}, Logger: logger,
-		GetRevision: func(*statemachine.State, *catalog.Table) string { return "constant" }, EstimateLoadBytes: func(*statemachine.State) int64 { return 1 },
-	})
-	defer checker.Close()
 	followUntil := func(ctx context.Context, until gtid.Set, filter stream.Filter) error {
 		return stream.New(epoch, stream.Options{
 			Source: config, Selection: selection, Until: &until, Filter: filter, Progress: &stream.Progress{}, Received: received, Feed: feed, Logger: logger,
 		}).Run(ctx)
 	}
-	commitCount := 0
+	roundCount := 0
+	changeRows := func() {
+		roundCount++
+		assert.NoError(t, sqlclient.Execute(t.Context(), k.source.pool, "UPDATE stock SET amount = amount + 1 WHERE id % 100 = 0", "INSERT INTO history VALUES (0, 1, '')",
+			"UPDATE totals SET amount = amount + 1 WHERE id % 100 = 0", fmt.Sprint("UPDATE stock SET id = -id WHERE id = 900 - ", roundCount)))
+	}
 	require.NoError(t, load.Run(t.Context(), epoch, load.Options{
-		Source: config, Selection: selection, Received: received, CatchUp: followUntil, Logger: logger,
+		Source: config, Selection: selection, Received: received, CatchUp: followUntil, Logger: slog.New(snapshotObserver{logger.Handler(), changeRows}),
 		ConnectionCount: 3, SnapshotAge: 100 * time.Millisecond, RangeQueryBytes: 16 << 10, Throttle: rate.NewLimiter(400<<10, 16<<10),
-		CheckReads: func(checksums []*scan.ReadChecksum) {
-			checker.CheckReads(checksums)
-			commitCount++
-			assert.NoError(t, sqlclient.Execute(t.Context(), k.source.pool, "UPDATE stock SET amount = amount + 1 WHERE id % 100 = 0", "INSERT INTO history VALUES (0, 1, '')",
-				"UPDATE totals SET amount = amount + 1 WHERE id % 100 = 0", fmt.Sprint("UPDATE stock SET id = -id WHERE id = 900 - ", commitCount)))
-		},
 	}))
-	require.Greater(t, commitCount, 1)
+	require.Greater(t, roundCount, 1)
 
-	progress, err := checker.Finish(t.Context(), func(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
-		final, err := openSnapshot(ctx)
-		if err == nil {
-			err = followUntil(ctx, final, nil)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return cluster.Machine.View(), nil
-	})
+	final, err := source.ReadExecutedGTIDSet(t.Context(), config)
 	require.NoError(t, err)
-	require.Positive(t, verify.CountComparedRows(progress), "rows that need no second read")
+	require.NoError(t, followUntil(t.Context(), final, nil))
 	for _, table := range []string{"stock", "history", "totals"} {
 		query := "SELECT CONCAT(COUNT(*), ' ', SUM(CRC32(CONCAT_WS(' ', id, amount, note)))) FROM shop." + table
 		cluster.Connect(t).RequireRows(query, queryValue(t, k.source.pool, query))
 	}
+}
+
+// snapshotObserver calls onSnapshot each time that the load has opened a snapshot.
+type snapshotObserver struct {
+	slog.Handler
+	onSnapshot func()
+}
+
+func (o snapshotObserver) Handle(ctx context.Context, record slog.Record) error {
+	if record.Message == "load snapshot opened" {
+		o.onSnapshot()
+	}
+	return o.Handler.Handle(ctx, record)
 }

@@ -56,7 +56,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 		applied := c.machine.State()
 		checked, err := state.Read(applied)
 		if err != nil || checked.Phase == PhaseCompleted {
-			return err
+			return cmp.Or(err, checked.CheckCompletionIsInEffect("promote", applied.AccessPolicy.Mode))
 		}
 		if err := checked.CheckPromotionIsPossible(applied.AccessPolicy.Mode); err != nil {
 			return err

@@ -40,10 +40,15 @@ func (c *leaderController) detectSourceRestore(ctx context.Context, current stat
 // detectSourceFailover makes every table pending if config reaches another server than the comparisons have read. A promoted
 // replica may have other rows at the same GTID set.
 func (c *leaderController) detectSourceFailover(ctx context.Context, config source.Config) error {
-	uuid, _, err := readSourceIdentity(ctx, config)
+	conn, err := source.Connect(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	uuid, err := conn.ReadVariable(ctx, "server_uuid")
 	if err != nil {
 		return err
 	}
 	c.streamProgress.SetSourceUUID(uuid)
-	return c.store.CommitEvent(nil, state.SourceIdentified{Address: config.Address, ServerUUID: uuid})
+	return c.identifySource(ctx, conn, config.Address)
 }

@@ -8,13 +8,17 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/txn"
 )
 
 // StandbyRequest names the cluster to follow.
@@ -30,6 +34,32 @@ type StandbyRelation struct {
 	IsPartial bool `json:"is_partial"`
 	// MayBePrimary means that the cluster has no migration, or a finished one.
 	MayBePrimary bool `json:"may_be_primary"`
+	// FinalGTIDSet is the set of its source with which the cluster began to accept writes. SupersededGTIDSet is that of state.Record.
+	FinalGTIDSet      string   `json:"final_gtid_set,omitempty"`
+	SupersededGTIDSet gtid.Set `json:"superseded_gtid_set,omitzero"`
+}
+
+// listSkippedGTIDs returns the transactions of the cluster that a follower with position must never apply.
+func (r StandbyRelation) listSkippedGTIDs(position gtid.Set) gtid.Set {
+	if finalSet, err := gtid.Parse(r.FinalGTIDSet); err != nil || finalSet.IsEmpty() || !position.ContainsSet(finalSet) {
+		return gtid.Set{}
+	}
+	return r.SupersededGTIDSet.Subtract(position)
+}
+
+// PartialRestoreRecordName exists in a cluster from which a restore has omitted tables.
+const PartialRestoreRecordName = "partial_restore"
+
+// CheckAccountChange is reverse.CheckAccountChange. On a standby, it rejects each statement that changes more than reserved accounts.
+func CheckAccountChange(applied *statemachine.State, session accounts.Session, transaction *logentry.Transaction) error {
+	if mode := applied.AccessPolicy.Mode; mode.AcceptsSource() && transaction.Origin == logentry.OriginClient {
+		if current, err := state.Read(applied); err != nil {
+			return err
+		} else if current.SourceIsCluster && !current.IsPartial() {
+			return txn.ConvertError(statemachine.AccessPolicyError{Mode: mode})
+		}
+	}
+	return reverse.CheckAccountChange(applied, session, transaction)
 }
 
 // StandbyRelationOperation is the name of the admin operation that calls ReadStandbyRelation.
@@ -38,10 +68,14 @@ const StandbyRelationOperation = "standby_relation"
 // ReadStandbyRelation describes the cluster that has applied.
 func ReadStandbyRelation(applied *statemachine.State) (StandbyRelation, error) {
 	current, err := state.Read(applied)
-	return StandbyRelation{
-		ServerUUID: gtid.FormatUUID(applied.ServerUUID), SourceUUID: current.SourceUUID,
-		IsPartial: len(current.Databases)+len(current.ExcludedTables) > 0, MayBePrimary: current.CheckStandbyMayStart() == nil,
-	}, err
+	relation := StandbyRelation{
+		ServerUUID: gtid.FormatUUID(applied.ServerUUID), SourceUUID: current.GetServerUUID(),
+		IsPartial: current.IsPartial(), MayBePrimary: current.CheckStandbyMayStart() == nil,
+	}
+	if current.Phase == PhaseCompleted && current.Cutover != nil {
+		relation.FinalGTIDSet, relation.SupersededGTIDSet = current.Cutover.FinalGTIDSet, current.SupersededGTIDSet
+	}
+	return relation, err
 }
 
 // StartStandby makes this cluster follow another one, of which it has an earlier state: it was restored from a backup
@@ -55,7 +89,7 @@ func (m *Manager) StartStandby(ctx context.Context, request StandbyRequest) (Sta
 		checkedState := c.machine.State()
 		checked, err := state.Read(checkedState)
 		if err != nil || checked.Phase == PhaseFollowing && checked.Source.URL() == config.URL() {
-			return err
+			return cmp.Or(err, state.CheckStreamIsRunning("start a standby", &checked))
 		}
 		if err := checked.CheckStandbyMayStart(); err != nil {
 			return err
@@ -63,6 +97,9 @@ func (m *Manager) StartStandby(ctx context.Context, request StandbyRequest) (Sta
 		sourceUUID, err := validatePrimary(ctx, config, checkedState)
 		if err == nil {
 			err = preflight.CheckStream(ctx, config, source.Selection{}, checkedState.Catalog.NameCase, true)
+		}
+		if err == nil && checkedState.Record(PartialRestoreRecordName) != nil {
+			err = rejectMissingTables(ctx, config, checkedState.Catalog)
 		}
 		if err != nil {
 			return fmt.Errorf("cannot start a standby: %w", err)
@@ -103,24 +140,53 @@ func validatePrimary(ctx context.Context, config source.Config, applied *statema
 		return "", errors.New("this cluster has no transaction; restore a backup of the primary, or copy it with `transload migrate start`")
 	case !executed.ContainsSet(own):
 		return "", fmt.Errorf("this cluster has transactions that %s lacks: %s; restore it from a backup of the primary, with --read-only", config, own.Subtract(executed))
-	case !own.ContainsSet(purged):
-		return "", fmt.Errorf("the binlog of %s lacks %s; restore a later backup", config, purged.Subtract(own))
 	}
-	return uuid, rejectMigratingPrimary(ctx, conn)
+	primary, err := readPrimaryRelation(ctx, conn)
+	if err != nil {
+		return "", err
+	}
+	if missing := purged.Subtract(own).Subtract(primary.listSkippedGTIDs(own)); !missing.IsEmpty() {
+		return "", fmt.Errorf("the binlog of %s lacks %s; restore a later backup", config, missing)
+	}
+	return uuid, primary.rejectMigration()
 }
 
-// rejectMigratingPrimary fails if the cluster of conn may apply transactions that its binlog lacks, or may fence this one as its old source.
-func rejectMigratingPrimary(ctx context.Context, conn *source.Conn) error {
+// rejectMissingTables fails if the primary has a table that schema lacks.
+func rejectMissingTables(ctx context.Context, primary source.Config, schema *catalog.Catalog) error {
+	mismatches, err := verify.CompareSchema(ctx, primary, source.Selection{}, schema, func(definition source.Definition) bool {
+		return definition.Kind == source.KindTable && !definition.ExistsIn(schema)
+	})
+	if len(mismatches) > 0 {
+		return fmt.Errorf("this cluster was restored with --tables, and %s; restore the whole backup", mismatches[0].Descriptions[0])
+	}
+	return err
+}
+
+// rejectMigration fails if the cluster may apply transactions that its binlog lacks, or may fence another one as its old source.
+func (r StandbyRelation) rejectMigration() error {
+	if !r.MayBePrimary {
+		return errors.New("the primary has an unfinished migration; run `transload migrate finish` on it after its cutover")
+	}
+	return nil
+}
+
+// readPrimaryRelation calls ReadStandbyRelation on the cluster of conn. The error wraps errRelationWithheld if that refuses the call.
+func readPrimaryRelation(ctx context.Context, conn *source.Conn) (StandbyRelation, error) {
 	var result struct {
 		Response StandbyRelation `json:"response"`
 		Error    string          `json:"error"`
 	}
 	row, err := conn.QueryRow(ctx, fmt.Sprintf("TRANSLOAD ADMIN %s %x", StandbyRelationOperation, "{}"), 1)
-	if err == nil {
+	if source.IsRejection(err) {
+		return result.Response, fmt.Errorf("%w: %w", errRelationWithheld, err)
+	} else if err == nil {
 		err = json.Unmarshal([]byte(row[0]), &result)
 	}
-	if err == nil && !result.Response.MayBePrimary {
-		return errors.New(cmp.Or(result.Error, "the primary has an unfinished migration; run `transload migrate finish` on it after its cutover"))
+	if err == nil && result.Error != "" {
+		err = fmt.Errorf("%w: %s", errRelationWithheld, result.Error)
 	}
-	return err
+	return result.Response, err
 }
+
+// errRelationWithheld means that the account lacks the privilege for StandbyRelationOperation, or the primary's release lacks that.
+var errRelationWithheld = errors.New("the primary does not describe its migration")

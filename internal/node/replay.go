@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/binlog/binlogfile"
@@ -92,7 +93,9 @@ func dropOtherTables(ctx context.Context, epoch *commit.Epoch, names source.Tabl
 	if len(absent) > 0 {
 		restoration.Warnings = append(restoration.Warnings, "The restored state has no table "+absent.FormatArgument()+".")
 	}
-	return epoch.Commit(ctx, &logentry.Transaction{Catalog: schema.PlanDropTables(others)})
+	return epoch.Commit(ctx, &logentry.Transaction{
+		Catalog: schema.PlanDropTables(others), Records: []logentry.RecordWrite{{Name: migration.PartialRestoreRecordName, Value: []byte{1}}},
+	})
 }
 
 // runTemporaryCluster lets use commit to n.machine through a cluster of one, which has no listener and lives in restoreDirectory.

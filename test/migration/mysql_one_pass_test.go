@@ -14,7 +14,7 @@ import (
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
-// newOnePassTakeover has a table that counts as large, and one that is cheap to compare in full and is copied last.
+// newOnePassTakeover has a table that counts as large, and a small one.
 func newOnePassTakeover(t *testing.T, nodeCount int) *takeover {
 	t.Parallel()
 	k := newTakeover(t, mysqltest.Start(t).Endpoint, nodeCount, fmt.Sprint(scale.DivisorVariable, "=", 256))
@@ -29,26 +29,13 @@ func hasNoUncheckedTables(status migration.Status) bool {
 	return status.Phase == migration.PhaseFollowing && len(status.UncheckedTables) == 0
 }
 
-// An unlogged write shows which rows are read a second time.
-func TestCheckedRowsAreNotReadAgainAfterLeaderKills(t *testing.T) {
-	k := newOnePassTakeover(t, 5)
+func TestCutoverFindsAnUnloggedWriteToALargeTable(t *testing.T) {
+	k := newOnePassTakeover(t, 1)
 	resume := k.suspendBackgroundScans()
-	k.armFailpoint("copy-check-after-save", "")
-	k.armFailpoint("copy-check-before-result", "")
-	stop := repeatInBackground(t, func() error {
-		_, err := k.source.Exec("UPDATE large SET amount = amount + 1 WHERE id IN (2, 900)")
-		return err
-	})
-	k.startMigration()
-	k.waitForFailpoint("copy-check-after-save")
-	k.waitForFailpoint("copy-check-before-result")
-	checkedRowCount := k.waitForStatus(func(status migration.Status) bool { return status.ComparedRows > 0 }).ComparedRows
-	stop()
-	k.execute("SET sql_log_bin = 0", "UPDATE large SET body = 'unlogged'", "DELETE FROM small")
+	k.follow()
+	k.execute("SET sql_log_bin = 0", "UPDATE large SET body = 'unlogged' WHERE id = 500")
 	resume()
-	require.Contains(t, k.waitForStatus(hasNoUncheckedTables).Differences, "`shop`.`small`: row (id=1) is only in the cluster")
-	require.Contains(t, k.Leader().ReadLogTail(), fmt.Sprintf("transferred_rows=%d ", 1000-checkedRowCount))
-	k.requireRejection("`shop`.`large`: 980 more differences", "migrate", "verify")
+	k.requireRejection("`shop`.`large`: row (id=500)", "migrate", "cutover")
 }
 
 func TestIndexCheckOutlastsTheLeader(t *testing.T) {

@@ -23,7 +23,6 @@ import (
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/migration/verify"
-	"github.com/transload/transload/internal/migration/verify/copycheck"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -44,8 +43,8 @@ type Config struct {
 	Evaluator     schemachange.Evaluator
 	ReadFreeBytes func() (uint64, error)
 	Members       verify.Members
-	// MemoryBudget is the node's, in bytes.
-	MemoryBudget int64
+	// IdentifySource makes every table pending if a connection to address has reached another server than earlier ones.
+	IdentifySource func(ctx context.Context, conn *source.Conn, address string) error
 	// OpenViewAt serves while the cluster follows the source, and OpenReverseViewAt while the source follows the cluster.
 	OpenViewAt, OpenReverseViewAt verify.ViewOpener
 	// WaitUntilApplied, WaitForRecopy and WaitForReplica fail if what they wait for has stopped.
@@ -72,8 +71,6 @@ type Comparer struct {
 	checkLock *semaphore.Weighted
 	// verificationCount is the number of running verifications of the source. Their results replace the background scans.
 	verificationCount atomic.Int32
-	// copyChecker is set from StartCopyCheck until finishCopyCheck.
-	copyChecker atomic.Pointer[copycheck.Checker]
 }
 
 // New returns the Comparer of the term of store.
@@ -88,7 +85,7 @@ func (c *Comparer) RunBackgroundChecks(ctx context.Context, current state.Record
 		revisions := map[string]bool{}
 		_, err := c.runCheckRound(ctx, current, checkRound{options: c.newVerifyOptions(current), endsWhenOutdated: true, isSelected: func(check tableCheck) bool {
 			revisions[check.rowsRevision] = true
-			// A comparison with progress, such as that of the load's check, continues at once.
+			// A comparison with progress continues at once.
 			isStable := previousRevisions[check.rowsRevision] || previousRevisions == nil && c.store.Machine.State().Record(checkProgressRecordName) != nil
 			return !check.includesRows || (isStable && !check.needsFreeze() && c.verificationCount.Load() == 0 &&
 				!failpoint.IsArmed("skip-background-scans"))

@@ -27,7 +27,7 @@ func (c *Comparer) redirectToReplica(options *verify.Options, replica source.Con
 	describeFailure := func(err error) error {
 		return fmt.Errorf("compare with %s: %w; `transload migrate verify --from-source` reads the source instead", replica, err)
 	}
-	options.Source, options.Feed = replica, nil
+	options.Source, options.Feed, options.IdentifyServer = replica, nil, nil
 	options.ViewAt = func(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
 		return viewAt(ctx, func(ctx context.Context) (gtid.Set, error) {
 			if err := c.config.WaitForReplica(ctx, primary, replica); err != nil {

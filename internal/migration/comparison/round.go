@@ -39,11 +39,6 @@ func (c *Comparer) runCheckRound(ctx context.Context, current state.Record, roun
 		return nil, context.Cause(ctx)
 	}
 	defer c.checkLock.Release(1)
-	if !round.isFrozen {
-		if err := c.finishCopyCheck(ctx, current); err != nil {
-			return nil, err
-		}
-	}
 	summary, err := summarizeChecks(c.store.Machine.State(), &current)
 	checks := slices.DeleteFunc(summary.pending, func(check tableCheck) bool { return !round.isSelected(check) })
 	if err != nil || len(checks) == 0 {

@@ -101,11 +101,13 @@ type tableCheck struct {
 	isOnlyForCopy bool
 	// isUnversioned is checkRecord.IsUnversioned for this revision.
 	isUnversioned bool
+	// sourceIsCluster is that of the record. A cluster has snapshots of all tables.
+	sourceIsCluster bool
 }
 
 // needsFreeze reports whether the source has no consistent snapshots of the rows.
 func (c tableCheck) needsFreeze() bool {
-	return c.includesRows && (!c.table.HasTransactionalEngine() || c.isUnversioned)
+	return c.includesRows && !c.sourceIsCluster && (!c.table.HasTransactionalEngine() || c.isUnversioned)
 }
 
 // subtract returns what remains of c after the comparison last, which is the zero value if there was none.
@@ -137,7 +139,9 @@ func readTableCheck(applied *statemachine.State, table *catalog.Table, current *
 	if revision := applied.Record(replicarules.GetUncertainTableRecordName(table)); revision != nil {
 		skippedStatement = slices.Concat(skippedStatement, revision)
 	}
-	return newTableCheck(applied.Catalog, table, skippedStatement, current.Reverse != nil)
+	check := newTableCheck(applied.Catalog, table, skippedStatement, current.Reverse != nil)
+	check.sourceIsCluster = current.SourceIsCluster
+	return check
 }
 
 // newTableCheck returns revisions of two parts. The second covers the tables whose referential actions reach table:

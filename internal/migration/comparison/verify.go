@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -64,7 +65,7 @@ func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32
 			return state.ErrNoChange // The compared data has been discarded.
 		}
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyProgressRecordName})
-		if err := recordEqualRows(transaction, applied, revisions, report); err != nil {
+		if err := recordEqualRows(transaction, applied, &current, revisions, report); err != nil {
 			return err
 		}
 		if report.Replica == "" || len(report.DifferingObjects) > 0 {
@@ -103,10 +104,10 @@ func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32
 
 // recordEqualRows counts the equal tables of report as scanned at revisions. It omits those with a recorded difference,
 // which may be newer than the report, and those that only a freeze can compare.
-func recordEqualRows(transaction *logentry.Transaction, applied *statemachine.State, revisions map[uint32]string, report *verify.Report) error {
+func recordEqualRows(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record, revisions map[uint32]string, report *verify.Report) error {
 	for _, result := range report.Tables {
 		table := applied.Catalog.TableByID(result.ID)
-		if report.Replica != "" || result.DifferenceCount > 0 || table == nil || !table.HasTransactionalEngine() {
+		if report.Replica != "" || result.DifferenceCount > 0 || table == nil || !table.HasTransactionalEngine() && !current.SourceIsCluster {
 			continue
 		}
 		last, err := readCheckRecord(applied, getCheckRecordName(table))
@@ -124,7 +125,11 @@ func recordEqualRows(transaction *logentry.Transaction, applied *statemachine.St
 func (c *Comparer) newVerifyOptions(current state.Record) verify.Options {
 	options := verify.Options{Source: current.Source, Selection: current.Selection, Throttle: c.config.Throttle, ViewAt: c.config.OpenViewAt, Evaluator: c.config.Evaluator}
 	options.MayLackEvents, options.ReadFreeBytes, options.Members, options.Feed = !current.HasEvents, c.config.ReadFreeBytes, c.config.Members, &c.Feed
-	if current.Reverse != nil {
+	if current.Reverse == nil {
+		options.IdentifyServer = func(ctx context.Context, conn *source.Conn) error {
+			return c.config.IdentifySource(ctx, conn, current.Source.Address)
+		}
+	} else {
 		options.IsReverse, options.ViewAt, options.Feed = true, c.config.OpenReverseViewAt, nil
 		// current may precede the start of the reverse stream, which sets IsUnlogged.
 		if latest, _ := c.store.Read(); latest.Reverse != nil && latest.Reverse.IsUnlogged {

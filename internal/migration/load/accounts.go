@@ -23,6 +23,8 @@ type carriedAccountsRecord struct {
 // ServerState holds the global settings and accounts of the source, and tells which of them the cluster cannot have.
 type ServerState struct {
 	Settings sessionvar.SettingsImport
+	// CutoverSettings are those that only a cutover copies.
+	CutoverSettings []logentry.RecordWrite
 	// AccountNames lists every account of the source. It is empty if the migration's account may not read them.
 	AccountNames []accounts.Name
 	// AccountFailures has the cause for each account that is not carried, except for reserved ones.
@@ -54,6 +56,7 @@ func (s *ServerState) ReadSettings(ctx context.Context, conn *source.Conn) (*Ser
 	if server.Settings = sessionvar.ImportSettings(globals); !conn.Capabilities().HasServerOptions {
 		// Its other variables have no effect there either.
 		server.Settings.Unsupported, server.Settings.Unclassified = nil, nil
+		server.CutoverSettings = sessionvar.ImportPrimarySettings(globals)
 	}
 	return &server, nil
 }

@@ -33,9 +33,7 @@ type chunk struct {
 	// covered is the key range whose rows are all stored once the chunk and its predecessors are, or nil.
 	covered *scan.Range
 	// prefix, if set in place of covered, lets the rows stay when the load is interrupted.
-	prefix *prefixRecord
-	// checksums are those of the range queries that end in this chunk.
-	checksums []*scan.ReadChecksum
+	prefix    *prefixRecord
 	startTime time.Time
 	// isSorted means that the rows arrive in key order and go to sortedRows. Otherwise they are sorted like index entries.
 	isSorted   bool
@@ -153,13 +151,6 @@ func (c *chunk) finish() error {
 	c.encodedRow = nil
 	_, err := c.sortedRows.Finish()
 	return err
-}
-
-// addChecksum must follow the last row of rangeQuery.
-func (c *chunk) addChecksum(rangeQuery *scan.RangeQuery) {
-	if checksum := rangeQuery.GetChecksum(); checksum != nil {
-		c.checksums = append(c.checksums, checksum)
-	}
 }
 
 // getMemoryBytes returns the memory that a finished chunk holds.

@@ -7,7 +7,6 @@ import (
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
@@ -96,13 +95,6 @@ func (l *loader) commitChunks(ctx context.Context, chunks []*chunk, gtidSet *gti
 	l.options.Logger.Debug("load chunks committed", "chunk_count", len(chunks), "index_file_count", len(indexFiles),
 		"merge_duration", mergeDuration, "duration", time.Since(startTime))
 	failpoint.Trigger("load-after-chunk")
-	var checksums []*scan.ReadChecksum
-	for _, c := range chunks {
-		checksums = append(checksums, c.checksums...)
-	}
-	if len(checksums) > 0 {
-		l.options.CheckReads(checksums)
-	}
 	return nil
 }
 

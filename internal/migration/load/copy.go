@@ -34,7 +34,7 @@ func (l *loader) copyJobs(ctx context.Context, r *round, jobs []*scan.Job, maxim
 	startTime := time.Now()
 	readError := scan.Run(ctx, snapshot, jobs, scan.Options{
 		Limiter: l.options.Throttle, MaximumAge: maximumAge, RangeQueryBytes: l.options.RangeQueryBytes, StalledRunCount: l.stalls.stalledRoundCount,
-		WorkerCount: l.options.ConnectionCount, Evaluator: l.options.Evaluator, KeepsChecksums: l.options.CheckReads != nil && l.spool == nil,
+		WorkerCount: l.options.ConnectionCount, Evaluator: l.options.Evaluator,
 		ShouldEndEarly: func() bool {
 			return time.Since(startTime) >= maximumAge/earlyEndDivisor && snapshot.IsReceiveBufferNearlyFull()
 		},
@@ -87,7 +87,6 @@ func (c *copier) copyRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery
 		return err
 	}
 	c.options.ReadCounts.addChunk(current)
-	current.addChecksum(rangeQuery)
 	current.covered.Upper = rangeQuery.Range.Upper
 	_, upperKey := rangeQuery.Range.EncodeKeys(table)
 	if string(upperKey) == string(rangeEndKey) || current.getFillRatio() >= 0.5 || time.Since(current.startTime) >= c.getCommitInterval()/2 {

@@ -79,7 +79,6 @@ func (c *copier) copyUnorderedRangeQuery(ctx context.Context, rangeQuery *scan.R
 		last.prefix = &prefixRecord{ConfirmedRowID: prefix.ConfirmedRowID, HasLastRow: true}
 	} else {
 		last.covered = &scan.Range{}
-		last.addChecksum(rangeQuery)
 	}
 	return c.addBufferedChunk(ctx, last, buffer, addPreviousChunk)
 }

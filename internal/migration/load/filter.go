@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"sort"
-	"strconv"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
-	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -126,22 +124,9 @@ func discardTable(ctx context.Context, epoch *commit.Epoch, table *catalog.Table
 	record.Copied, record.Prefix, record.CopiedRows, record.CopiedBytes = nil, nil, 0, 0
 	record.NeedsSingleSnapshot = record.NeedsSingleSnapshot || needsSingleSnapshot
 	transaction := &logentry.Transaction{Records: []logentry.RecordWrite{record.encode(table)}}
-	if epoch.State().AccessPolicy.Mode == logentry.AccessLoading {
-		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: getDiscardRecordName(table), Value: []byte{recordVersion}})
-	}
 	for _, index := range table.ListStoredIndexes() {
 		start, end := rowcodec.IndexBounds(index.ID)
 		transaction.DeleteSpans = append(transaction.DeleteSpans, logentry.Span{Start: start, End: end})
 	}
 	return record, epoch.Commit(ctx, transaction)
-}
-
-// getDiscardRecordName is outside recordPrefix, so the record lasts until the end of the migration.
-func getDiscardRecordName(table *catalog.Table) string {
-	return "migration/discarded/" + strconv.FormatUint(uint64(table.ID), 10)
-}
-
-// WasDiscarded reports whether the first load has deleted rows of table to copy them again.
-func WasDiscarded(state *statemachine.State, table *catalog.Table) bool {
-	return state.Record(getDiscardRecordName(table)) != nil
 }

@@ -59,8 +59,6 @@ type Options struct {
 	CheckPrivileges func(ctx context.Context, conn *source.Conn, database string) (string, error)
 	// CheckTable returns what keeps table, which replaces an invalid one, from being copied, or "".
 	CheckTable func(ctx context.Context, conn *source.Conn, table *catalog.Table, summary source.TableSummary) (string, error)
-	// CheckReads, if set, gets the checksums of the reads whose rows are applied, before the stream advances past their snapshot.
-	CheckReads func([]*scan.ReadChecksum)
 	// Evaluator is scan.Options.Evaluator.
 	Evaluator schemachange.Evaluator
 	// Received, if set, gets the transactions that a snapshot has received, for CatchUp and for the stream after Run.

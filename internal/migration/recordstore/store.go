@@ -71,7 +71,7 @@ func (s *Store) CommitRecord(expected *state.Record, build Builder) error {
 	}
 	next, effects, err := state.Apply(current, state.Cluster{
 		ServerUUID: applied.ServerUUID, AccessMode: applied.AccessPolicy.Mode, CatalogVersion: applied.Catalog.Version,
-		SourceGTIDSet: applied.SourceGTIDSet(), ExecutedGTIDSet: applied.ExecutedGTIDSet(),
+		SourceGTIDSet: applied.SourceGTIDSet(), ExecutedGTIDSet: applied.ExecutedGTIDSet(), SourceEndGTIDSet: s.Epoch.PredictSourceEndGTIDs(),
 	}, event)
 	if err != nil {
 		return ignoreNoChange(err)

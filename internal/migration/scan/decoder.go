@@ -39,6 +39,8 @@ type decoder struct {
 	inexactColumns []int
 	dialect        source.Dialect
 	buffer         []byte
+	// text is the buffer of checkValue.
+	text []byte
 }
 
 // newDecoder returns a decoder of the columns at the given positions. The others stay NULL. Without samplers, only a large document is inexact.
@@ -49,8 +51,8 @@ func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, sam
 		column := &table.Columns[columnIndex]
 		expression, form, cellCount := formatColumn(column), formText, 1
 		switch kind := column.Type.Kind; {
-		case kind == catalog.KindFloat || (kind == catalog.KindDouble && column.Type.Precision > 0):
-			// MySQL prints these rounded.
+		case kind == catalog.KindFloat || (kind == catalog.KindDouble && (column.Type.Precision > 0 || column.Type.ZeroFill)):
+			// MySQL prints these rounded, and ZEROFILL puts zeros before the sign of a negative zero.
 			expression = dialect.FormatDoubleCast(expression)
 		case kind.HasLabels():
 			expression, form = "CAST("+expression+" AS UNSIGNED)", formNumber
@@ -116,6 +118,9 @@ func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 			}
 		default:
 			d.buffer, err = rowcodec.ParseText(d.buffer, &column.Type, cell)
+		}
+		if err == nil {
+			err = d.checkValue(&column.Type, d.forms[i], d.buffer[start:], cell)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("read column %s of %s: %w", catalog.QuoteIdentifier(column.Name), d.table.QualifiedName(), err)

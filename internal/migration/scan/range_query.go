@@ -45,8 +45,6 @@ type RangeQuery struct {
 	samplers        samplersByColumn
 	hasDeferredRows bool
 	outlier         outlierReservation
-	// checksum is nil without Options.KeepsChecksums.
-	checksum *ReadChecksum
 	// hasDigest is set by NewDigest.
 	hasDigest bool
 
@@ -147,7 +145,6 @@ func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit row
 			return nil
 		}
 		rowBytes := p.countRow(cells)
-		p.checksum.addCells(decoder, cells)
 		if !decoder.isExact || p.hasDeferredRows {
 			deferredRows = append(deferredRows, deferredRow{key: bytes.Clone(key), row: row.Clone(), isExact: decoder.isExact})
 			p.hasDeferredRows, deferredBytes = true, deferredBytes+rowBytes+int64(len(row))*valueOverheadBytes

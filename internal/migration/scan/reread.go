@@ -82,7 +82,6 @@ func (p *RangeQuery) rereadRows(ctx context.Context, conn *source.Conn, batch []
 		key = rowcodec.AppendPrimaryKey(key[:0], p.Table, row)
 		if index, isFound := slices.BinarySearchFunc(batch, key, func(deferred *deferredRow, key []byte) int { return bytes.Compare(deferred.key, key) }); isFound {
 			batch[index].row, batch[index].isExact, batch[index].largeColumns = row.Clone(), true, decoder.inexactColumns
-			p.checksum.addCells(decoder, cells)
 		}
 		return nil
 	})

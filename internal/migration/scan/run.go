@@ -47,8 +47,6 @@ type Options struct {
 	StalledRunCount int
 	// Evaluator serves to find the indexed values of virtual columns. Without it, they have the values that a source.Conn computes.
 	Evaluator schemachange.Evaluator
-	// KeepsChecksums enables RangeQuery.GetChecksum.
-	KeepsChecksums bool
 	// FindSplitBounds, if set, replaces the source in dividing keys among workers. It returns ascending bounds strictly inside keys,
 	// or none if that has at most rowLimit rows.
 	FindSplitBounds func(table *catalog.Table, keys Range, rowLimit int) ([]Bound, error)
@@ -144,9 +142,6 @@ func (s *scheduler) runWorker(ctx context.Context, process func(context.Context,
 		rangeQuery.snapshot, rangeQuery.conns = s.snapshot, s.conns
 		rangeQuery.evaluator, rangeQuery.getGlobalTimeZone = s.options.Evaluator, s.getGlobalTimeZone
 		rangeQuery.outlier = outlierReservation{memory: s.outlierMemory, meanRowBytes: rangeQuery.estimatedRowBytes}
-		if s.options.KeepsChecksums {
-			rangeQuery.checksum = &ReadChecksum{}
-		}
 		err := s.splitRangeQuery(ctx, target, rangeQuery, idleCount)
 		if err == nil {
 			err = s.memory.use(ctx, rangeQuery.estimatedRowBytes, func() error { return process(ctx, rangeQuery) })

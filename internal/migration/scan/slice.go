@@ -159,9 +159,7 @@ func (p *RangeQuery) readSlices(ctx context.Context, planned []tableSlice, visit
 	queries := make([]RangeQuery, len(planned))
 	for i, slice := range planned {
 		query := &queries[i]
-		if *query = *p; p.checksum != nil {
-			query.checksum = &ReadChecksum{}
-		}
+		*query = *p
 		query.slice = slice
 		group.Go(func() error {
 			if ctx.Err() != nil {
@@ -180,10 +178,6 @@ func (p *RangeQuery) readSlices(ctx context.Context, planned []tableSlice, visit
 		query := &queries[i]
 		p.rowCount, p.byteCount, p.throttledByteCount = p.rowCount+query.rowCount, p.byteCount+query.byteCount, p.throttledByteCount+query.throttledByteCount
 		p.readDuration += query.readDuration
-		if added := query.checksum; added != nil && added.RowCount > 0 {
-			added.RowCount, added.Sum = added.RowCount+p.checksum.RowCount, added.Sum+p.checksum.Sum
-			p.checksum = added
-		}
 	}
 	return nil
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 )
 
-// confirmCoverage reports whether planned has every row of the table. Neither a ReadChecksum nor a comparison, which reads
-// the same slices, would notice an omitted one. The proof does not use what planSlices has read.
+// confirmCoverage reports whether planned has every row of the table. A comparison, which reads
+// the same slices, would not notice an omitted one. The proof does not use what planSlices has read.
 func (p *RangeQuery) confirmCoverage(ctx context.Context, planned []tableSlice) (isCovered bool, err error) {
 	isPlanned := map[tableSlice]bool{}
 	for _, slice := range planned {

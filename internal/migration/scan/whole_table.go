@@ -121,7 +121,6 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 	err := scanAllRows(selectList, func(cells [][]byte) error {
 		row, err := decoder.decode(cells)
 		if err == nil && decoder.isExact {
-			p.checksum.addCells(decoder, cells)
 			return visitRow(row)
 		}
 		if cellCount = len(cells); samplers == nil {
@@ -152,7 +151,6 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 			largeOffsets = append(largeOffsets, offset)
 			return err
 		}
-		p.checksum.addCells(exactDecoder, cells[cellCount:])
 		return visitRow(row)
 	})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/go-mysql-org/go-mysql/mysql"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/lexer"
 )
@@ -134,10 +135,17 @@ func parseAccountRow(row []string) (account accounts.Definition, err error) {
 // readPasswordHistory returns the entries of each account, the newest first.
 func (c *Conn) readPasswordHistory(ctx context.Context) (map[accounts.Name][]accounts.HistoryEntry, error) {
 	history := map[accounts.Name][]accounts.HistoryEntry{}
-	if c.Dialect() != MySQL8 {
+	query := "SELECT User, Host, Password, Password_timestamp FROM mysql.password_history"
+	switch c.Dialect() {
+	case MySQL57:
+		return history, nil
+	case MySQL8: // A cluster lists them in this order, and shows only seconds.
+		query += " ORDER BY Password_timestamp DESC"
+	}
+	rows, err := c.Query(ctx, query)
+	if GetErrorNumber(err) == sqlerror.NotSupportedYet { // A cluster of an earlier release lacks the table.
 		return history, nil
 	}
-	rows, err := c.Query(ctx, "SELECT User, Host, Password, Password_timestamp FROM mysql.password_history ORDER BY Password_timestamp DESC")
 	for _, row := range rows {
 		name := accounts.Name{User: row[0], Host: strings.ToLower(row[1])}
 		createdAt, _ := time.Parse(time.DateTime, row[3]) // A zero date stays zero.

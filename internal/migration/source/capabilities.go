@@ -3,7 +3,7 @@ package source
 // Capabilities are the differences between the kinds of source that a reader of their data must know. Readers ask for
 // a capability, never for the kind.
 type Capabilities struct {
-	// HasMetadataLocks means that a read delays DDL, and that the global read lock waits for running queries.
+	// HasMetadataLocks means that a snapshot's read delays DDL, and that the global read lock waits for running queries.
 	HasMetadataLocks bool
 	// HasStorageEngines means that a table's engine decides whether it has snapshots, and that reported sizes are cached estimates.
 	HasStorageEngines bool

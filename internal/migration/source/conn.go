@@ -161,7 +161,11 @@ func connect(ctx context.Context, config Config, isCompressed bool) (*Conn, erro
 	}
 	conn.input = bufio.NewReaderSize(observedSocket{conn, raw.Conn.Conn}, readBufferSize)
 	conn.usage.sessionIDs.Store(fmt.Sprint(conn.ConnectionID()), conn)
-	if err := conn.Execute(ctx, sessionSetup); err != nil {
+	setup := sessionSetup
+	if conn.isTransload {
+		setup += ", transload_read_consistency = 'linearizable'"
+	}
+	if err := conn.Execute(ctx, setup); err != nil {
 		conn.Close()
 		return nil, err
 	}

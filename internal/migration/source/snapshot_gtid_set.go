@@ -42,11 +42,7 @@ type snapshotStarter struct {
 
 func (s *snapshotStarter) start(ctx context.Context) error {
 	if !s.locker.Capabilities().HasMetadataLocks {
-		// Its global read lock waits for no query.
-		if err := s.locker.Execute(ctx, lockSessionSetup, globalReadLock); err != nil {
-			return err
-		}
-		return s.startUnderLock(ctx)
+		return s.startWithEqualSets(ctx)
 	}
 	err := s.startWithoutLock(ctx, lockFreeTimeout)
 	if s.stopBaseline(); !errors.Is(err, ErrNoPosition) {

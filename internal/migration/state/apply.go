@@ -27,6 +27,8 @@ type Cluster struct {
 	CatalogVersion uint64
 	// SourceGTIDSet has the transactions that the stream has applied. ExecutedGTIDSet also has the cluster's own.
 	SourceGTIDSet, ExecutedGTIDSet gtid.Set
+	// SourceEndGTIDSet has the empty transaction that the binlog gets if the event opens the cluster.
+	SourceEndGTIDSet gtid.Set
 }
 
 // Effects are committed atomically with the record.

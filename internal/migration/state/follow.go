@@ -144,14 +144,28 @@ func (e TablesChanged) apply(t *transition) error {
 }
 
 // SourceIdentified has the server_uuid of the server at Address. A promoted replica may have other rows at the same GTID set.
-type SourceIdentified struct{ Address, ServerUUID string }
+type SourceIdentified struct {
+	Address, ServerUUID string
+	IsCluster           bool
+}
+
+// GetServerUUID returns the server_uuid that the source had most recently.
+func (r *Record) GetServerUUID() string { return cmp.Or(r.ComparedServerUUID, r.SourceUUID) }
+
+// HasIdentified reports whether r reflects event.
+func (r *Record) HasIdentified(event SourceIdentified) bool {
+	return event.ServerUUID == r.GetServerUUID() && event.IsCluster == r.SourceIsCluster
+}
 
 func (e SourceIdentified) apply(t *transition) error {
-	previousUUID := cmp.Or(t.ComparedServerUUID, t.SourceUUID)
-	if e.ServerUUID == previousUUID {
+	if t.HasIdentified(e) {
 		return ErrNoChange
 	}
-	if t.Phase != PhaseLoading && (previousUUID != "" || e.Address != t.Source.Address) {
+	previousUUID := t.GetServerUUID()
+	if t.SourceIsCluster = e.IsCluster; e.ServerUUID == previousUUID {
+		return nil
+	}
+	if t.cluster.AccessMode != logentry.AccessLoading && (previousUUID != "" || e.Address != t.Source.Address) {
 		t.effects.ComparisonCause = "the source is another server"
 	}
 	t.ComparedServerUUID = e.ServerUUID

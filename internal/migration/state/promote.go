@@ -111,6 +111,7 @@ func (e Promoted) apply(t *transition) error {
 		return rollbackFailed{cause}.apply(t)
 	}
 	t.effects.RequiredSourceGTIDSet = new(t.cluster.SourceGTIDSet)
+	t.recordSupersededGTIDs(t.cluster.SourceGTIDSet)
 	t.openAccess()
 	t.nextPhase, t.Attempt, t.AttemptFailure, t.Paused, t.Failure = PhaseCompleted, nil, cause, false, ""
 	// The external fence of an earlier cutover has ended with its rollback or abort.

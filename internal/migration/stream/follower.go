@@ -66,6 +66,8 @@ type Options struct {
 	GetGlobalVariable func(name string) string
 	// RestoredTables, unless it is empty, has the only tables whose rows Replay applies.
 	RestoredTables source.TableNames
+	// PrepareConnection, if set, gets a session on the source before each request for its binlog. It may commit GTIDs of the source.
+	PrepareConnection func(context.Context, *source.Conn) error
 	// replay is nil unless Replay runs the Follower.
 	replay *binlogfile.Target
 }
@@ -114,6 +116,12 @@ func (f *Follower) Run(ctx context.Context) error {
 			rejectionCount++
 		}
 		if !IsTransient(err) && (!isRejection(err) || rejectionCount > maximumRejectionCount) {
+			if isRejection(err) && f.options.replay == nil {
+				// This error has the remedy.
+				if cause := CheckGTIDSet(ctx, f.options.Source, f.epoch.Machine().State().SourceGTIDSet()); errors.Is(cause, ErrPurged) {
+					return cause
+				}
+			}
 			return err
 		}
 		f.options.Logger.Warn("stream interrupted; reconnecting", "error", err, "delay", backoff.Delay())
@@ -144,7 +152,7 @@ func (f *Follower) openStream(streamContext context.Context, server serverProces
 		required = gtidSet.Intersect(*f.options.Until)
 	}
 	// A replay may end before the transactions that the binlog lacks; see planReplay.
-	if err := CheckGTIDSet(streamContext, f.options.Source, required); err != nil && (f.options.replay == nil || !errors.Is(err, ErrPurged)) {
+	if err := server.checkGTIDSet(streamContext, f.options.Source, required); err != nil && (f.options.replay == nil || !errors.Is(err, ErrPurged)) {
 		return nil, err
 	}
 	return openAdaptiveStream(streamContext, &f.options, server, gtidSet)
@@ -155,12 +163,14 @@ type serverProcess struct {
 	uuid      string
 	startTime int64
 	isMySQL   bool
+	// isCluster means that the binlog is a cluster's own, to which no rule for a fault of MySQL applies.
+	isCluster bool
 	// zoneChangeTime is systemZone.ChangeTime. Only inspectServer sets it.
 	zoneChangeTime int64
 }
 
 func readServerProcess(ctx context.Context, conn *source.Conn) (server serverProcess, err error) {
-	server.isMySQL = conn.Capabilities().HasReplication
+	server.isMySQL, server.isCluster = conn.Capabilities().HasReplication, conn.Dialect() == source.Transload
 	if server.uuid, err = conn.ReadVariable(ctx, "server_uuid"); err != nil || !server.isMySQL {
 		return server, err
 	}
@@ -175,13 +185,18 @@ func readServerProcess(ctx context.Context, conn *source.Conn) (server serverPro
 // inspectServer fails if the server that the source's address leads to has reused GTIDs of position after a reset of its binlog.
 func (f *Follower) inspectServer(ctx context.Context, gtidSet gtid.Set) (server serverProcess, err error) {
 	if f.options.Files != nil {
-		return serverProcess{uuid: f.options.Files.Source.String()}, nil
+		return serverProcess{uuid: f.options.Files.Source.String(), isCluster: true}, nil
 	}
 	conn, err := source.Connect(ctx, f.options.Source)
 	if err != nil {
 		return server, err
 	}
 	defer conn.Close()
+	if f.options.PrepareConnection != nil {
+		if err := f.options.PrepareConnection(ctx, conn); err != nil {
+			return server, err
+		}
+	}
 	if server, err = readServerProcess(ctx, conn); err != nil || !server.isMySQL {
 		return server, err
 	}
@@ -205,6 +220,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	gtidSet = f.epoch.Machine().State().SourceGTIDSet() // PrepareConnection may have added to it.
 	f.options.Progress.streamUUID.Store(&server.uuid)
 	clear(f.timeZones) // Another process may have other zones.
 	streamContext, cancel := context.WithCancel(ctx)

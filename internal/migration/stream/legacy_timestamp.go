@@ -16,7 +16,7 @@ import (
 func (r *resolver) hasSourcePromotedTimestamp(ctx context.Context, result *ddl.Result) (bool, error) {
 	const nameIndex, defaultIndex, extraIndex = 0, 4, 5
 	column := result.PromotableTimestamp
-	if column == nil || r.options.replay != nil || r.options.Progress.skipsSourceChecks() {
+	if column == nil || r.server.isCluster || r.options.Progress.skipsSourceChecks() {
 		return false, nil
 	}
 	conn, err := r.connectToSource(ctx)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -26,7 +27,16 @@ var ErrDiverged = errors.New("the cluster has diverged from the source")
 // CheckGTIDSet returns an error unless the source has executed all of position and can send the rest.
 // The source itself checks only the GTIDs of its own UUID.
 func CheckGTIDSet(ctx context.Context, config source.Config, gtidSet gtid.Set) error {
+	return serverProcess{}.checkGTIDSet(ctx, config, gtidSet)
+}
+
+// checkGTIDSet is CheckGTIDSet, but leaves a cluster's own GTIDs to its answer to the request for the binlog. A node reports
+// them as purged while it fetches its binlog from its peers, and makes that request wait.
+func (s serverProcess) checkGTIDSet(ctx context.Context, config source.Config, gtidSet gtid.Set) error {
 	_, purged, err := readGTIDSetsAfter(ctx, config, gtidSet)
+	if own, parseError := gtid.Parse(fmt.Sprintf("%s:1-%d", s.uuid, math.MaxInt64-1)); s.isCluster && parseError == nil {
+		purged = purged.Subtract(own)
+	}
 	if err != nil || gtidSet.ContainsSet(purged) {
 		return err
 	}
@@ -79,7 +89,7 @@ func (r *resolver) checkForGap(ctx context.Context, reader *groupReader) error {
 	if _, err := r.inspectServer(ctx, resolved); err != nil {
 		return err
 	}
-	return CheckGTIDSet(ctx, r.options.Source, resolved)
+	return r.server.checkGTIDSet(ctx, r.options.Source, resolved)
 }
 
 // checkServerChange ends the connection if a later one has reached another server.

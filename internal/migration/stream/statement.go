@@ -39,7 +39,7 @@ func (r *resolver) convertStatement(ctx context.Context, transaction *decodedTra
 	transaction.Transaction = new(*transaction.Transaction)
 	transaction.Statement = nil
 	classified := &statement.Classified{Statement: logged, Session: source.NewDDLSession(logged, r.serverVersion, r.getNameCase()), CommitTime: transaction.CommitTime}
-	if classified.Session.IsFromCluster = r.options.replay != nil; classified.Session.IsFromCluster {
+	if classified.Session.IsFromCluster = r.server.isCluster; classified.Session.IsFromCluster {
 		logged = new(*logged)
 		classified.Statement, logged.SQL = logged, classified.Session.CutSettingsComment(logged.SQL)
 	}
@@ -78,7 +78,7 @@ func (r *resolver) skipRejectedDDL(ctx context.Context, id gtid.GTID, classified
 }
 
 func (r *resolver) newPolicy() statement.Policy {
-	return statement.Policy{Schema: r.rows.catalog, Selection: r.options.Selection, ServerVersion: r.serverVersion, ZoneChangeTime: r.server.zoneChangeTime, IsReplay: r.options.replay != nil}
+	return statement.Policy{Schema: r.rows.catalog, Selection: r.options.Selection, ServerVersion: r.serverVersion, ZoneChangeTime: r.server.zoneChangeTime, IsReplay: r.server.isCluster}
 }
 
 // resolveStatement commits a statement atomically with its GTID.
@@ -237,7 +237,7 @@ func (r *resolver) planCreateTable(ctx context.Context, id gtid.GTID, statement 
 // removeImplicitDefaults corrects change if it is the plan of CREATE TABLE ... SELECT. MySQL logs that as a definition,
 // in which a nullable column without DEFAULT has none.
 func (r *resolver) removeImplicitDefaults(statement *statement.Classified, change *catalog.Change) {
-	if !statement.IsGenerated || r.options.replay != nil || change == nil || len(change.PutTables) != 1 {
+	if !statement.IsGenerated || r.server.isCluster || change == nil || len(change.PutTables) != 1 {
 		return
 	}
 	session := statement.Session
@@ -283,7 +283,7 @@ func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, classified *statem
 	if err == nil {
 		err = r.rejectUnloggedOptions(ctx, classified, result)
 	}
-	if err != nil || r.options.replay != nil || result.Change == nil {
+	if err != nil || r.server.isCluster || result.Change == nil {
 		return session, result, err
 	}
 	views := slices.DeleteFunc(statement.FindReboundViews(r.epoch.State().Catalog, result.Change), func(name ddl.Name) bool {

@@ -72,5 +72,6 @@ func (s *Snapshot) AddToTransaction(transaction *logentry.Transaction, applied *
 	if err := s.Server.AddToTransaction(transaction, applied); err != nil {
 		return err
 	}
+	transaction.Records = append(transaction.Records, s.Server.CutoverSettings...)
 	return s.events.addToTransaction(transaction, applied, current, isSchedulerOn)
 }

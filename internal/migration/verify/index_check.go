@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/transload/transload/internal/base/scale"
-	"github.com/transload/transload/internal/store/statemachine"
 )
 
 const (
@@ -64,26 +63,6 @@ func (v *verifier) checkIndexesInView(ctx context.Context, comparisons []*tableC
 		})
 	}
 	return names, group.Wait()
-}
-
-// StartIndexChecks has members check the indexes of the large tables among those in tables, which is indexed by catalog.Table.ID.
-// They read applied or a later state. stop records in tables how far each check is, so that a Run can continue it.
-func StartIndexChecks(ctx context.Context, members Members, applied *statemachine.State, tables map[uint32]*EqualRanges) (stop func()) {
-	v := &verifier{options: Options{Members: members}, appliedIndex: applied.AppliedIndex}
-	for id, ranges := range tables {
-		v.comparisons = append(v.comparisons, &tableComparison{
-			table: applied.Catalog.TableByID(id), estimatedBytes: ranges.ByteCount, tableProgress: tableProgress{indexProgress: ranges.indexProgress},
-		})
-	}
-	_, delegated := v.listUncheckedTables()
-	// Run repeats the call, and reports a lasting error.
-	stopWaiting := startGoroutine(ctx, func(ctx context.Context) { _ = v.delegateIndexChecks(ctx, delegated) })
-	return func() {
-		stopWaiting()
-		for _, c := range v.comparisons {
-			tables[c.table.ID].indexProgress = c.indexProgress
-		}
-	}
 }
 
 // delegateIndexChecks has members check the indexes of comparisons. If ctx ends, they continue for a later call.

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	progressVersion = 1
+	// progressVersion 1 could have ranges that were never read again after their copy.
+	progressVersion = 2
 	// The interval between saves grows with their size, so that they add at most savedBytesPerSecond to the log.
 	minimumSaveInterval = time.Second
 	savedBytesPerSecond = 50_000
@@ -43,30 +44,6 @@ type indexProgress struct {
 	CheckedVersion   uint32          `json:"checked_version,omitempty"`
 	DifferingIndexes []string        `json:"differing_indexes,omitempty"`
 	Assignment       indexAssignment `json:"assignment,omitzero"`
-}
-
-// EqualRanges is a part of a table that is known to be equal without a comparison.
-type EqualRanges struct {
-	// IndexID is that of the primary index, and Revision is the table's value in Options.Revisions.
-	IndexID   uint32        `json:"index_id"`
-	Revision  string        `json:"revision"`
-	Ranges    scan.RangeSet `json:"ranges"`
-	RowCount  int64         `json:"row_count"`
-	ByteCount int64         `json:"byte_count"`
-	// indexProgress is set by StartIndexChecks.
-	indexProgress indexProgress
-}
-
-// EncodeEqualRanges returns the Options.Progress with which Run compares only the other rows. It completes the checks of all indexes.
-func EncodeEqualRanges(tables []*EqualRanges) ([]byte, error) {
-	v := &verifier{startTime: time.Now()}
-	for _, table := range tables {
-		v.comparisons = append(v.comparisons, &tableComparison{indexID: table.IndexID, tableProgress: tableProgress{
-			findings: findings{Result: TableResult{SourceRows: table.RowCount, ClusterRows: table.RowCount}, ByteCount: table.ByteCount},
-			Revision: table.Revision, Segments: []scan.RangeSet{table.Ranges}, indexProgress: table.indexProgress,
-		}})
-	}
-	return v.encodeProgress()
 }
 
 // restoreProgress ignores a progress that it cannot decode, since comparing again is always correct.
@@ -124,16 +101,11 @@ func startGoroutine(ctx context.Context, run func(context.Context)) (stop func()
 	}
 }
 
-// GetSaveInterval returns the time that must pass after a save of encoded.
-func GetSaveInterval(encoded []byte) time.Duration {
-	return time.Duration(len(encoded)) * time.Second / savedBytesPerSecond
-}
-
 func (v *verifier) saveProgressPeriodically(ctx context.Context) {
 	for interval := minimumSaveInterval; v.options.SaveProgress != nil && poll.Sleep(ctx, interval) == nil; {
 		if encoded, err := v.encodeProgress(); err == nil {
 			v.options.SaveProgress(encoded)
-			interval = max(minimumSaveInterval, GetSaveInterval(encoded))
+			interval = max(minimumSaveInterval, time.Duration(len(encoded))*time.Second/savedBytesPerSecond)
 		}
 	}
 }

@@ -125,6 +125,15 @@ func (v *verifier) runRound(ctx context.Context) error {
 		return err
 	}
 	defer view.Close()
+	if options.IdentifyServer != nil {
+		var group errgroup.Group
+		for _, conn := range snapshot.Connections {
+			group.Go(func() error { return options.IdentifyServer(ctx, conn) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
 	if options.ReadFreeBytes != nil {
 		go func() { cancel(monitorFreeSpace(ctx, options.ReadFreeBytes)) }()
 	}

@@ -67,6 +67,8 @@ type Options struct {
 	// Throttle grants bytes read from the source. Nil is unlimited.
 	Throttle *rate.Limiter
 	ViewAt   ViewOpener
+	// IdentifyServer, if set, gets each connection of a snapshot before it reads rows.
+	IdentifyServer func(context.Context, *source.Conn) error
 	// ReadFreeBytes, if set, returns the free space of the disk that a view keeps rows on.
 	ReadFreeBytes func() (uint64, error)
 	// Members, if set, check the indexes of large tables.

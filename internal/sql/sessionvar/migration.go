@@ -57,6 +57,16 @@ func ImportSettings(globals map[string]string) SettingsImport {
 	return result
 }
 
+// ImportPrimarySettings returns what a standby takes from its primary, beyond ImportSettings, when it replaces that.
+func ImportPrimarySettings(globals map[string]string) (records []logentry.RecordWrite) {
+	for _, name := range append([]string{"transload_read_consistency"}, optInVariables...) {
+		if value, _, err := sysvar.Lookup(name).Parse(globals[name]); err == nil {
+			records = append(records, NewRecord(name, value))
+		}
+	}
+	return records
+}
+
 // ExportSettings returns, by name, the stored global values that a rollback gives to the source, in state after writes.
 func ExportSettings(state *statemachine.State, writes ...logentry.RecordWrite) map[string]string {
 	settings := map[string]string{}

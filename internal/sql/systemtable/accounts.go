@@ -3,6 +3,7 @@ package systemtable
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -49,8 +50,8 @@ func describeAccount(l *listing, account *accounts.Account) {
 	}
 	limits, policy := account.HourlyLimits, account.Policy
 	var changedAt, requiresCurrent any
-	if t := account.PasswordChangedAt; !t.IsZero() {
-		changedAt = sqlvalue.NewDateTime(sqlvalue.Fields{Year: t.Year(), Month: int(t.Month()), Day: t.Day(), Hour: t.Hour(), Minute: t.Minute(), Second: t.Second()})
+	if !account.PasswordChangedAt.IsZero() {
+		changedAt = convertTime(account.PasswordChangedAt)
 	}
 	if policy.RequiresCurrent != nil {
 		requiresCurrent = formatFlag(*policy.RequiresCurrent)
@@ -59,6 +60,16 @@ func describeAccount(l *listing, account *accounts.Account) {
 		account.Plugin, string(account.Credential), formatFlag(account.PasswordExpired), changedAt, getOptionalNumber(policy.LifetimeDays),
 		formatFlag(account.Locked), formatFlag(global&accounts.CreateRole != 0), formatFlag(global&accounts.DropRole != 0),
 		getOptionalNumber(policy.HistoryLength), getOptionalNumber(policy.ReuseIntervalDays), requiresCurrent, getOptionalText(account.FormatUserAttributes()))...)
+}
+
+func describePasswordHistory(l *listing, account *accounts.Account) {
+	for _, entry := range account.PasswordHistory {
+		l.add(account.Host, account.User, convertTime(entry.CreatedAt), string(entry.Credential))
+	}
+}
+
+func convertTime(t time.Time) any {
+	return sqlvalue.NewDateTime(sqlvalue.Fields{Year: t.Year(), Month: int(t.Month()), Day: t.Day(), Hour: t.Hour(), Minute: t.Minute(), Second: t.Second()})
 }
 
 func getOptionalNumber(number *int) any {

@@ -33,7 +33,8 @@ func init() {
 	systemTables[binder.InformationSchema] = newInformationSchema()
 	systemTables["performance_schema"] = newPerformanceSchema()
 	systemTables["mysql"] = map[string]systemTableDefinition{
-		"user": {accountColumns, listAccounts(true, describeAccount)},
+		"user":             {accountColumns, listAccounts(true, describeAccount)},
+		"password_history": {"Host,User=,Password_timestamp@,Password=", listAccounts(true, describePasswordHistory)},
 		"time_zone_name": {"Name,Time_zone_id#", func(*expression.Context, *source) ([]expression.Row, error) {
 			return []expression.Row{{"UTC", 1}}, nil
 		}},
@@ -43,7 +44,7 @@ func init() {
 
 // rejectedSystemTables are the other tables of the database mysql.
 var rejectedSystemTables = strings.Fields(`columns_priv component db default_roles engine_cost func general_log global_grants gtid_executed help_category help_keyword
-	help_relation help_topic innodb_index_stats innodb_table_stats ndb_binlog_index password_history plugin procs_priv proxies_priv
+	help_relation help_topic innodb_index_stats innodb_table_stats ndb_binlog_index plugin procs_priv proxies_priv
 	replication_asynchronous_connection_failover replication_asynchronous_connection_failover_managed
 	replication_group_configuration_version replication_group_member_actions role_edges server_cost servers slave_master_info
 	slave_relay_log_info slave_worker_info slow_log tables_priv time_zone time_zone_leap_second time_zone_transition
