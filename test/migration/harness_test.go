@@ -226,8 +226,10 @@ func (k *takeover) readAppliedSet() gtid.Set {
 // requireCaughtUp waits for the idle source's last transaction, and compares every node with the source.
 func (k *takeover) requireCaughtUp() {
 	k.t.Helper()
-	expected := readExecutedSet(k.t, k.source).String()
-	status := k.waitForStatus(func(status migration.Status) bool { return status.AppliedGTIDSet == expected || status.Failure != "" })
+	// The source's scheduler may commit meanwhile, so each attempt reads the set again.
+	status := k.waitForStatus(func(status migration.Status) bool {
+		return status.Failure != "" || status.AppliedGTIDSet == readExecutedSet(k.t, k.source).String()
+	})
 	require.Empty(k.t, status.Failure)
 	k.requireSameData()
 }

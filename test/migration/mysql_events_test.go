@@ -370,7 +370,7 @@ func TestLateRunsSurviveALeaderCrash(t *testing.T) {
 		k.StartNodes()
 		_, err := waitForCutover()
 		require.Error(t, err)
-		k.waitForCondition(k.source, "COUNT(*) = 2 AND @@event_scheduler = 'ON' FROM information_schema.EVENTS WHERE EVENT_NAME <> 'charge2'")
+		k.waitForCondition(k.source, "COUNT(*) = 2 AND SUM(EVENT_NAME = 'charge2') = 0 AND @@event_scheduler = 'ON' FROM information_schema.EVENTS")
 		require.Equal(t, "0,1,2", queryValue(t, k.source, "SELECT IFNULL(GROUP_CONCAT(event_number ORDER BY event_number), '') FROM charges"))
 		k.requireCaughtUp()
 		k.RunCLI("migrate", "verify")
