@@ -4,10 +4,12 @@ import (
 	"context"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/expression"
 )
 
-// ListColumnsComparingByDefaultCollation returns the names of the generated columns of tables that compare text in catalog.CollationDefault.
+// ListColumnsComparingByDefaultCollation returns the names of the generated columns of tables that compare text in the collation of a session,
+// which is catalog.CollationDefault here.
 func (e *Engine) ListColumnsComparingByDefaultCollation(ctx context.Context, schema *catalog.Catalog, tables []*catalog.Table) map[*catalog.Table][]string {
 	b, names := e.newDefinitionBinder(ctx, schema), map[*catalog.Table][]string{}
 	for _, table := range tables {
@@ -17,7 +19,7 @@ func (e *Engine) ListColumnsComparingByDefaultCollation(ctx context.Context, sch
 			}
 			// FindUnsupportedDefinitions reports an expression that does not bind.
 			_ = b.run(func() error {
-				bound, err := b.session.bindRowExpression(b.ctx, table, column.Generated.Expression)
+				bound, err := binder.BindDefinition(b.ctx, &environment{session: b.session, ctx: b.ctx}, table, column.Generated.Expression, catalog.CollationDefault)
 				if err == nil && expression.DependsOnCollation(bound.Value, catalog.CollationDefault) {
 					names[table] = append(names[table], column.Name)
 				}
