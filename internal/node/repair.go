@@ -42,6 +42,16 @@ func (n *node) listOccupiedQuarantines() []diskfile.Quarantine {
 		func(quarantine diskfile.Quarantine) bool { return !quarantine.IsOccupied() })
 }
 
+// waitBeforeRepeatedRepair delays a start during an unfinished repair. It fails only if ctx ends.
+func (n *node) waitBeforeRepeatedRepair(ctx context.Context) error {
+	delay := max(n.getStateQuarantine().GetStartDelay(), n.getLogQuarantine().GetStartDelay())
+	if delay == 0 {
+		return nil
+	}
+	n.Logger.Warn("delaying the start, because the previous repair is unfinished", "delay", delay)
+	return poll.Sleep(ctx, delay)
+}
+
 func (n *node) canRepair() bool {
 	return n.isServer && consensus.HasRepairSource(n.getConsensusConfig())
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"strconv"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,6 +16,7 @@ const (
 	markerFormatVersion = 1
 	// maximumQuarantinedCount ends the repairs on a disk that corrupts each replacement before it is complete.
 	maximumQuarantinedCount = 5
+	firstStartDelay         = 500 * time.Millisecond
 )
 
 // ErrCorrupt is wrapped by errors about stored bytes that differ from those that were written.
@@ -88,6 +90,17 @@ func (q Quarantine) MoveDirectory() error {
 func (q Quarantine) IsOccupied() bool {
 	names, _ := q.FS.List(q.GetDirectory()) // The directory is normally absent.
 	return len(names) > 0
+}
+
+// GetStartDelay returns how long a node waits before it opens Path. The delay grows with each version in the quarantine, so that a
+// brief fault that corrupts every write does not exhaust maximumQuarantinedCount.
+func (q Quarantine) GetStartDelay() time.Duration {
+	for number := maximumQuarantinedCount - 1; number >= 1; number-- {
+		if _, err := q.FS.Stat(q.GetVersionPath(number)); err == nil {
+			return firstStartDelay << (2 * (number - 1))
+		}
+	}
+	return 0
 }
 
 // DeleteVersions empties the quarantine.
