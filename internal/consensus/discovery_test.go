@@ -87,14 +87,15 @@ func TestCopyOfARecoveredDirectoryWaitsForItsLearners(t *testing.T) {
 	require.NoError(t, err)
 	oldDisk := first.copyDisk()
 	cluster.startNodes(first)
-	cluster.writeValues(1, 0)
+	first.waitForReason("a majority of its peers")
 	cluster.startNodes(cluster.listOthers(first)...)
+	cluster.writeValues(1, 0)
 	cluster.requireConverged(cluster.nodes...)
 	first.cutPower(nil)
 	first.disk = oldDisk
 	cluster.setPartition(first)
 	cluster.startNodes(first)
-	first.waitForReason("(2 did not)")
+	first.waitForReason("a majority of its peers")
 	cluster.setPartition()
 	cluster.requireConverged(cluster.nodes...)
 }

@@ -88,6 +88,8 @@ func (n *Node) requestAdmission(self Member, known *membership.Configuration, re
 			break
 		}
 		return nil, errors.New("the data directory is an old copy that lacks acknowledged writes, and there is no other voter; to accept their loss, run `transload recover`")
+	case !isAdmitted && !hasLeader && slices.Contains(known.RemovedIDs, n.identity.ID) && n.wasRemovedAtStart:
+		n.setWaitingFor("a leader to say whether this removed node was added again%s", result.formatFailures())
 	case !isAdmitted && slices.Contains(known.RemovedIDs, n.identity.ID):
 		return nil, newRemovedError(self.PeerAddress)
 	case !isAdmitted:

@@ -33,7 +33,7 @@ type loopState struct {
 	termStartIndex     uint64
 	published          readState
 	incomingLinkCounts map[uint64]int
-	// initialCommitIndex is committedIndex at the start. The stored log has the committed entries up to it.
+	// initialCommitIndex is the commit index at the start of the replica or of the current term.
 	initialCommitIndex uint64
 	// readyVoterIDs is the last result of leaderHistory.recordHealth.
 	readyVoterIDs []uint64
@@ -104,8 +104,7 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 		if r.appender.getQueueLength() >= maximumQueueLength {
 			return
 		}
-		if r.conflictsWithCommit(message) {
-			r.stop(errLostCommit)
+		if !r.compareWithCommit(message) {
 			return
 		}
 		isFromLeader = message.GetTerm() >= r.status.GetTerm()
@@ -272,6 +271,9 @@ func (r *replica) publishState(entries []*raftpb.Entry) {
 	r.status = r.rawNode.BasicStatus()
 	term, isLeader := r.status.GetTerm(), r.status.RaftState == raft.StateLeader
 	hasTermChanged := term != previous.GetTerm()
+	if hasTermChanged {
+		r.initialCommitIndex = r.committedIndex
+	}
 
 	if previous.RaftState == raft.StateLeader && (!isLeader || hasTermChanged) {
 		r.termStartIndex = 0

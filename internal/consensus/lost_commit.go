@@ -12,17 +12,36 @@ import (
 var errLostCommit = fmt.Errorf("%w: it has committed writes that the cluster has lost by `member proceed-without` or --trust-disk; "+
 	"keep it to recover them, and start this node with an empty one", ErrForeignDirectory)
 
-// conflictsWithCommit reports whether a current leader's append differs from an entry that was committed when the replica started.
-func (r *replica) conflictsWithCommit(message *raftpb.Message) bool {
-	if message.GetIndex() > r.initialCommitIndex || message.GetTerm() < r.rawNode.BasicStatus().GetTerm() {
-		return false
+// findCommonEntry returns the last entry up to the commit index that message, a leader's append, carries or names. If two logs share an
+// entry, they share all earlier ones.
+func (r *replica) findCommonEntry(message *raftpb.Message) (last entryID, found bool) {
+	if message.GetIndex() > r.committedIndex || message.GetTerm() < r.rawNode.BasicStatus().GetTerm() {
+		return entryID{}, false
 	}
-	// If two logs share an entry, they share all earlier ones.
-	last := entryID{message.GetIndex(), message.GetLogTerm()}
+	last = entryID{message.GetIndex(), message.GetLogTerm()}
 	for _, entry := range message.Entries {
-		if entry.GetIndex() <= r.initialCommitIndex {
+		if entry.GetIndex() <= r.committedIndex {
 			last = entryID{entry.GetIndex(), entry.GetTerm()}
 		}
 	}
-	return !r.node.log.Contains(last.Index, last.Term)
+	return last, true
+}
+
+// compareWithCommit ends the replica if a leader's append differs from a committed entry. It returns false if Raft must not process message.
+func (r *replica) compareWithCommit(message *raftpb.Message) bool {
+	last, found := r.findCommonEntry(message)
+	if !found {
+		return true
+	}
+	if !r.node.log.Contains(last.Index, last.Term) {
+		r.stop(errLostCommit)
+		return false
+	}
+	// Raft would acknowledge its commit index to a leader that has shown only an earlier entry, and then count for a quorum with other entries.
+	if last.Index < r.committedIndex && last.Index > r.node.log.State().CompactedIndex && !r.node.log.Contains(r.committedIndex, message.GetTerm()) {
+		_ = r.rawNode.Step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: message.From, To: message.To, Term: message.Term}) // It is never refused.
+		r.sendMessage(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.id, To: message.From, Term: message.Term, Index: &last.Index})
+		return false
+	}
+	return true
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -113,6 +114,8 @@ func (r *replica) maintainConfiguration(configuration *membership.Configuration,
 		case !learner.Learner || learner.NeverVotes:
 			delete(rounds, learner.ID)
 		case isRunning && learner.appliedIndex < round.index:
+		case isRunning && slices.Contains(configuration.RemovedAddresses, learner.PeerAddress) && !r.haveAllVotersApplied(configuration, round.index):
+			// A voter that has missed the addition would not poll this address; see Configuration.ExcludesVoterAt.
 		case isRunning && time.Since(round.startTime) < promotionTimeout.scale(node.config.ElectionTimeout):
 			request = changeRequest{Operation: operationPromote, Member: learner.Member}
 		default:
@@ -130,4 +133,11 @@ func (r *replica) maintainConfiguration(configuration *membership.Configuration,
 	if _, err := node.serveChange(ctx, request); err != nil && r.ctx.Err() == nil {
 		node.logger.Warn("membership change failed", "operation", request.Operation, "peer", request.Member.PeerAddress, "error", err)
 	}
+}
+
+func (r *replica) haveAllVotersApplied(configuration *membership.Configuration, index uint64) bool {
+	return !slices.ContainsFunc(configuration.ListPeers(r.id), func(member Member) bool {
+		last, _ := r.node.loadReport(member.ID)
+		return !member.Learner && last.appliedIndex < index
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,8 +35,10 @@ type Node struct {
 	logger    *slog.Logger
 	startTime time.Time
 	*store
-	// restoredStartTime is the published value of identity.RestoredStartTime.
-	restoredStartTime time.Time
+	// wasRemovedAtStart is true if the directory records the member's removal, so that the operator has started the node since.
+	wasRemovedAtStart bool
+	// restoredStartTime is the published value of identity.RestoredStartTime. It is nil while identity.IsRestoreUnchecked.
+	restoredStartTime atomic.Pointer[time.Time]
 
 	machine StateMachine
 	// installMutex excludes Install from checkpoints that peers request.
@@ -115,11 +118,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	}
 	node.views.initialize(node.identity.ID, node.log.State().Term)
 	node.publishIdentity()
-	if err := node.checkRestoredDirectory(); err != nil {
-		node.cancel(err)
-		return nil, errors.Join(err, node.closeResources())
-	}
-	node.restoredStartTime = node.identity.RestoredStartTime
+	node.wasRemovedAtStart = node.identity.Configuration != nil && slices.Contains(node.identity.Configuration.RemovedIDs, node.identity.ID)
 
 	node.transport.Handle(controlService, node.storeIncarnationBefore(node.serveLink))
 	node.transport.Handle(appendService, node.serveLink)

@@ -18,6 +18,7 @@ import (
 //
 //   - Every other voter has answered its poll. While at most a minority of the
 //     disks is old or lost, each earlier quorum contains one that is neither.
+//     An old disk has an old configuration, so each initial peer counts as a voter.
 //   - A leader has committed a new entry, the barrier, without it. The quorum that
 //     holds the barrier refuses every earlier leader and candidate.
 //
@@ -44,11 +45,12 @@ type pollResult struct {
 
 // evaluatePoll returns an error that says why the answers alone do not suffice for the member id.
 func evaluatePoll(id uint64, configuration *membership.Configuration, result peerStatusSet) (pollResult, error) {
+	var polled pollResult
+	var possibleVoters []Member
 	// A non-voter has been in no quorum. The only voter polls it like any learner, for the last of the reasons below.
 	if !configuration.IsOnlyVoter(id) {
-		configuration = configuration.WithoutNonVoters()
+		possibleVoters, configuration = result.listSilentInitialPeers(configuration), configuration.WithoutNonVoters()
 	}
-	var polled pollResult
 	var reportedLeaderID uint64
 	responseCount := 0
 	// A learner is a voter already if its promotion was committed without the knowledge of those who answer.
@@ -87,6 +89,11 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 			polled.learnerAddress = ""
 		}
 	}
+	for _, member := range possibleVoters {
+		if !slices.ContainsFunc(polled.awaitedMembers, func(awaited AwaitedMember) bool { return awaited.PeerAddress == member.PeerAddress }) {
+			polled.awaitedMembers = append(polled.awaitedMembers, result.describeAwaitedMember(member))
+		}
+	}
 	polled.leader, polled.hasLeader = result.findLeader(configuration.ClusterID)
 	polled.hasLeader = polled.hasLeader && polled.leader.Term == polled.highestTerm
 	// With fewer, more than a minority of the disks is known to be lost.
@@ -103,6 +110,20 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 		return polled, fmt.Errorf("the leader of term %d to answer or be replaced", polled.highestTerm)
 	}
 	return polled, nil
+}
+
+// listSilentInitialPeers returns the asker's initial peers that have not responded, and that may be voters of a later version of
+// configuration. One that is no member has only a PeerAddress.
+func (s peerStatusSet) listSilentInitialPeers(configuration *membership.Configuration) (silentPeers []Member) {
+	for _, address := range s.asker.InitialPeers {
+		if _, hasResponded := s.descriptions[address]; hasResponded || address == s.asker.Member.PeerAddress || configuration.ExcludesVoterAt(address) {
+			continue
+		}
+		member, _ := configuration.FindByAddress(address)
+		member.PeerAddress = address
+		silentPeers = append(silentPeers, member)
+	}
+	return silentPeers
 }
 
 // verifyDisk polls until it succeeds, and returns the floor for this node's
@@ -137,7 +158,7 @@ func (n *Node) verifyDisk() (*entryID, error) {
 		if err == nil && n.mayHaveUnknownVoters(result) {
 			err = errors.New("the operator, or a connection from a voter that was added later")
 		}
-		// The directory on the machine that ran the restore or recovery needs no peer while its witness is valid.
+		// An earlier copy of the only voter's directory needs no peer while its witness is valid.
 		if err == nil && n.identity.Configuration.IsOnlyVoter(n.identity.ID) && n.mayHaveRemotePeers() && time.Now().Before(n.earlierCopyExpiryTime) {
 			err = fmt.Errorf("any earlier copy's witness to expire at %s", n.earlierCopyExpiryTime.Format(time.TimeOnly))
 		}

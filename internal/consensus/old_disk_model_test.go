@@ -69,3 +69,53 @@ func checkPollRule(t *testing.T, configuration *membership.Configuration, states
 		require.Equal(t, committed.Term, max(own.Term, polled.highestTerm), "term for states %v", states)
 	}
 }
+
+// TestPollRuleOfADiskFromBeforeAMembershipChange has member 1 poll with the first three members as its configuration. A quorum of the
+// later voters, which are its initial peers, has committed an entry. Only intact members of that quorum know of the change.
+func TestPollRuleOfADiskFromBeforeAMembershipChange(t *testing.T) {
+	t.Parallel()
+	var members []Member
+	for id := uint64(1); id <= 5; id++ {
+		members = append(members, Member{ID: id, PeerAddress: fmt.Sprint(id)})
+	}
+	asLearner := func(member Member) Member { member.Learner = true; return member }
+	for _, oldMembers := range [][]Member{members[:3], {members[0], members[1], members[2], asLearner(members[3]), asLearner(members[4])}} {
+		for _, voters := range [][]Member{members, {members[0], members[3], members[4]}, {members[0], members[2], members[3]}} {
+			old, current := &membership.Configuration{Version: 1, Members: oldMembers}, &membership.Configuration{Version: 9, Members: voters}
+			for combination := range voterStateCount * voterStateCount * voterStateCount * voterStateCount {
+				states := []voterState{voterOld}
+				for remainder := combination; len(states) < len(members); remainder /= voterStateCount {
+					states = append(states, remainder%voterStateCount)
+				}
+				for holderMask := range uint(1) << len(members) {
+					checkPollRuleAfterChange(t, members, old, current, states, holderMask)
+				}
+			}
+		}
+	}
+}
+
+func checkPollRuleAfterChange(t *testing.T, members []Member, old, current *membership.Configuration, states []voterState, holderMask uint) {
+	isHolder := func(member Member) bool { return holderMask>>(member.ID-1)&1 == 1 }
+	if !current.HasQuorum(isHolder) || !current.HasQuorum(func(voter Member) bool { return states[voter.ID-1] == voterIntact || states[voter.ID-1] == voterSilent }) {
+		return
+	}
+	earlier, committed := entryID{Index: 1, Term: 1}, entryID{Index: 9, Term: 2}
+	result := peerStatusSet{descriptions: map[string]description{}, asker: description{Member: members[0]}}
+	for _, voter := range current.Members {
+		result.asker.InitialPeers = append(result.asker.InitialPeers, voter.PeerAddress)
+	}
+	for _, member := range members[1:] {
+		switch state := states[member.ID-1]; {
+		case state == voterEmpty:
+			result.descriptions[member.PeerAddress] = description{Role: RoleJoining}
+		case state == voterIntact && isHolder(member):
+			result.descriptions[member.PeerAddress] = description{Member: member, Configuration: current, Term: committed.Term, LastEntry: committed}
+		case state != voterSilent:
+			result.descriptions[member.PeerAddress] = description{Member: member, Configuration: old, Term: earlier.Term, LastEntry: earlier}
+		}
+	}
+	if polled, err := evaluatePoll(1, result.findNewestConfiguration(old), result); err == nil {
+		require.Equal(t, committed, polled.newestEntry, "vote floor for voters %v, states %v and holders %05b", current.Members, states, holderMask)
+	}
+}

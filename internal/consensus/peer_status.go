@@ -43,12 +43,15 @@ type description struct {
 	Uptime time.Duration `json:"uptime,omitempty"`
 	// RestoreAge is, from a restored node that is the only voter, the time since its first start. Otherwise it is zero.
 	RestoreAge time.Duration `json:"restore_age,omitempty"`
+	// IsRestoreUnchecked is true from a restored node that waits in confirmRestore. It has replaced no cluster.
+	IsRestoreUnchecked bool `json:"is_restore_unchecked,omitempty"`
 }
 
 func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, error) {
 	current := n.views.load()
 	described := description{Member: n.Self(), InitialPeers: n.config.InitialPeers, LastEntry: n.loadLastEntry(), AskerIncarnation: n.findPeerIncarnation(askerID)}
 	described.Uptime, described.RestoreAge = time.Since(n.startTime), n.getRestoreAge()
+	described.IsRestoreUnchecked = n.restoredStartTime.Load() == nil
 	if running := n.replica.Load(); running != nil && current.role == RoleLeader {
 		err := running.runInLoop(ctx, func() {
 			current = n.views.load()
@@ -85,7 +88,7 @@ type peerStatusSet struct {
 	descriptions map[string]description
 	// failures has the error of each address that did not respond.
 	failures map[string]error
-	// asker has this node's id, peer address, Uptime and RestoreAge at the start of the query.
+	// asker has this node's id, peer address, InitialPeers, Uptime and RestoreAge at the start of the query.
 	asker description
 	// isDiscoveryComplete is true if the members that this node does not know had time to dial it before the query.
 	isDiscoveryComplete bool
@@ -111,6 +114,10 @@ func (n *Node) queryAddresses(ctx context.Context, id uint64, addresses []string
 	slices.Sort(addresses)
 	result := peerStatusSet{descriptions: map[string]description{}, failures: map[string]error{}}
 	result.asker = description{Member: Member{ID: id, PeerAddress: n.config.PeerAddress}, Uptime: time.Since(n.startTime), RestoreAge: n.getRestoreAge()}
+	// On a single machine the external membership file names every voter, and an earlier release has recorded no removed address.
+	if known := n.views.load().configuration; n.mayHaveRemotePeers() || known == nil || len(known.RemovedIDs) == 0 {
+		result.asker.InitialPeers = n.config.InitialPeers
+	}
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
 	// While a silent peer delays the result, the others are dialed again. One that starts meanwhile must hear of
@@ -231,7 +238,7 @@ func (s peerStatusSet) checkNotForeign(own *membership.Configuration) error {
 	voterCounts := map[string]int{}
 	for address, described := range s.descriptions {
 		other := described.Configuration
-		if other == nil || other.ClusterID == own.ClusterID || slices.Contains(own.Predecessors, other.ClusterID) {
+		if other == nil || described.IsRestoreUnchecked || other.ClusterID == own.ClusterID || slices.Contains(own.Predecessors, other.ClusterID) {
 			continue
 		}
 		isForeign := described.Role == RoleLeader && own.HasQuorum(func(voter Member) bool { return hasVoterAt(other, voter.PeerAddress) })

@@ -34,7 +34,7 @@ type Recovery struct {
 // this node never received are lost.
 //
 // The other addresses in config.InitialPeers are admitted as learners: they join
-// when they start with empty directories. The new cluster has a new id, so the
+// when they start with empty directories, and the node waits for a majority. The new cluster has a new id, so the
 // members of the previous one cannot disturb it. After an error or a crash, call
 // it again before starting the node.
 func ForceNewCluster(config Config, machine StateMachine) (_ Recovery, err error) {
@@ -102,9 +102,12 @@ func ForceNewCluster(config Config, machine StateMachine) (_ Recovery, err error
 	if err := opened.beginIncarnation(0); err != nil {
 		return Recovery{}, err
 	}
-	// The witness distinguishes the first start, which needs no learner, from that of a copy of this directory after their promotion.
 	opened.watermark = witness.New(config.WatermarkDirectory, configuration.ClusterID, self.ID)
-	return recovery, opened.activateWatermark()
+	if len(configuration.Members) == 1 {
+		return recovery, opened.activateWatermark()
+	}
+	// A copy of this directory may form the cluster with the peers, so the first start polls them. No copy has a witness that must expire first.
+	return recovery, opened.handleWatermarkError(opened.watermark.MarkUnverified(opened.identity.WatermarkToken, trustDelay))
 }
 
 // FindLastRecoverableEntry returns the last entry that ForceNewCluster would keep: the one before the first that lacks a file.

@@ -5,29 +5,50 @@ import (
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
 )
 
-// A backup that is restored at a voter's address replaces the original cluster only if that has been stopped. If the first
-// start cannot reach a running quorum, the restored node stops when they meet, unless it has other voters by then.
+// A restored node that is cut off cannot tell whether the original cluster still runs. It therefore serves only once a majority of its
+// peers has left that cluster. With Config.TrustDisk it serves alone, and stops when it meets a running quorum, unless it has other voters by then.
 
-// checkRestoredDirectory refuses the first start of a restored backup at a voter's address while a quorum of the original cluster runs.
-// It must precede any answer to a peer, because the members of that cluster stop when they meet its successor.
-func (n *Node) checkRestoredDirectory() error {
+// confirmRestore returns once the peers agree to a restored backup. It fails if this node has a voter's address and a quorum of the original cluster runs.
+func (n *Node) confirmRestore() error {
 	if !n.identity.IsRestoreUnchecked {
 		return nil
 	}
 	_, _, encoded := n.machine.Applied()
-	applied, err := membership.Decode(encoded)
+	original, err := membership.Decode(encoded)
 	if err != nil {
 		return err
 	}
-	known := n.identity.Configuration
-	if applied != nil && hasVoterAt(applied, n.config.PeerAddress) {
-		known = applied
+	own, known := n.identity.Configuration, n.identity.Configuration
+	if original != nil && hasVoterAt(original, n.config.PeerAddress) {
+		known = original
 	}
-	if err := n.queryPeers(n.ctx, n.identity.ID, known).checkOriginalStopped(n.identity.Configuration); err != nil {
-		return err
+	// Initial peers that are all members of the original cluster may be an outdated list of its members.
+	isSubset := !slices.ContainsFunc(own.Members, func(member Member) bool {
+		_, isMember := known.FindByAddress(member.PeerAddress)
+		return !isMember
+	})
+	for {
+		result := n.queryPeers(n.ctx, n.identity.ID, known)
+		if err := result.checkOriginalStopped(own); err != nil {
+			return err
+		}
+		agrees := func(member Member) bool {
+			described, hasResponded := result.descriptions[member.PeerAddress]
+			return member.PeerAddress == n.config.PeerAddress || hasResponded && (described.Configuration == nil || described.Configuration.ClusterID == own.ClusterID)
+		}
+		objectorCount := len(slices.DeleteFunc(slices.Clone(own.Members), agrees))
+		if n.config.TrustDisk || 2*objectorCount < len(own.Members) && (!isSubset || known.HasQuorum(agrees)) {
+			break
+		}
+		n.setWaitingFor("a majority of its peers to start with empty data directories, since the cluster of its backup may still run%s; "+
+			"if that cluster is gone and this node must serve without them, start it once with --trust-disk", result.formatFailures())
+		if err := poll.Sleep(n.ctx, n.config.ElectionTimeout/5); err != nil {
+			return err
+		}
 	}
 	n.identity.IsRestoreUnchecked, n.identity.RestoredStartTime = false, time.Now()
 	return n.writeIdentity()
@@ -35,10 +56,14 @@ func (n *Node) checkRestoredDirectory() error {
 
 // getRestoreAge returns description.RestoreAge.
 func (n *Node) getRestoreAge() time.Duration {
-	if current := n.views.load(); n.restoredStartTime.IsZero() || current.configuration == nil || !current.configuration.IsOnlyVoter(current.id) {
+	startTime := n.restoredStartTime.Load()
+	if startTime == nil {
+		return time.Nanosecond
+	}
+	if current := n.views.load(); startTime.IsZero() || current.configuration == nil || !current.configuration.IsOnlyVoter(current.id) {
 		return 0
 	}
-	return max(time.Since(n.restoredStartTime), time.Nanosecond) // The clock may have been set back.
+	return max(time.Since(*startTime), time.Nanosecond) // The clock may have been set back.
 }
 
 // checkOriginalStopped returns an error if the asker, a restored node with the configuration own, has not replaced the cluster of its backup.

@@ -17,14 +17,42 @@ func (n *testNode) restoreBackup() {
 	require.NoError(n.cluster.t, err)
 }
 
-func TestNodeRestoredInAPartitionStopsWhenItMeetsTheQuorum(t *testing.T) {
+func TestRestoredMinorityWaitsInAPartitionAndStopsNobody(t *testing.T) {
+	t.Parallel()
+	for name, initialPeerCount := range map[string]int{"all peers": 5, "outdated peers": 3, "no peers": 1} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t, 5)
+			restored, emptied, majority := cluster.nodes[0], cluster.nodes[1], cluster.nodes[2:]
+			restored.config.InitialPeers = restored.config.InitialPeers[:initialPeerCount]
+			restored.restoreBackup()
+			emptied.wipe()
+			cluster.setPartition(restored, emptied)
+			cluster.startNodes(restored, emptied)
+			restored.waitForReason("a majority of its peers")
+			cluster.writeTo(majority, 1, 0, false)
+			for _, node := range majority {
+				node.kill()
+			}
+			cluster.setPartition()
+			cluster.startNodes(majority[0])
+			cluster.requireStable("the restored node replaces no cluster", func() bool {
+				return majority[0].node().Err() == nil && restored.node().Status().Role != RoleLeader
+			})
+			cluster.startNodes(majority[1:]...)
+			require.ErrorContains(t, restored.waitForFault(), "a majority still runs")
+			cluster.requireConverged(cluster.nodes[1:]...)
+		})
+	}
+}
+
+func TestTrustedNodeRestoredInAPartitionStopsWhenItMeetsTheQuorum(t *testing.T) {
 	cluster := startTestCluster(t, 3)
 	restored, majority := cluster.nodes[0], cluster.nodes[1:]
 	restored.restoreBackup()
 	cluster.setPartition(restored)
 	for range 2 {
 		restored.kill()
-		cluster.startNodes(restored)
+		restored.startWithTrust()
 		restored.waitForRole(RoleLeader)
 	}
 	majority[0].kill()
@@ -50,7 +78,7 @@ func TestQuorumThatStartsAfterARestoreStops(t *testing.T) {
 	for _, node := range majority {
 		node.kill()
 	}
-	cluster.startNodes(restored)
+	restored.startWithTrust()
 	restored.waitForRole(RoleLeader)
 	cluster.setPartition(restored)
 	cluster.startNodes(majority...)

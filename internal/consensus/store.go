@@ -53,9 +53,9 @@ type identity struct {
 	SalvagedCommitIndex uint64 `json:"salvaged_commit_index,omitempty"`
 	// IsRecoveryIncomplete is true from the start of ForceNewCluster to its end.
 	IsRecoveryIncomplete bool `json:"is_recovery_incomplete,omitempty"`
-	// IsRestoreUnchecked is true from the restore of a backup until checkRestoredDirectory accepts it.
+	// IsRestoreUnchecked is true from the restore of a backup until confirmRestore accepts it.
 	IsRestoreUnchecked bool `json:"is_restore_unchecked,omitempty"`
-	// RestoredStartTime is when checkRestoredDirectory accepted the directory, or zero.
+	// RestoredStartTime is when confirmRestore accepted the directory, or zero.
 	RestoredStartTime time.Time `json:"restored_start_time,omitzero"`
 }
 

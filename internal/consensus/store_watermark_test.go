@@ -67,7 +67,7 @@ func TestFirstStartOfARestoredNodeNeedsNoOverride(t *testing.T) {
 		prepare      func(*testNode)
 		startedCount int
 	}{
-		"alone at once":                      {func(*testNode) {}, 1},
+		"at once, with a majority":           {func(*testNode) {}, 2},
 		"after an hour, with a majority":     {func(node *testNode) { node.elapseTime(time.Hour) }, 2},
 		"without a witness, with a majority": {func(node *testNode) { node.removeWatermark(); node.elapseTrustDelay() }, 2},
 	} {
@@ -123,6 +123,6 @@ func TestRestoredDirectoryThatMovedBeforeItsFirstStartWaitsInAPartition(t *testi
 	restored.kill()
 	restored.disk = oldDisk
 	restoreMachine()
-	cluster.requireWaitInPartition(restored, "old copy")
+	cluster.requireWaitInPartition(restored, "a majority of its peers")
 	cluster.requireConverged(cluster.nodes...)
 }

@@ -44,6 +44,9 @@ func (n *Node) superviseReplicas() error {
 
 // prepareReplica returns once the node is a member that may take part in Raft.
 func (n *Node) prepareReplica() (voteFloor *entryID, err error) {
+	if err := n.confirmRestore(); err != nil {
+		return nil, err
+	}
 	if !n.isMember() {
 		if err := n.joinCluster(); err != nil {
 			return nil, err
@@ -79,6 +82,9 @@ func (n *Node) isMember() bool {
 // publishIdentity publishes the view of a node without a replica.
 func (n *Node) publishIdentity() {
 	n.incarnation.Store(n.identity.Incarnation)
+	if !n.identity.IsRestoreUnchecked {
+		n.restoredStartTime.Store(new(n.identity.RestoredStartTime))
+	}
 	role := RoleJoining
 	if n.isMember() {
 		role = RoleRecovering

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/transload/transload/internal/consensus/membership"
@@ -59,6 +60,8 @@ type WaiverResult struct {
 	LastLogIndex uint64 `json:"last_log_index"`
 	// DelaySeconds is the time until any earlier copy's witness has expired, before which a waiver has no effect.
 	DelaySeconds float64 `json:"delay_seconds"`
+	// JoiningAddresses are, in the result of a check, the peer addresses of the nodes with an empty or lost disk. They need no waiver.
+	JoiningAddresses []string `json:"joining_addresses,omitempty"`
 }
 
 // ProceedWithout lets this node verify its directory without the members of request. If the directory of a responding
@@ -79,13 +82,21 @@ func (n *Node) ProceedWithout(ctx context.Context, request WaiverRequest) (Waive
 	var members []Member
 	for _, address := range request.Addresses {
 		member, err := n.findMember(address)
-		if err != nil {
+		if err != nil && slices.Contains(n.config.InitialPeers, address) {
+			member = Member{PeerAddress: address}
+		} else if err != nil {
 			return result, err
 		}
 		members = append(members, member)
 	}
 	if !request.IsConfirmed {
-		return result, validateWaiver(current.id, current.configuration, n.queryPeers(ctx, current.id, current.configuration), members)
+		peers := n.queryPeers(ctx, current.id, current.configuration)
+		for address, described := range peers.descriptions {
+			if described.Role == RoleJoining {
+				result.JoiningAddresses = append(result.JoiningAddresses, address)
+			}
+		}
+		return result, validateWaiver(current.id, current.configuration, peers, members)
 	}
 	n.logger.Warn("the operator has declared members dead; this node will not wait for them", "members", request.Addresses)
 	n.waiver.Store(&waiver{members, time.Now().Add(waiverLifetime)})

@@ -13,7 +13,7 @@ const (
 	formatVersion = 1
 	// MaximumMemberCount bounds voters and learners together.
 	MaximumMemberCount = 16
-	// maximumRemovedCount bounds Configuration.RemovedIDs.
+	// maximumRemovedCount bounds Configuration.RemovedIDs and Configuration.RemovedAddresses.
 	maximumRemovedCount = 256
 )
 
@@ -49,6 +49,8 @@ type Configuration struct {
 	Members []Member `json:"members"`
 	// RemovedIDs are the members that an operator removed. They do not rejoin.
 	RemovedIDs []uint64 `json:"removed_ids,omitempty"`
+	// RemovedAddresses are the peer addresses of removed members at which no voter has been added since. An earlier release omits them.
+	RemovedAddresses []string `json:"removed_addresses,omitempty"`
 	// Predecessors are the ids of the clusters whose data this one continues,
 	// after a restore or a forced recovery.
 	Predecessors []string `json:"predecessors,omitempty"`
@@ -193,6 +195,9 @@ func (c *Configuration) WithMember(member Member) *Configuration {
 	} else {
 		next.Members = append(next.Members, member)
 	}
+	if !member.Learner {
+		next.RemovedAddresses = omitAddress(c.RemovedAddresses, member.PeerAddress)
+	}
 	return next
 }
 
@@ -200,9 +205,27 @@ func (c *Configuration) WithMember(member Member) *Configuration {
 func (c *Configuration) WithoutMember(id uint64) *Configuration {
 	next := c.NextVersion()
 	next.Members = c.ListPeers(id)
-	retained := c.RemovedIDs[max(0, len(c.RemovedIDs)-maximumRemovedCount+1):]
-	next.RemovedIDs = append(slices.Clone(retained), id)
+	next.RemovedIDs = appendRemoved(c.RemovedIDs, id)
+	if member, found := c.FindByID(id); found {
+		next.RemovedAddresses = appendRemoved(omitAddress(c.RemovedAddresses, member.PeerAddress), member.PeerAddress)
+	}
 	return next
+}
+
+// appendRemoved returns a copy of removed that ends with value, and has at most maximumRemovedCount elements.
+func appendRemoved[T any](removed []T, value T) []T {
+	return append(slices.Clone(removed[max(0, len(removed)-maximumRemovedCount+1):]), value)
+}
+
+func omitAddress(addresses []string, address string) []string {
+	return slices.DeleteFunc(slices.Clone(addresses), func(other string) bool { return other == address })
+}
+
+// ExcludesVoterAt reports whether the node at peerAddress was removed or never votes. A leader promotes a later member at that address
+// only after every voter has learned of it.
+func (c *Configuration) ExcludesVoterAt(peerAddress string) bool {
+	member, isMember := c.FindByAddress(peerAddress)
+	return member.NeverVotes || !isMember && slices.Contains(c.RemovedAddresses, peerAddress)
 }
 
 // ListChanges returns the single-member changes that turn c into next.

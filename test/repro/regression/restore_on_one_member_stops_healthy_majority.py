@@ -23,6 +23,7 @@ def scenario() -> None:
 
     for node in others:
         node.kill()
+    restored.command.append("--trust-disk")
     restored.start()
     expect(wait_until(lambda: restored.query("SELECT COUNT(*) FROM d.t"), "the restored node") == [(0,)], "the restored node differs from its backup")
 
