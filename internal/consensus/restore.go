@@ -38,7 +38,9 @@ func (n *Node) confirmRestore() error {
 		}
 		agrees := func(member Member) bool {
 			described, hasResponded := result.descriptions[member.PeerAddress]
-			return member.PeerAddress == n.config.PeerAddress || hasResponded && (described.Configuration == nil || described.Configuration.ClusterID == own.ClusterID)
+			hasLeft := described.Configuration == nil || described.Configuration.ClusterID == own.ClusterID
+			// At another address than a voter's, this node replaces no cluster.
+			return member.PeerAddress == n.config.PeerAddress || hasResponded && (hasLeft || known != original)
 		}
 		objectorCount := len(slices.DeleteFunc(slices.Clone(own.Members), agrees))
 		if n.config.TrustDisk || 2*objectorCount < len(own.Members) && (!isSubset || known.HasQuorum(agrees)) {
