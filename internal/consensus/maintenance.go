@@ -27,6 +27,7 @@ func (r *replica) monitorMembership() error {
 	rounds := map[uint64]catchUpRound{}
 	for lastLeaderTime := time.Now(); poll.Sleep(r.ctx, node.config.ElectionTimeout/5) == nil; {
 		node.hasCompactionDebt.Store(node.config.HasCompactionDebt != nil && node.config.HasCompactionDebt())
+		node.refreshBinlogState()
 		current := node.views.load()
 		if _, hasLeader := current.findLeader(); hasLeader {
 			lastLeaderTime = time.Now()
@@ -45,6 +46,10 @@ func (r *replica) monitorMembership() error {
 		}
 	}
 	return nil
+}
+
+func (n *Node) refreshBinlogState() {
+	n.isRestoringBinlog.Store(n.config.IsRestoringBinlog != nil && n.config.IsRestoringBinlog())
 }
 
 func (r *replica) describeBacklog() string {

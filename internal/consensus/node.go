@@ -90,8 +90,8 @@ type Node struct {
 	partialEntryTime atomic.Pointer[time.Time]
 	// transferTerm is the last term whose election this node knows to be part of a leadership transfer.
 	transferTerm atomic.Uint64
-	// hasCompactionDebt is the last result of Config.HasCompactionDebt.
-	hasCompactionDebt atomic.Bool
+	// These are the last results of Config.HasCompactionDebt and Config.IsRestoringBinlog.
+	hasCompactionDebt, isRestoringBinlog atomic.Bool
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -97,6 +97,7 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.responseTicks = map[uint64]uint64{}
 	running.appender = newAppender(running)
 	n.reports.resetTicks()
+	n.refreshBinlogState() // The first report after a snapshot installation must have it.
 
 	running.startWorker(running.appender.writeAppends)
 	running.startWorker(running.applyEntries)

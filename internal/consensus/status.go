@@ -59,6 +59,8 @@ type MemberStatus struct {
 	DiskLevel    diskspace.Level `json:"disk_level"`
 	// SpareDiskBytes is diskspace.Status.SpareBytes, or zero if the member's release does not report it.
 	SpareDiskBytes int64 `json:"-"`
+	// IsRestoringBinlog is true for a reachable member that lacks binlog files which another may have.
+	IsRestoringBinlog bool `json:"is_restoring_binlog,omitempty"`
 }
 
 // SnapshotStatus is the progress of a snapshot transfer.
@@ -105,7 +107,8 @@ func (n *Node) Status() Status {
 		case role == RoleLeader && current.leaderID != 0 && member.ID != current.leaderID:
 			role = RoleFollower // The last report of the previous leader predates the election.
 		}
-		status.Members = append(status.Members, MemberStatus{member, role, reachable, last.lastIndex, last.appliedIndex, last.diskLevel, last.spareDiskBytes})
+		status.Members = append(status.Members, MemberStatus{member, role, reachable, last.lastIndex, last.appliedIndex, last.diskLevel, last.spareDiskBytes,
+			reachable && last.isRestoringBinlog})
 	}
 	return status
 }

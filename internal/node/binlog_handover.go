@@ -13,19 +13,15 @@ import (
 )
 
 const (
-	// binlogExtentService is the peer service that returns a binlogserver.Extent, and starts a backfill.
+	// binlogExtentService is the peer service that returns a binlogserver.Extent.
 	binlogExtentService    = "binlog-extent"
 	binlogExtentTimeout    = 2 * time.Second
 	binlogHandoverTimeout  = 15 * time.Second
 	binlogHandoverInterval = 200 * time.Millisecond
 )
 
-func (n *node) serveBinlogExtents(ctx context.Context, backfillRequests chan<- struct{}) {
+func (n *node) serveBinlogExtents(ctx context.Context) {
 	n.servePeers(ctx, binlogExtentService, func(connection net.Conn) {
-		select {
-		case backfillRequests <- struct{}{}:
-		default:
-		}
 		_ = transport.WriteJSON(transport.IdleLimitedStream{Stream: connection, Timeout: binlogExtentTimeout}, n.binlog.GetExtent()) // The peer sees a short stream.
 	})
 }
@@ -39,6 +35,35 @@ func (n *node) requestBinlogExtent(ctx context.Context, member consensus.Member)
 	}
 	defer connection.Close()
 	return transport.ReadJSON[binlogserver.Extent](transport.IdleLimitedStream{Stream: connection, Timeout: binlogExtentTimeout})
+}
+
+// listPeerBinlogExtents implements binlogserver.Options.ListPeerExtents.
+func (n *node) listPeerBinlogExtents(ctx context.Context) (extents []binlogserver.Extent, err error) {
+	status := n.consensus.Status()
+	for _, member := range status.Members {
+		if member.ID == status.ID || !member.HasJoined() {
+			continue
+		}
+		if !member.Reachable {
+			return nil, fmt.Errorf("member %s is unreachable", member.SQLAddress)
+		}
+		extent, err := n.requestBinlogExtent(ctx, member.Member)
+		if err != nil {
+			return nil, err
+		}
+		extents = append(extents, extent)
+	}
+	return extents, nil
+}
+
+// listBinlogWarnings returns a warning for each member that still restores its binlog.
+func listBinlogWarnings(members []consensus.MemberStatus) (warnings []string) {
+	for _, member := range members {
+		if member.IsRestoringBinlog {
+			warnings = append(warnings, member.SQLAddress+" has yet to restore its earlier binlog files; replace no other node until then")
+		}
+	}
+	return warnings
 }
 
 // hasLastBinlogCopy reports whether only leaving has transactions that another member has yet to fetch. It is false if a reachable

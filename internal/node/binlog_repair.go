@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/server/binlogserver"
 	"github.com/transload/transload/internal/transport"
 )
@@ -16,19 +17,19 @@ const (
 	binlogRangeService     = "binlog-range"
 	binlogRangeTimeout     = 5 * time.Second
 	binlogBackfillInterval = 10 * time.Second
+	// binlogRestoreInterval replaces binlogBackfillInterval while the log is known to be incomplete.
+	binlogRestoreInterval = 250 * time.Millisecond
 )
 
-func (n *node) backfillBinlogPeriodically(ctx context.Context, requests <-chan struct{}) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-requests:
-		case <-time.After(binlogBackfillInterval):
+func (n *node) backfillBinlogPeriodically(ctx context.Context) {
+	for lastTime, err := time.Now(), error(nil); poll.Sleep(ctx, binlogRestoreInterval) == nil; {
+		if time.Since(lastTime) < binlogBackfillInterval && (err != nil || !n.binlog.GetExtent().IsRestoring) {
+			continue
 		}
-		if err := n.binlog.Backfill(ctx); err != nil {
+		if err = n.binlog.Backfill(ctx); err != nil {
 			n.Logger.Error("failed to restore earlier binlog files", "error", err)
 		}
+		lastTime = time.Now()
 	}
 }
 

@@ -81,7 +81,14 @@ func (s *session) listBinlogFiles(ctx context.Context) ([]binlogserver.FileInfo,
 }
 
 func (s *session) showBinlogFiles(ctx context.Context, writer engine.ResultWriter) error {
-	files, err := s.listBinlogFiles(ctx)
+	if _, err := s.listBinlogFiles(ctx); err != nil {
+		return err
+	}
+	// A client may copy the listed files as the whole binlog.
+	if err := s.server.config.Binlog.RestoreEarlierFiles(ctx); err != nil {
+		return sqlerror.New(sqlerror.OptionPrevents, "The list would be incomplete: %v; ask another node", err)
+	}
+	files, err := s.server.config.Binlog.ListFiles()
 	if err != nil {
 		return err
 	}

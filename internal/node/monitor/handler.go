@@ -13,6 +13,7 @@ import (
 	"net/http/pprof"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/node/admin"
 )
@@ -55,7 +57,7 @@ func NewHandler(node Node, pagePassword string, extraCollectors ...prometheus.Co
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /health/live", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	mux.Handle("GET /health/ready", newHealthCheck(node, "", func(admin.Status) bool { return true }))
+	mux.Handle("GET /health/ready", newHealthCheck(node, "this node is being rebuilt: it does not vote yet, or lacks earlier binlog files", isRebuilt))
 	mux.Handle("GET /health/leader", newHealthCheck(node, "this node is not the leader", admin.Status.IsFromLeader))
 	mux.Handle("GET /health/cutover", newHealthCheck(node, "the cluster has not taken over from the source",
 		func(status admin.Status) bool { return status.Migration.Phase == migration.PhaseCompleted }))
@@ -91,6 +93,15 @@ func newProfileHandler() http.Handler {
 	mux.HandleFunc("GET "+profilePath+"profile", pprof.Profile)
 	mux.HandleFunc("GET "+profilePath+"trace", pprof.Trace)
 	return mux
+}
+
+// isRebuilt reports whether the node can replace another in a quorum and as a source of the binlog. A missing member may have the
+// only copy of binlog files, and must not keep this node out of service.
+func isRebuilt(status admin.Status) bool {
+	isWhole := !slices.ContainsFunc(status.Nodes, func(member consensus.MemberStatus) bool { return !member.Reachable && member.HasJoined() })
+	return !slices.ContainsFunc(status.Nodes, func(member consensus.MemberStatus) bool {
+		return member.SQLAddress == status.Reporter.SQLAddress && (member.Learner && !member.NeverVotes || member.IsRestoringBinlog && isWhole)
+	})
 }
 
 // newHealthCheck answers 200 if the node is ready and isHealthy accepts its status, and otherwise 503 with the reason.

@@ -46,15 +46,21 @@ func (l *Log) markSkippedRotation(state *statemachine.State) error {
 
 // markUnaligned notes that the files from firstNumber on may differ from those of the peers. It requires l.mutex.
 func (l *Log) markUnaligned(firstNumber uint64) error {
-	if l.needsRotation, l.commonBoundary = true, 0; l.firstUnalignedNumber != 0 {
-		return nil
+	if l.needsRotation, l.commonBoundary = true, 0; l.firstUnalignedNumber == 0 {
+		l.firstUnalignedNumber = firstNumber
+		l.createMarker(l.getUnalignedPath())
 	}
-	l.firstUnalignedNumber = firstNumber
-	marker, err := l.options.FS.Create(l.getUnalignedPath(), vfs.WriteCategoryUnspecified)
+	l.markIncomplete()
+	return l.err
+}
+
+// createMarker requires l.mutex, and sets l.err if it fails.
+func (l *Log) createMarker(path string) {
+	marker, err := l.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = marker.Close() // The next manifest syncs the directory first.
 	}
-	return l.recordError(err)
+	_ = l.recordError(err)
 }
 
 // markAligned requires l.mutex.
@@ -75,6 +81,7 @@ func (l *Log) loadAlignment(names []string) {
 		_, err := fmt.Sscanf(name, unalignedNameFormat, &l.firstUnalignedNumber)
 		return err == nil
 	})
+	l.isIncomplete = l.isIncomplete || l.needsRotation || slices.Contains(names, incompleteName)
 }
 
 // alignActiveFile returns once the log lists only files that its peers have too, or the cluster cannot rotate.

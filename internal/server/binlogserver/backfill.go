@@ -20,13 +20,35 @@ import (
 // transactions, so they are detached: unlisted and not served, but kept until they expire. Backfill extends the log backward,
 // one file at a time, from them and from the peers.
 
-const backfillName = "backfill.tmp"
+const (
+	backfillName = "backfill.tmp"
+	// incompleteName is an empty file that stores Log.isIncomplete.
+	incompleteName = "incomplete"
+)
 
-var errIncompleteCopy = errors.New("the copy lacks a transaction")
+var (
+	errIncompleteCopy = errors.New("the copy lacks a transaction")
+	// errBackfillPending means that a later attempt may restore a file, so its transactions must not be reported as purged.
+	errBackfillPending = errors.New("this node has yet to restore earlier binlog files from the other members")
+)
+
+// markIncomplete requires l.mutex, and sets l.err if it fails.
+func (l *Log) markIncomplete() {
+	l.isIncomplete = true
+	l.createMarker(l.getPath(incompleteName))
+}
+
+// markComplete requires l.mutex.
+func (l *Log) markComplete() {
+	if l.isIncomplete {
+		_ = l.options.FS.Remove(l.getPath(incompleteName)) // If it remains, the next start asks the peers again.
+	}
+	l.isIncomplete = false
+}
 
 // detachFiles detaches the first count files. It requires l.mutex.
 func (l *Log) detachFiles(count int) {
-	l.detachedFiles = append(l.detachedFiles, l.unlistFiles(count)...)
+	l.detachedFiles, l.hasTriedDetachedFile = append(l.detachedFiles, l.unlistFiles(count)...), false
 }
 
 // removeDetachedFiles requires l.mutex.
@@ -46,6 +68,12 @@ type Extent struct {
 	FirstNumber uint64 `json:"first_number"`
 	// IsComplete is true if Backfill has nothing to restore.
 	IsComplete bool `json:"is_complete"`
+	// IsRestoring is true if the log has lost or skipped files, and a member may still supply them.
+	IsRestoring bool `json:"is_restoring,omitempty"`
+	// IsUnaligned is true if the log serves no RangeRequest with RequiresAlignment.
+	IsUnaligned bool `json:"is_unaligned,omitempty"`
+	// HasUntriedFile is true if a detached file may extend the log.
+	HasUntriedFile bool `json:"has_untried_file,omitempty"`
 }
 
 // GetExtent returns the current Extent.
@@ -55,14 +83,17 @@ func (l *Log) GetExtent() Extent {
 	if l.checkReadable() != nil {
 		return Extent{FirstNumber: math.MaxUint64}
 	}
-	return Extent{FirstNumber: l.files[0].FirstNumber, IsComplete: l.files[0].FirstNumber-1 <= l.lastExpiredNumber}
+	return Extent{
+		FirstNumber: l.files[0].FirstNumber, IsComplete: l.files[0].FirstNumber-1 <= l.lastExpiredNumber, IsRestoring: l.isIncomplete, IsUnaligned: l.needsRotation,
+		HasUntriedFile: l.isIncomplete && len(l.detachedFiles) > 0 && !l.hasTriedDetachedFile,
+	}
 }
 
 // Backfill restores the transactions before the first file, as far as a copy exists and the retention and the size limit
 // allow.
 func (l *Log) Backfill(ctx context.Context) error {
 	if err := l.alignActiveFile(ctx); err != nil {
-		l.options.Logger.Info("earlier binlog files are restored later", "cause", err)
+		l.options.Logger.Debug("earlier binlog files are restored later", "cause", err)
 		return nil
 	}
 	return l.backfillUntil(ctx, func() bool { return false })
@@ -88,41 +119,107 @@ func (l *Log) restorePredecessor(ctx context.Context) (isRestored bool, err erro
 		l.mutex.Unlock()
 		return false, nil
 	}
-	successor := l.files[0]
-	isComplete := successor.FirstNumber-1 <= l.lastExpiredNumber
-	if isComplete || successor.FirstNumber <= l.firstUnalignedNumber {
+	attempt := backfillAttempt{log: l, successor: l.files[0]}
+	isComplete := attempt.successor.FirstNumber-1 <= l.lastExpiredNumber
+	if isComplete || attempt.successor.FirstNumber <= l.firstUnalignedNumber {
 		l.markAligned()
 	}
 	if isComplete {
+		l.markComplete()
 		l.mutex.Unlock()
 		return false, nil
 	}
-	request := RangeRequest{ServerUUID: l.serverUUID, ContainedNumber: successor.FirstNumber - 1, RequiresAlignment: l.firstUnalignedNumber != 0}
+	isUnaligned, isIncomplete := l.firstUnalignedNumber != 0, l.isIncomplete
+	attempt.request = RangeRequest{ServerUUID: l.serverUUID, ContainedNumber: attempt.successor.FirstNumber - 1}
 	var detached vfs.File
 	if count := len(l.detachedFiles); count > 0 {
 		detached, _ = l.options.FS.Open(l.getPath(l.detachedFiles[count-1].getName())) // A peer replaces an unreadable file.
 	}
 	l.mutex.Unlock()
-
-	var sources []iter.Seq[io.Reader]
-	if request.RequiresAlignment {
-		sources = append(sources, l.options.PeerRanges(ctx, request))
-		request.RequiresAlignment = false
-	}
 	if detached != nil {
 		defer detached.Close()
-		sources = append(sources, slices.Values([]io.Reader{detached}))
 	}
-	for _, copies := range append(sources, l.options.PeerRanges(ctx, request)) {
-		for content := range copies {
-			if restored, err := l.writeBackfillFile(content, request.ServerUUID, successor); err == nil {
-				return l.prependFile(restored)
-			} else if !errors.Is(err, errIncompleteCopy) {
-				return false, err
-			}
+
+	// A file that was active at a snapshot installation lacks the Rotate event that the peers may have.
+	if attempt.request.RequiresAlignment = isUnaligned || detached != nil && !endsWithRotation(detached, attempt.successor); attempt.request.RequiresAlignment {
+		// Boundaries of its own would stay until they expire, so the node uses them only if no member has others.
+		if attempt.tryCopies(l.options.PeerRanges(ctx, attempt.request)) || isUnaligned && attempt.mayExistOnPeer(ctx) {
+			return attempt.isRestored, attempt.err
+		}
+		attempt.request.RequiresAlignment = false
+	}
+	if detached != nil && attempt.tryCopies(slices.Values([]io.Reader{detached})) {
+		return attempt.isRestored, attempt.err
+	}
+	attempt.updateLog(func() { l.hasTriedDetachedFile = true })
+	if !attempt.tryCopies(l.options.PeerRanges(ctx, attempt.request)) && isIncomplete && !attempt.mayExistOnPeer(ctx) {
+		attempt.updateLog(l.markComplete)
+	}
+	return attempt.isRestored, attempt.err
+}
+
+// backfillAttempt is the search for the file before successor.
+type backfillAttempt struct {
+	log       *Log
+	successor *file
+	request   RangeRequest
+	// corruptCount counts the copies of the last tryCopies that failed a checksum.
+	corruptCount int
+	isRestored   bool
+	err          error
+}
+
+// tryCopies lists the first intact copy. It returns false if the search must continue.
+func (a *backfillAttempt) tryCopies(copies iter.Seq[io.Reader]) (isDone bool) {
+	a.corruptCount = 0
+	for content := range copies {
+		restored, err := a.log.writeBackfillFile(content, a.request.ServerUUID, a.successor)
+		if err == nil {
+			a.isRestored, err = a.log.prependFile(restored)
+		}
+		if !errors.Is(err, errIncompleteCopy) {
+			a.err = err
+			return true
+		}
+		if errors.Is(err, binlog.ErrCorrupt) {
+			a.corruptCount++
 		}
 	}
-	return false, nil
+	return false
+}
+
+// mayExistOnPeer returns false only if every member responds that it has no intact copy for a.request.
+func (a *backfillAttempt) mayExistOnPeer(ctx context.Context) bool {
+	extents, err := a.log.options.ListPeerExtents(ctx)
+	holderCount := 0
+	for _, extent := range extents {
+		if extent.HasUntriedFile && !a.request.RequiresAlignment {
+			return true
+		}
+		if extent.FirstNumber <= a.request.ContainedNumber && (!extent.IsUnaligned || !a.request.RequiresAlignment) {
+			holderCount++
+		}
+	}
+	return err != nil || holderCount > a.corruptCount
+}
+
+// updateLog calls update with the log's mutex, unless the log has lost more files since the attempt began.
+func (a *backfillAttempt) updateLog(update func()) {
+	a.log.mutex.Lock()
+	defer a.log.mutex.Unlock()
+	if !a.successor.isPurged && !a.log.needsRotation {
+		update()
+	}
+}
+
+// endsWithRotation reports whether content has the name of successor where a final Rotate event has it.
+func endsWithRotation(content vfs.File, successor *file) bool {
+	name := make([]byte, len(successor.getName()))
+	info, err := content.Stat()
+	if err == nil {
+		_, err = content.ReadAt(name, max(info.Size()-int64(len(name))-binlog.ChecksumSize, 0))
+	}
+	return err == nil && string(name) == successor.getName()
 }
 
 // writeBackfillFile writes the transactions of content that precede successor to backfillName, as a complete file.
@@ -191,6 +288,9 @@ func (l *Log) prependFile(restored *file) (isListed bool, err error) {
 	isExpired := time.Since(time.UnixMicro(restored.LastCommitTime)) > l.options.Retention && restored.successor.FirstNumber <= requiredNumber
 	if isExpired || sumFileSizes(l.files)+restored.Size > limit {
 		l.lastExpiredNumber = restored.successor.FirstNumber - 1
+		if !l.needsRotation {
+			l.markComplete()
+		}
 		return false, nil
 	}
 	if err := l.options.FS.Rename(l.getPath(backfillName), l.getPath(restored.getName())); err != nil {
@@ -199,7 +299,7 @@ func (l *Log) prependFile(restored *file) (isListed bool, err error) {
 	// The rename has replaced a detached file of the same name.
 	l.detachedFiles = slices.DeleteFunc(l.detachedFiles, func(detached *file) bool { return detached.getName() == restored.getName() })
 	l.removeDetachedFiles(func(detached *file) bool { return detached.FirstNumber >= restored.FirstNumber })
-	l.files, l.isDirty = slices.Insert(l.files, 0, restored), true
+	l.files, l.isDirty, l.hasTriedDetachedFile = slices.Insert(l.files, 0, restored), true, false
 	l.options.Logger.Info("restored a binlog file", "file", restored.getName())
 	return true, nil
 }

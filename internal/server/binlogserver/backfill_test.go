@@ -151,14 +151,18 @@ func TestRebuiltNodeGetsTheFilesOfItsPeers(t *testing.T) {
 	}
 }
 
+func openNodeWithPeer(t *testing.T) (n, peer *node) {
+	peer = openNode(t, binlogserver.Options{}, 0)
+	n = openNode(t, binlogserver.Options{PeerRanges: peer.serveRanges, RotateCluster: func(context.Context) error {
+		return errors.Join(peer.log.Rotate(peer.state), n.log.Rotate(n.state))
+	}}, 0)
+	return n, peer
+}
+
 func TestSnapshotWithoutNewTransactionsKeepsTheFilesEqual(t *testing.T) {
 	for _, skipsRotation := range []bool{false, true} {
 		for _, lastNumber := range []uint64{34, 37} {
-			var n *node
-			peer := openNode(t, binlogserver.Options{}, 0)
-			n = openNode(t, binlogserver.Options{PeerRanges: peer.serveRanges, RotateCluster: func(context.Context) error {
-				return errors.Join(peer.log.Rotate(peer.state), n.log.Rotate(n.state))
-			}}, 0)
+			n, peer := openNodeWithPeer(t)
 			n.applyUpTo(34)
 			if peer.applyUpTo(34); skipsRotation {
 				require.NoError(t, peer.log.Rotate(peer.state))
@@ -173,10 +177,102 @@ func TestSnapshotWithoutNewTransactionsKeepsTheFilesEqual(t *testing.T) {
 	}
 }
 
+func TestSnapshotThatBeginsWithARotationKeepsTheFilesEqual(t *testing.T) {
+	n, peer := openNodeWithPeer(t)
+	n.applyUpTo(34)
+	peer.applyUpTo(34)
+	require.NoError(t, peer.log.Rotate(peer.state))
+	peer.applyUpTo(37)
+	n.state = peer.state
+	require.NoError(t, n.log.Restore(n.state))
+	n.requireCompleteBackfill()
+	request := binlog.DumpRequest{GTIDSet: &gtid.Set{}}
+	require.Equal(t, peer.requireEvents(request).events, n.requireEvents(request).events)
+}
+
 func TestAlignmentKeepsTransactionsThatNoPeerHas(t *testing.T) {
 	var n *node
 	n = openNode(t, binlogserver.Options{RotateCluster: func(context.Context) error { return n.log.Rotate(n.state) }}, 34)
 	n.applyUpTo(45)
 	require.NoError(t, n.log.Backfill(t.Context()))
 	require.Equal(t, *parseOwnSet(t, ":1-34"), n.PurgedGTIDSet())
+}
+
+// unreliablePeer is the only other member of a node.
+type unreliablePeer struct {
+	*node
+	isCutOff bool
+}
+
+// openRebuiltNode returns a node that has installed a snapshot of 34 transactions and applied three more.
+func openRebuiltNode(t *testing.T) (n *node, peer *unreliablePeer, options binlogserver.Options) {
+	peer = &unreliablePeer{node: openNode(t, binlogserver.Options{}, 0)}
+	options = binlogserver.Options{
+		FS: vfs.NewMem(), RotateCluster: func(context.Context) error { return errors.Join(peer.log.Rotate(peer.state), n.log.Rotate(n.state)) },
+		PeerRanges: func(ctx context.Context, request binlogserver.RangeRequest) iter.Seq[io.Reader] {
+			if peer.isCutOff {
+				return slices.Values([]io.Reader{})
+			}
+			return peer.serveRanges(ctx, request)
+		},
+		ListPeerExtents: func(context.Context) ([]binlogserver.Extent, error) {
+			if peer.isCutOff {
+				return nil, io.ErrClosedPipe
+			}
+			return []binlogserver.Extent{peer.log.GetExtent()}, nil
+		},
+	}
+	n = openNode(t, options, 0)
+	n.installSnapshot(34)
+	n.applyUpTo(37)
+	peer.applyUpTo(37)
+	return n, peer, options
+}
+
+func TestSilentPeerMakesNoTransactionPurgedAndNoBoundaryFinal(t *testing.T) {
+	n, peer, _ := openRebuiltNode(t)
+	requests := []binlog.DumpRequest{{GTIDSet: &gtid.Set{}}, {FileName: "binlog.000010"}, {Position: 4}}
+	peer.isCutOff = true
+	require.NoError(t, n.log.Backfill(t.Context()))
+	for _, request := range requests {
+		_, err := n.dump(request)
+		require.Error(t, err)
+		require.False(t, sqlerror.HasNumber(err, sqlerror.BinlogReadFailed), err)
+	}
+	require.True(t, n.log.GetExtent().IsRestoring)
+	peer.isCutOff = false
+	for _, request := range slices.Backward(requests) {
+		require.Equal(t, peer.requireEvents(request).events, n.requireEvents(request).events)
+	}
+	require.False(t, n.log.GetExtent().IsRestoring)
+}
+
+func TestResponseOfEveryPeerEndsTheRestoreAcrossRestarts(t *testing.T) {
+	n, peer, options := openRebuiltNode(t)
+	require.NoError(t, n.WaitUntilCurrent(t.Context()))
+	require.NoError(t, peer.log.PurgeBefore(startTime.Add(1000*time.Hour)))
+	require.NoError(t, n.log.Backfill(t.Context()))
+	require.NoError(t, n.log.Sync())
+	peer.isCutOff = true
+	n = openNode(t, options, 37)
+	require.False(t, n.log.GetExtent().IsRestoring)
+	_, err := n.dump(binlog.DumpRequest{GTIDSet: &gtid.Set{}})
+	requireFatal(t, err, "purged required binary logs")
+}
+
+func TestEndOfAnIdleLogIsValidBeforeAndAfterItsExpiry(t *testing.T) {
+	late, early := openNode(t, binlogserver.Options{}, 0), openNode(t, binlogserver.Options{}, 0)
+	var ends []binlog.DumpRequest
+	for _, n := range []*node{late, early} {
+		n.apply(buildInsert(1, "a", time.Now().Add(-2*binlogserver.DefaultRetention)))
+		if n == early {
+			require.NoError(t, n.log.PurgeBefore(time.Now().Add(time.Hour)))
+		}
+		files, err := n.ListFiles()
+		require.NoError(t, err)
+		ends = append(ends, binlog.DumpRequest{FileName: files[0].Name, Position: uint64(files[0].Size)})
+	}
+	require.Empty(t, late.requireEvents(ends[1]).listNumbers(t))
+	early.apply(buildInsert(2, "b", time.Now()))
+	require.Equal(t, []uint64{2}, early.requireEvents(ends[0]).listNumbers(t))
 }

@@ -59,12 +59,17 @@ func (s *Server) Dump(ctx context.Context, command []byte, replica Replica) erro
 	if err := s.WaitUntilCurrent(ctx); err != nil {
 		return err
 	}
-	s.retryDuringBackfill(ctx, func() bool {
+	if request.FileName == "" && !current.isAutoPositioned() {
+		if err := s.RestoreEarlierFiles(ctx); err != nil {
+			return err
+		}
+	}
+	_, pendingErr := s.retryDuringBackfill(ctx, func() bool {
 		err = current.openFirstFile(s.getState())
 		return err == nil
 	})
 	if err != nil {
-		return cmp.Or(ctx.Err(), err)
+		return cmp.Or(ctx.Err(), pendingErr, err)
 	}
 	defer func() { _ = current.handle.Close() }() // it was only read
 	if err := current.expandFirstPosition(); err != nil {
@@ -80,21 +85,33 @@ func (s *Server) Dump(ctx context.Context, command []byte, replica Replica) erro
 	if err := s.WaitUntilCurrent(ctx); err != nil {
 		return err
 	}
-	if s.retryDuringBackfill(ctx, func() bool { return s.log.GetExtent().FirstNumber <= current.file.FirstNumber }) {
+	isReplaced, pendingErr := s.retryDuringBackfill(ctx, func() bool { return s.log.GetExtent().FirstNumber <= current.file.FirstNumber })
+	if isReplaced {
 		return fmt.Errorf("%s was replaced with a complete copy", current.fileName)
 	}
-	return err
+	return cmp.Or(pendingErr, err)
 }
 
 // retryDuringBackfill restores earlier files until attempt first succeeds, and reports whether it did. A replica does not retry after
-// error 1236, so it must not get that for transactions which this node is about to restore.
-func (s *Server) retryDuringBackfill(ctx context.Context, attempt func() bool) (hasSucceeded bool) {
+// error 1236, so it must not get that for transactions which this node may yet restore. The error is then errBackfillPending.
+func (s *Server) retryDuringBackfill(ctx context.Context, attempt func() bool) (hasSucceeded bool, err error) {
 	// The periodic Backfill reports a failure.
 	_ = s.log.backfillUntil(ctx, func() bool {
 		hasSucceeded = attempt()
 		return hasSucceeded
 	})
-	return hasSucceeded || attempt()
+	// This precedes the last attempt, because a concurrent Backfill may complete.
+	isRestoring := s.log.GetExtent().IsRestoring
+	if hasSucceeded = hasSucceeded || attempt(); !hasSucceeded && isRestoring {
+		return false, errBackfillPending
+	}
+	return hasSucceeded, nil
+}
+
+// RestoreEarlierFiles returns nil once the first file is the oldest that the node will have. It follows WaitUntilCurrent.
+func (s *Server) RestoreEarlierFiles(ctx context.Context) error {
+	_, err := s.retryDuringBackfill(ctx, func() bool { return !s.log.GetExtent().IsRestoring })
+	return err
 }
 
 // repairAfterFailure returns failure, unless a repair lets the replica continue on a new connection.
@@ -159,8 +176,8 @@ func (s *stream) openFirstFile(state *statemachine.State) error {
 		index, err = s.findFileByGTIDSet(state)
 		s.knownSet = *s.request.GTIDSet
 	} else {
-		index, err = s.findFileByName()
-		position, s.knownSet = int64(s.request.Position), state.AppliedGTIDSet()
+		index, position, err = s.findFileByName()
+		s.knownSet = state.AppliedGTIDSet()
 	}
 	if err != nil {
 		return err
@@ -192,14 +209,18 @@ func (s *stream) findFileByGTIDSet(state *statemachine.State) (index int, err er
 	return 0, s.newPurgedError(buildOwnGTIDSet(log.serverUUID, log.files[0].FirstNumber-1).Subtract(replicaSet))
 }
 
-func (s *stream) findFileByName() (index int, err error) {
-	files, name := s.server.log.files, s.request.FileName
+func (s *stream) findFileByName() (index int, position int64, err error) {
+	start, err := s.server.log.resolveIdlePosition(FileInfo{s.request.FileName, int64(s.request.Position)})
+	if err != nil {
+		return 0, 0, err
+	}
+	files, name, position := s.server.log.files, start.Name, start.Size
 	if index = slices.IndexFunc(files, func(candidate *file) bool { return name == "" || candidate.getName() == name }); index < 0 {
-		return 0, newFatalError("Could not find first log file name in binary log index file: '%.100s'", name)
+		return 0, 0, newFatalError("Could not find first log file name in binary log index file: '%.100s'", name)
 	}
-	if position := s.request.Position; position < uint64(len(binlog.FileMagic)) || position > uint64(files[index].Size) {
-		return 0, newFatalError("Client requested source to start replication from position %d, but file '%s' has positions 4 to %d",
-			position, files[index].getName(), files[index].Size)
+	if position < int64(len(binlog.FileMagic)) || position > files[index].Size {
+		return 0, 0, newFatalError("Client requested source to start replication from position %d, but file '%s' has positions 4 to %d",
+			s.request.Position, files[index].getName(), files[index].Size)
 	}
-	return index, nil
+	return index, position, nil
 }

@@ -44,6 +44,8 @@ const (
 	minRotationInterval = 100 * time.Millisecond
 	maxRotationInterval = time.Hour
 	writeBufferSize     = 256 << 10
+	// maxRetiredWriterCount bounds the files that rotations leave open until the next Sync.
+	maxRetiredWriterCount = 16
 )
 
 // ErrClosed means that the Log was closed.
@@ -60,6 +62,8 @@ type Options struct {
 	GetFirstRequiredNumber func() uint64
 	// PeerRanges supplies the replacements of corrupt events.
 	PeerRanges PeerRanges
+	// ListPeerExtents returns the Extent of every other member, or an error if one does not respond.
+	ListPeerExtents func(context.Context) ([]Extent, error)
 	// RotateCluster commits a rotation, and returns once this node has applied it. It may return errors.ErrUnsupported.
 	RotateCluster func(context.Context) error
 	FS            vfs.FS
@@ -76,7 +80,7 @@ type file struct {
 	// isUnreadable is true from the failure of a stream at a corrupt event until the repair of the file.
 	isUnreadable bool
 	// writeTime is when this node wrote the last transaction. Unlike LastCommitTime it does not depend on the leader's clock,
-	// and it has a monotonic reading unless the file is from before the start of the process.
+	// and it has a monotonic reading. The time from the last write before a restart to that restart does not count.
 	writeTime time.Time
 }
 
@@ -110,6 +114,13 @@ type Log struct {
 	isRestored bool
 	// detachedFiles precede a gap before files, in ascending order.
 	detachedFiles []*file
+	// isIncomplete is true from the loss of a file until Backfill has restored all that any member has. incompleteName stores it.
+	isIncomplete bool
+	// hasTriedDetachedFile is true if the last detached file lacks the transaction before files.
+	hasTriedDetachedFile bool
+	// idleEnd is the end of the last transaction before the last rotation of an idle log, which created idleSuccessor.
+	idleEnd       FileInfo
+	idleSuccessor *file
 	// files is empty until Restore gives the cluster's UUID. Its last element is open in writer, except
 	// for the bytes in buffer.
 	files        []*file
@@ -137,6 +148,9 @@ func Open(directory string, options Options) (*Log, error) {
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	if options.PeerRanges == nil {
 		options.PeerRanges = func(context.Context, RangeRequest) iter.Seq[io.Reader] { return slices.Values([]io.Reader{}) }
+	}
+	if options.ListPeerExtents == nil {
+		options.ListPeerExtents = func(context.Context) ([]Extent, error) { return nil, nil }
 	}
 	if options.RotateCluster == nil {
 		options.RotateCluster = func(context.Context) error { return errors.ErrUnsupported }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -121,8 +122,11 @@ func (l *Log) recoverFiles() error {
 	if err := l.unlistIncompleteFiles(); err != nil {
 		return err
 	}
-	if err := l.detachUnlistedFiles(); err != nil || len(l.files) == 0 {
+	if err := l.detachUnlistedFiles(); err != nil {
 		return err
+	}
+	if l.rebaseWriteTimes(); len(l.files) == 0 {
+		return nil
 	}
 	l.encoder = binlog.NewEncoder(GetServerID(l.serverUUID))
 	var err error
@@ -176,11 +180,24 @@ func (l *Log) unlistIncompleteFiles() error {
 			l.options.Logger.Error("a binlog file is missing or truncated; it and all earlier ones count as purged until a peer supplies it",
 				"path", l.getPath(listed.getName()), "expected_size", listed.Size)
 			l.files, l.isDirty = l.files[i+1:], true
+			l.markIncomplete()
 			break
 		}
 		listed.writeTime = info.ModTime()
 	}
-	return nil
+	return l.err
+}
+
+// rebaseWriteTimes keeps the ages of the files as of the last write, because the clock may have jumped since then.
+func (l *Log) rebaseWriteTimes() {
+	files, now := slices.Concat(l.detachedFiles, l.files), time.Now()
+	if len(files) == 0 {
+		return
+	}
+	lastWriteTime := slices.MaxFunc(files, func(a, b *file) int { return a.writeTime.Compare(b.writeTime) }).writeTime
+	for _, each := range files {
+		each.writeTime = now.Add(each.writeTime.Sub(lastWriteTime))
+	}
 }
 
 // detachUnlistedFiles keeps the files before the first listed one. Replay writes those after the last one again.

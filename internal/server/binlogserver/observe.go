@@ -34,7 +34,11 @@ func (l *Log) continueAt(serverUUID [16]byte, number uint64, isOnEveryNode bool)
 	l.mutex.Lock()
 	if len(l.files) > 0 {
 		if serverUUID == l.serverUUID && number <= l.nextNumber {
+			needsSync := len(l.retiredWriters) >= maxRetiredWriterCount
 			l.mutex.Unlock()
+			if needsSync {
+				return l.Sync()
+			}
 			return nil
 		}
 		// A restore changes the UUID of a log that has no transaction.

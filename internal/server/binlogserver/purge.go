@@ -1,6 +1,10 @@
 package binlogserver
 
-import "time"
+import (
+	"time"
+
+	"github.com/transload/transload/internal/mysql/binlog"
+)
 
 // maxPurgeInterval bounds the bytes that are written between two checks of the size limit.
 const maxPurgeInterval = time.Second
@@ -56,10 +60,32 @@ func (l *Log) dropExpiredFiles(cutoff time.Time) (count int, err error) {
 	}
 	// An idle log expires too. It keeps an empty file, at which streams can start.
 	if count == len(l.files) {
-		if err := l.rotate(); err != nil {
+		if err := l.rotateIdleFile(); err != nil {
 			return 0, err
 		}
 	}
 	l.dropFiles(count)
 	return count, nil
+}
+
+// rotateIdleFile ends the active file where the next transaction would. It requires l.mutex.
+func (l *Log) rotateIdleFile() error {
+	l.idleEnd = FileInfo{l.getActiveFile().getName(), l.getActiveFile().Size}
+	err := l.rotate()
+	l.idleSuccessor = l.getActiveFile()
+	return err
+}
+
+// resolveIdlePosition returns this node's coordinates for those that another node gives the end of an idle log. Each node
+// expires the last file by its own timer. It requires l.mutex.
+func (l *Log) resolveIdlePosition(requested FileInfo) (FileInfo, error) {
+	if successor := l.idleSuccessor; requested == l.idleEnd && successor != nil {
+		return FileInfo{successor.getName(), int64(len(binlog.FileMagic))}, nil
+	}
+	active := l.getActiveFile()
+	if active.FirstNumber < l.nextNumber && time.Since(time.UnixMicro(active.LastCommitTime)) > l.options.Retention/2 &&
+		requested.Name == newFile(l.serverUUID, fileRecord{FirstNumber: l.nextNumber}).getName() {
+		return requested, l.rotateIdleFile()
+	}
+	return requested, nil
 }

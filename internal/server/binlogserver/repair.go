@@ -127,7 +127,8 @@ func (l *Log) detachThrough(target *file) error {
 		}
 	}
 	l.detachFiles(index + 1)
-	return nil
+	l.markIncomplete()
+	return l.err
 }
 
 // repairFile returns a diskfile.ErrCorrupt if an event of target stays corrupt.
