@@ -102,6 +102,25 @@ func TestLeaderWithBadLinksHandsOver(t *testing.T) {
 	}
 }
 
+func TestFollowerIgnoresReplicationAfterAStepDown(t *testing.T) {
+	cluster := startTestCluster(t, 3, withDefaultElectionTimeout)
+	cluster.writeValues(1, 100)
+	cluster.requireConverged(cluster.nodes...)
+	leader, term := cluster.waitForLeader(cluster.nodes...)
+	follower := cluster.listOthers(leader)[0].node()
+	hasForgottenLeader := func() bool {
+		current := follower.views.load()
+		return current.leaderID == 0 || current.term > term
+	}
+	// The leader continues, so its later messages arrive like those that a slow link has queued.
+	leader.node().sendControlMessage(follower.Self().ID, controlMessage{kind: frameStepDown, term: term})
+	cluster.waitUntil("the follower has received the step-down", hasForgottenLeader)
+	cluster.writeValues(1, 100)
+	cluster.requireStable("the follower does not return to the leader", hasForgottenLeader)
+	require.NoError(t, leader.node().replica.Load().endLeadership(term))
+	cluster.requireConverged(cluster.nodes...)
+}
+
 func TestLeaderStaysIfAllLinksAreSlow(t *testing.T) {
 	cluster := startTestCluster(t, 3, func(node *testNode) { node.config.ElectionTimeout = 2 * defaultElectionTimeout })
 	for index, node := range cluster.nodes {

@@ -90,7 +90,7 @@ func (n *Node) transferToPreferredZone(current *view, successorID uint64, histor
 func (n *Node) prepareOptionalTransfer(ctx context.Context, current *view, successor Member) error {
 	err := n.validateSuccessorDisk(current.leadership, successor)
 	if err == nil {
-		err = n.config.PrepareOptionalTransfer(ctx)
+		err = n.config.PrepareOptionalTransfer(ctx, successor)
 	}
 	return errors.Join(err, current.leadership.Err())
 }

@@ -37,6 +37,8 @@ type loopState struct {
 	initialCommitIndex uint64
 	// readyVoterIDs is the last result of leaderHistory.recordHealth.
 	readyVoterIDs []uint64
+	// steppedDownTerm is the last term whose leader has told this node that it stepped down.
+	steppedDownTerm uint64
 	timers
 }
 
@@ -82,7 +84,12 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 	if r.ctx.Err() != nil {
 		return
 	}
-	if (message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgApp) && r.configuration.IsOnlyVoter(r.id) {
+	isReplication := message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgApp
+	if isReplication && message.GetTerm() == r.steppedDownTerm {
+		// A slow link delivers queued appends for seconds after the step-down. Each would restart the election timeout.
+		return
+	}
+	if isReplication && r.configuration.IsOnlyVoter(r.id) {
 		// The only voter has no other leader, unless its disk is old. Then its entries may differ from those of equal term and index.
 		if sender, isMember := r.configuration.FindByID(message.GetFrom()); isMember {
 			r.node.unexpectedPeers.recordAddress(sender.PeerAddress)

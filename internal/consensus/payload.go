@@ -25,9 +25,9 @@ const (
 
 	// MaximumEntrySize bounds the data of one proposal.
 	MaximumEntrySize = 64 << 20
-	// maximumFileCount bounds the files of one proposal, so that their references
+	// MaximumFileCount bounds the files of one proposal, so that their references
 	// and MaximumEntrySize together fit in logstore.MaximumDataSize.
-	maximumFileCount = 15000
+	MaximumFileCount = 15000
 )
 
 var errMalformedPayload = errors.New("malformed entry payload")

@@ -92,8 +92,8 @@ func (p *Proposal) resolve(err error) {
 // only for backpressure, or to send files to new voters. After an error nothing was appended. It copies data.
 // If a proposal is not committed, no later proposal of its term is.
 func (n *Node) Propose(ctx context.Context, term uint64, data []byte, files []logentry.FileReference) (*Proposal, error) {
-	if len(data) > MaximumEntrySize || len(files) > maximumFileCount {
-		return nil, fmt.Errorf("%w: %d bytes and %d files; the limits are %d and %d", ErrEntryTooLarge, len(data), len(files), MaximumEntrySize, maximumFileCount)
+	if len(data) > MaximumEntrySize || len(files) > MaximumFileCount {
+		return nil, fmt.Errorf("%w: %d bytes and %d files; the limits are %d and %d", ErrEntryTooLarge, len(data), len(files), MaximumEntrySize, MaximumFileCount)
 	}
 	proposal := newProposal(term, len(data))
 	proposal.entry = encodeDataEntry(data, files)

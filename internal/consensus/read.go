@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -23,6 +24,9 @@ const (
 	// costs the leader two packets; see journal/leader-load.md.
 	minimumProbeInterval, maximumProbeInterval = 200 * time.Microsecond, 2 * time.Millisecond
 )
+
+// errReadStopped lets a client of a removed node continue as it does after any other loss of the quorum.
+var errReadStopped = fmt.Errorf("%w: %w", ErrClosed, ErrNoQuorum)
 
 // ReadIndex returns once this node has applied every entry that was committed
 // before the call. It returns ErrNoQuorum or ErrBehind within a bounded time.
@@ -120,7 +124,7 @@ func (c *readCoordinator) joinBatch() (*readBatch, error) {
 func (c *readCoordinator) getOpenBatch() (*readBatch, error) {
 	switch {
 	case c.isStopped:
-		return nil, ErrClosed
+		return nil, errReadStopped
 	case c.isAwaitingSnapshot:
 		return nil, ErrBehind
 	case c.open != nil:
@@ -166,17 +170,27 @@ func (c *readCoordinator) probeOpenBatch() {
 
 // confirmBatches moves on the batches for which the responses suffice.
 func (c *readCoordinator) confirmBatches() {
-	count := 0
-	for count < len(c.probed) && c.hasQuorum(c.probed[count].id) {
-		count++
-	}
+	count := c.countLeadingBatches(c.hasQuorum)
 	if count == 0 {
 		return
 	}
 	c.roundTripTime.Record(time.Since(c.probed[count-1].probeTime))
 	c.loop.SetRoundTripTime(c.roundTripTime.Get())
+	c.confirmLeadingBatches(count, c.responses.leaderCommitIndex)
+}
+
+// countLeadingBatches returns how many of the first probed batches have an id that matches.
+func (c *readCoordinator) countLeadingBatches(matches func(id uint64) bool) (count int) {
+	for count < len(c.probed) && matches(c.probed[count].id) {
+		count++
+	}
+	return count
+}
+
+// confirmLeadingBatches gives the read index to the first count probed batches.
+func (c *readCoordinator) confirmLeadingBatches(count int, index uint64) {
 	for _, batch := range c.probed[:count] {
-		batch.index = c.responses.leaderCommitIndex
+		batch.index = index
 		batch.deadline = batch.deadline.Add(readApplyTimeout.scale(c.electionTimeout))
 	}
 	c.confirmed = append(c.confirmed, c.probed[:count]...)
@@ -252,7 +266,7 @@ func (c *readCoordinator) runTimer(ctx context.Context) {
 	}
 	c.mutex.Lock()
 	defer c.unlock()
-	c.finishBatches(slices.Concat(c.probed, c.confirmed, []*readBatch{c.open}), ErrClosed, func(batch *readBatch) bool { return batch != nil })
+	c.finishBatches(slices.Concat(c.probed, c.confirmed, []*readBatch{c.open}), errReadStopped, func(batch *readBatch) bool { return batch != nil })
 	c.open, c.probed, c.confirmed, c.isStopped = nil, nil, nil, true
 }
 

@@ -111,6 +111,7 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.startWorker(running.monitorLeaderZone)
 	running.startWorker(running.monitorUnexpectedPeers)
 	running.startWorker(running.maintainIdentity)
+	running.startWorker(running.delegateStalledReads)
 	running.stop(running.runLoop())
 
 	n.replica.Store(nil)

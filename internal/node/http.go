@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/soheilhy/cmux"
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/transport"
 )
 
 const (
@@ -25,7 +25,7 @@ func serveHTTPAndHTTPS(server *http.Server, listener net.Listener, config *tls.C
 	// Idle connections would take the limited slots from the health checks.
 	server.SetKeepAlivesEnabled(false)
 	server.ReadTimeout, server.WriteTimeout = httpHeaderTimeout, httpWriteTimeout
-	multiplexer := cmux.New(netutil.LimitListener(listener, min(maximumHTTPConnectionCount, diskfile.GetOpenFileLimit()/16)))
+	multiplexer := cmux.New(limitedListener{listener, transport.NewConnectionLimit(min(maximumHTTPConnectionCount, diskfile.GetOpenFileLimit()/16))})
 	multiplexer.SetReadTimeout(httpHeaderTimeout)
 	encrypted, plain := multiplexer.Match(cmux.TLS()), multiplexer.Match(cmux.Any())
 	// Serve closes both listeners when it returns, so their errors report its failure.
@@ -34,4 +34,28 @@ func serveHTTPAndHTTPS(server *http.Server, listener net.Listener, config *tls.C
 	group.Go(func() error { return server.Serve(tls.NewListener(encrypted, config)) })
 	group.Go(func() error { return server.Serve(plain) })
 	return group.Wait()
+}
+
+// limitedListener counts each connection in limit until it is closed.
+type limitedListener struct {
+	net.Listener
+	limit *transport.ConnectionLimit
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &limitedConnection{connection, l.limit.Admit(connection)}, nil
+}
+
+type limitedConnection struct {
+	net.Conn
+	release func()
+}
+
+func (c *limitedConnection) Close() error {
+	defer c.release()
+	return c.Conn.Close()
 }

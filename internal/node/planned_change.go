@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/server"
 	"github.com/transload/transload/internal/sql/schemachange"
@@ -22,7 +23,7 @@ func (n *node) transferLeadership(ctx context.Context, address string) error {
 }
 
 // prepareOptionalTransfer implements consensus.Config.PrepareOptionalTransfer.
-func (n *node) prepareOptionalTransfer(ctx context.Context) error {
+func (n *node) prepareOptionalTransfer(ctx context.Context, successor consensus.Member) error {
 	sqlServer := n.sqlServer.Load()
 	switch {
 	case sqlServer == nil:
@@ -33,6 +34,9 @@ func (n *node) prepareOptionalTransfer(ctx context.Context) error {
 	switchingPhases := []migration.Phase{migration.PhaseCuttingOver, migration.PhaseUnfencing, migration.PhaseRollingBack, migration.PhaseRestoringSource}
 	if phase := n.migration.Status().Phase; slices.Contains(switchingPhases, phase) {
 		return fmt.Errorf("the migration is in phase %s", phase)
+	}
+	if err := n.validateSourcePath(ctx, successor); err != nil {
+		return err
 	}
 	return sqlServer.PauseLocalEvents(ctx)
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -46,6 +47,22 @@ func (n *node) monitorSourcePath(ctx context.Context) {
 			delay = sourceHandoverDelay
 		}
 	}
+}
+
+// validateSourcePath returns an error if a load or the stream would stop under successor, which cannot log in where this node can.
+func (n *node) validateSourcePath(ctx context.Context, successor consensus.Member) error {
+	probe := func(member consensus.Member) error {
+		ctx, cancel := context.WithTimeout(ctx, leaderSourceTimeout)
+		defer cancel()
+		return n.probeSourceFrom(ctx, member)
+	}
+	if isReadingSource := n.migration.IsSourceSilent(0); !isReadingSource {
+		return nil
+	}
+	if err := probe(successor); err != nil && probe(n.consensus.Self()) == nil {
+		return fmt.Errorf("it cannot log in to the source: %w", err)
+	}
+	return nil
 }
 
 // compareSourcePaths returns the voter that logs in first, if a quorum can log in and self cannot.

@@ -52,7 +52,7 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	case mysql.COM_SET_OPTION:
 		return c.setOption(arguments)
 	case mysql.COM_FIELD_LIST:
-		return c.listFields(ctx, arguments)
+		return c.closeWithoutQuorum(nil, c.listFields(ctx, arguments))
 	case mysql.COM_STATISTICS:
 		return c.writer.WritePacket(fmt.Appendf(nil, "Uptime: %.0f  Threads: %d  Questions: %d",
 			time.Since(c.server.startTime).Seconds(), c.server.connectionCount.Load(), c.server.processes.sumCounters().count))

@@ -107,6 +107,10 @@ func (c *connection) logIn(login wire.Login) error {
 	if err != nil {
 		return err
 	}
+	// A replica retries a failed login, but stops at error 1290 for its first query.
+	if set == c.server.bootstrapAccounts && login.GetAttribute("_client_role") == "binary_log_listener" {
+		return newNoQuorumError("This node has no data yet, so it cannot serve a replica")
+	}
 	account, err := c.authenticate(set, login, isCurrent)
 	if err != nil {
 		c.server.failedLoginCount.Add(1)

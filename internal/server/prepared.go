@@ -50,7 +50,7 @@ func (c *connection) prepare(ctx context.Context, encoded []byte) (err error) {
 			return sqlerror.New(sqlerror.TooManyPlaceholders, "Prepared statement contains too many placeholders")
 		}
 		if fields, err = c.describeStatement(ctx, prepared.statement); err != nil {
-			return err
+			return c.closeWithoutQuorum(&prepared.statement, err)
 		}
 		parameterTypes = parsed.ParameterTypes
 		if err := server.config.Engine.RetainHandle(parsed); err != nil {

@@ -104,7 +104,8 @@ func (s *session) showBinlogStatus(ctx context.Context, writer engine.ResultWrit
 	if err != nil {
 		return err
 	}
-	last, executed := files[len(files)-1], s.server.config.Pipeline.Machine().State().ExecutedGTIDSet()
+	state := s.server.config.Pipeline.Machine().State()
+	last, executed := binlogserver.GetEndPosition(state, files[len(files)-1]), state.ExecutedGTIDSet()
 	columns := []column{
 		newTextColumn("File"), {name: "Position", valueType: wire.TypeUint64}, newTextColumn("Binlog_Do_DB"),
 		newTextColumn("Binlog_Ignore_DB"), newTextColumn("Executed_Gtid_Set"),

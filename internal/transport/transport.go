@@ -126,7 +126,7 @@ func (t *Transport) Serve() {
 	if t.listener == nil {
 		return
 	}
-	handshakes := make(chan struct{}, min(maximumHandshakeCount, diskfile.GetOpenFileLimit()/16))
+	handshakes := NewConnectionLimit(min(maximumHandshakeCount, diskfile.GetOpenFileLimit()/16))
 	t.group.Go(func() {
 		for t.ctx.Err() == nil {
 			connection, err := t.listener.Accept()
@@ -136,13 +136,14 @@ func (t *Transport) Serve() {
 				}
 				continue
 			}
-			handshakes <- struct{}{}
-			t.group.Go(func() { t.serveConnection(eventloop.NewSocket(connection), handshakes) })
+			socket := eventloop.NewSocket(connection)
+			endHandshake := handshakes.Admit(socket)
+			t.group.Go(func() { t.serveConnection(socket, endHandshake) })
 		}
 	})
 }
 
-func (t *Transport) serveConnection(connection net.Conn, handshakes <-chan struct{}) {
+func (t *Transport) serveConnection(connection net.Conn, endHandshake func()) {
 	stream := connection
 	if t.options.TLS != nil {
 		stream = tls.Server(connection, t.options.TLS.GetConfig())
@@ -153,7 +154,7 @@ func (t *Transport) serveConnection(connection net.Conn, handshakes <-chan struc
 		hello, handler, err = t.runServerHandshake(stream)
 		return err
 	})
-	<-handshakes
+	endHandshake()
 	if err != nil {
 		t.options.Logger.Debug("refused a peer connection", "remote", connection.RemoteAddr(), "error", err)
 		return

@@ -59,6 +59,9 @@ func (s *Server) Dump(ctx context.Context, command []byte, replica Replica) erro
 	if err := s.WaitUntilCurrent(ctx); err != nil {
 		return err
 	}
+	if err := current.resolveSourcePosition(ctx); err != nil {
+		return err
+	}
 	if request.FileName == "" && !current.isAutoPositioned() {
 		if err := s.RestoreEarlierFiles(ctx); err != nil {
 			return err

@@ -403,3 +403,23 @@ func (f discardingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 }
 
 func (discardingFile) WriteAt(data []byte, _ int64) (int, error) { return len(data), nil }
+
+func TestPositionFromBeforeTheFirstCutoverCountsTheSourceTransactions(t *testing.T) {
+	n := openNode(t, binlogserver.Options{}, 0)
+	n.state.AccessPolicy.Mode = logentry.AccessFollowing
+	var requests []binlog.DumpRequest
+	var sourceGTIDSet gtid.Set
+	for number := range uint64(2) {
+		sourceGTIDSet.Add(gtid.GTID{Source: gtid.Source{UUID: [16]byte{2}}, Number: number + 1})
+		n.apply(&logentry.Transaction{ResetGTIDs: new(sourceGTIDSet.Clone())})
+		files, err := n.ListFiles()
+		require.NoError(t, err)
+		end := binlogserver.GetEndPosition(n.state, files[0])
+		requests = append(requests, binlog.DumpRequest{FileName: end.Name, Position: uint64(end.Size)})
+	}
+	n.state.AccessPolicy.Mode = logentry.AccessOpen
+	n.applyUpTo(1)
+	_, err := n.dump(requests[0])
+	requireFatal(t, err, "Copy the data again")
+	require.Equal(t, []uint64{1}, n.requireEvents(requests[1]).listNumbers(t))
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
@@ -159,6 +160,9 @@ func (e *Epoch) DiscardFiles(files ...logentry.FileReference) {
 func (e *Epoch) checkFiles(t *logentry.Transaction, before *statemachine.State) error {
 	if len(t.Files) == 0 {
 		return nil
+	}
+	if len(t.Files) > consensus.MaximumFileCount {
+		return fmt.Errorf("%w: it has %d files, and the limit is %d", ErrInvalid, len(t.Files), consensus.MaximumFileCount)
 	}
 	var retiredIDs []uint32
 	if t.Catalog != nil {

@@ -123,3 +123,21 @@ func TestTableWriterRefusesUnsortedKeysAndRemovesItsFile(t *testing.T) {
 	require.Error(t, writer.Close(), "a file that lacks a refused key must not be completed")
 	require.NoFileExists(t, path)
 }
+
+func TestSplitWriterBoundsItsFileCount(t *testing.T) {
+	const indexCount, maximumFileCount = 15100, 15000
+	directory, fileCount := t.TempDir(), 0
+	writer := storage.NewSplitWriter(func() (string, error) {
+		fileCount++
+		return filepath.Join(directory, fmt.Sprint(fileCount)), nil
+	})
+	for index := range indexCount {
+		require.NoError(t, writer.Set(fmt.Appendf(nil, "%05d1", index), nil))
+	}
+	files, err := writer.Finish()
+	require.NoError(t, err)
+	require.Less(t, len(files), maximumFileCount)
+	_, end, err := storage.ReadTableBounds(files[len(files)-1].Path)
+	require.NoError(t, err)
+	require.Equal(t, fmt.Sprintf("%05d1\x00", indexCount-1), string(end))
+}

@@ -167,10 +167,12 @@ const (
 	// indexPrefixLength is the length of the key prefix that identifies an index.
 	indexPrefixLength = 5
 	targetTableSize   = 64 << 20
+	// maximumSplitCount is the number of files after which indexes share one, since a log entry lists at most 15,000.
+	maximumSplitCount = 12000
 )
 
 // SplitWriter is a Writer of strictly ascending keys into sstables of about 64 MiB. It starts a new
-// file for each index.
+// file for each index, up to maximumSplitCount.
 type SplitWriter struct {
 	// OmitsFilters saves the Bloom filters of keys that are found by prefix, as the entries of secondary indexes are.
 	OmitsFilters bool
@@ -204,7 +206,7 @@ func (w *SplitWriter) Delete(key []byte) error {
 
 func (w *SplitWriter) selectFile(key []byte) error {
 	prefix := key[:min(len(key), indexPrefixLength)]
-	if w.current != nil && bytes.Equal(prefix, w.prefix) &&
+	if w.current != nil && (bytes.Equal(prefix, w.prefix) || len(w.files) >= maximumSplitCount) &&
 		(w.current.keyCount%16 != 0 || w.current.EstimateSize() < scale.Divide[int64](targetTableSize)) {
 		return nil
 	}
