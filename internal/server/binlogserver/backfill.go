@@ -24,6 +24,8 @@ const (
 	backfillName = "backfill.tmp"
 	// incompleteName is an empty file that stores Log.isIncomplete.
 	incompleteName = "incomplete"
+	// maxFailedCopyCount ends the wait for a peer that responds and whose copy is never complete, as with a corrupt event size.
+	maxFailedCopyCount = 20
 )
 
 var (
@@ -188,7 +190,7 @@ func (a *backfillAttempt) tryCopies(copies iter.Seq[io.Reader]) (isDone bool) {
 	return false
 }
 
-// mayExistOnPeer returns false only if every member responds that it has no intact copy for a.request.
+// mayExistOnPeer returns false only if every member responds, and none has an intact copy for a.request.
 func (a *backfillAttempt) mayExistOnPeer(ctx context.Context) bool {
 	extents, err := a.log.options.ListPeerExtents(ctx)
 	holderCount := 0
@@ -200,7 +202,15 @@ func (a *backfillAttempt) mayExistOnPeer(ctx context.Context) bool {
 			holderCount++
 		}
 	}
-	return err != nil || holderCount > a.corruptCount
+	if err != nil || holderCount <= a.corruptCount {
+		return err != nil
+	}
+	mayExist := true
+	a.updateLog(func() {
+		a.successor.failedCopyCount++
+		mayExist = a.successor.failedCopyCount < maxFailedCopyCount
+	})
+	return mayExist
 }
 
 // updateLog calls update with the log's mutex, unless the log has lost more files since the attempt began.

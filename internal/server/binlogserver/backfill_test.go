@@ -276,3 +276,17 @@ func TestEndOfAnIdleLogIsValidBeforeAndAfterItsExpiry(t *testing.T) {
 	early.apply(buildInsert(2, "b", time.Now()))
 	require.Equal(t, []uint64{2}, early.requireEvents(ends[0]).listNumbers(t))
 }
+
+func TestCopyThatIsNeverCompleteEndsTheRestore(t *testing.T) {
+	n := openNode(t, binlogserver.Options{
+		ListPeerExtents: func(context.Context) ([]binlogserver.Extent, error) {
+			return []binlogserver.Extent{{FirstNumber: 1}}, nil
+		},
+	}, 34)
+	require.NoError(t, n.log.Backfill(t.Context()))
+	require.True(t, n.log.GetExtent().IsRestoring)
+	for range 100 {
+		require.NoError(t, n.log.Backfill(t.Context()))
+	}
+	require.False(t, n.log.GetExtent().IsRestoring)
+}

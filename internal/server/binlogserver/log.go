@@ -79,6 +79,8 @@ type file struct {
 	isPurged  bool
 	// isUnreadable is true from the failure of a stream at a corrupt event until the repair of the file.
 	isUnreadable bool
+	// failedCopyCount counts the failures to copy the predecessor from a peer that reported it.
+	failedCopyCount int
 	// writeTime is when this node wrote the last transaction. Unlike LastCommitTime it does not depend on the leader's clock,
 	// and it has a monotonic reading. The time from the last write before a restart to that restart does not count.
 	writeTime time.Time
