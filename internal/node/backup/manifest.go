@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	formatVersion    = 1
-	manifestFileName = "manifest.json"
-	dataDirectory    = "data"
+	formatVersion = 1
+	// checksumNamesFormatVersion is that of a backup with File.HasChecksumInName.
+	checksumNamesFormatVersion = 2
+	manifestFileName           = "manifest.json"
+	dataDirectory              = "data"
 )
 
 // Manifest describes a backup.
@@ -34,10 +36,12 @@ type File struct {
 	Name   string `json:"name"`
 	Size   int64  `json:"size"`
 	SHA256 string `json:"sha256,omitempty"`
+	// HasChecksumInName applies to the object of a single backup.
+	HasChecksumInName bool `json:"has_checksum_in_name,omitempty"`
 }
 
 func (f File) validateName() error {
-	if f.Name != filepath.Base(f.Name) || !filepath.IsLocal(f.Name) {
+	if name := f.Name + f.SHA256; name != filepath.Base(name) || !filepath.IsLocal(f.Name) {
 		return fmt.Errorf("the manifest has the invalid file name %q", f.Name)
 	}
 	return nil

@@ -15,11 +15,19 @@ import (
 )
 
 // Until its manifest exists, a backup has the object ownerName, with the ID of the only command that may write to it.
-// It also has an empty receipt for each saved file, named receiptPrefix, NAME, "@" and SHA256.
+//
+// A request of an interrupted attempt may reach the store at any later time, so no later attempt relies on another content under the same name:
+//
+//   - The first attempt names its objects like the files, and writes for each an empty receipt, named receiptPrefix, NAME, "@" and SHA256.
+//     Later attempts put the SHA-256 in the names.
+//   - An empty object with manifestMarkerPrefix precedes each manifest. After N of those, an attempt writes its manifest
+//     also to repeatedManifestPrefix and N.
 const (
-	incompletePrefix = "incomplete-"
-	ownerName        = incompletePrefix + "owner"
-	receiptPrefix    = incompletePrefix + "receipt-"
+	incompletePrefix       = "incomplete-"
+	ownerName              = incompletePrefix + "owner"
+	receiptPrefix          = incompletePrefix + "receipt-"
+	manifestMarkerPrefix   = incompletePrefix + "manifest-"
+	repeatedManifestPrefix = manifestFileName + "."
 )
 
 // Output is the location of one new backup.
@@ -29,9 +37,9 @@ type Output struct {
 
 	store   objectstore.Store
 	ownerID string
-	// storedNames and savedChecksums, which is by file name, describe the start of the current Save.
-	storedNames    []string
-	savedChecksums map[string]string
+	// storedNames describes the start of the current Save.
+	storedNames              []string
+	hasStarted, isRepetition bool
 }
 
 // OpenOutput takes over location, which must be empty, absent or an interrupted backup.
@@ -44,7 +52,7 @@ func OpenOutput(ctx context.Context, location string, key *objectstore.Key) (*Ou
 	if err != nil {
 		return nil, err
 	}
-	if len(names) > 0 {
+	if slices.ContainsFunc(names, func(name string) bool { return !strings.HasPrefix(name, ownerName+".") }) {
 		_, err := objectstore.ReadBytes(ctx, store, ownerName)
 		if errors.Is(err, fs.ErrNotExist) || slices.ContainsFunc(names, func(name string) bool { return !isWrittenBeforeManifest(name) }) {
 			return nil, fmt.Errorf("%s is not empty", location)
@@ -52,44 +60,71 @@ func OpenOutput(ctx context.Context, location string, key *objectstore.Key) (*Ou
 			return nil, err
 		}
 	}
-	return &Output{store: store, ownerID: rand.Text()}, nil
+	return &Output{store: store, ownerID: rand.Text(), isRepetition: len(names) > 0}, nil
 }
 
 func isWrittenBeforeManifest(name string) bool {
-	return strings.HasPrefix(name, incompletePrefix) || strings.HasPrefix(name, dataDirectory+"/")
+	return strings.HasPrefix(name, incompletePrefix) || strings.HasPrefix(name, dataDirectory+"/") || strings.HasPrefix(name, repeatedManifestPrefix)
+}
+
+// filterNames returns the complete objects with prefix.
+func filterNames(names []string, prefix string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return !strings.HasPrefix(name, prefix) || strings.HasSuffix(name, objectstore.TemporarySuffix)
+	})
 }
 
 // Save writes the files of manifest that an interrupted call has not, and then the manifest with their checksums.
 func (o *Output) Save(ctx context.Context, manifest Manifest, source Source) (_ Manifest, err error) {
-	if o.savedChecksums == nil {
-		if err := objectstore.PutBytes(ctx, o.store, ownerName, []byte(o.ownerID)); err != nil {
-			return manifest, err
-		}
+	if o.hasStarted {
+		o.isRepetition = true
+	} else if err := objectstore.PutBytes(ctx, o.store, ownerName, []byte(o.ownerID)); err != nil {
+		return manifest, err
 	}
+	o.hasStarted = true
 	if o.storedNames, err = o.store.List(ctx, ""); err != nil {
 		return manifest, err
 	}
 	if slices.Contains(o.storedNames, manifestFileName) {
 		return manifest, errOutputTaken
 	}
-	o.savedChecksums = map[string]string{}
-	for _, name := range o.storedNames {
-		if receipt, isReceipt := strings.CutPrefix(name, receiptPrefix); isReceipt && !strings.HasSuffix(name, objectstore.TemporarySuffix) {
-			fileName, checksum, _ := strings.Cut(receipt, "@")
-			o.savedChecksums[fileName] = checksum
-		}
-	}
 	if manifest, err = source.CopyFiles(ctx, manifest, o); err != nil {
 		return manifest, err
 	}
+	for index, file := range manifest.Files {
+		if manifest.Files[index] = o.selectObject(file); manifest.Files[index].HasChecksumInName {
+			manifest.FormatVersion = checksumNamesFormatVersion
+		}
+	}
+	if manifest.SHA256, err = manifest.computeChecksum(); err != nil {
+		return manifest, err
+	}
+	return manifest, o.putManifest(ctx, manifest)
+}
+
+// putManifest completes the backup, and deletes the objects that it does not use.
+func (o *Output) putManifest(ctx context.Context, manifest Manifest) error {
 	encoded, err := json.MarshalIndent(manifest, "", "  ")
 	if err := errors.Join(err, o.checkOwner(ctx)); err != nil {
-		return manifest, err
+		return err
 	}
-	if err := objectstore.PutBytes(ctx, o.store, manifestFileName, encoded); err != nil {
-		return manifest, err
+	earlierCount := len(filterNames(o.storedNames, manifestMarkerPrefix))
+	number := fmt.Sprintf("%06d", earlierCount)
+	err = objectstore.PutBytes(ctx, o.store, manifestMarkerPrefix+number, nil)
+	if err == nil && earlierCount > 0 {
+		err = objectstore.PutBytes(ctx, o.store, repeatedManifestPrefix+number, encoded)
 	}
-	return manifest, o.deleteUnusedObjects(ctx, manifest)
+	if err == nil {
+		err = objectstore.PutBytes(ctx, o.store, manifestFileName, encoded)
+	}
+	if err != nil {
+		return err
+	}
+	isUsed := map[string]bool{repeatedManifestPrefix + number: true}
+	for _, file := range manifest.Files {
+		isUsed[getDataName(file)] = true
+	}
+	return o.deleteUnusedObjects(ctx, isUsed)
 }
 
 var errOutputTaken = errors.New("another backup command has taken over --output")
@@ -102,42 +137,39 @@ func (o *Output) checkOwner(ctx context.Context) error {
 	return err
 }
 
-func (o *Output) deleteUnusedObjects(ctx context.Context, manifest Manifest) error {
+func (o *Output) deleteUnusedObjects(ctx context.Context, isUsed map[string]bool) error {
 	names, err := o.store.List(ctx, "")
 	if err != nil {
 		return err
 	}
-	isUsed := map[string]bool{}
-	for _, file := range manifest.Files {
-		isUsed[getDataName(file)] = true
-	}
 	return objectstore.DeleteAll(ctx, o.store, slices.DeleteFunc(names, func(name string) bool { return isUsed[name] || !isWrittenBeforeManifest(name) }))
 }
 
-// deleteReceipt must precede the replacement of a file.
-func (o *Output) deleteReceipt(ctx context.Context, fileName string) error {
-	if checksum, isSaved := o.savedChecksums[fileName]; isSaved {
-		return o.store.Delete(ctx, receiptPrefix+fileName+"@"+checksum)
-	}
-	return nil
+func formatReceiptName(file File) string { return receiptPrefix + file.Name + "@" + file.SHA256 }
+
+func (o *Output) isStored(name string) bool {
+	_, isStored := slices.BinarySearch(o.storedNames, name)
+	return isStored
+}
+
+// selectObject sets HasChecksumInName.
+func (o *Output) selectObject(file File) File {
+	file.HasChecksumInName = o.isRepetition && !o.isStored(formatReceiptName(file))
+	return file
 }
 
 // ReuseFile implements Destination.
 func (o *Output) ReuseFile(ctx context.Context, file File) bool {
-	if _, isStored := slices.BinarySearch(o.storedNames, getDataName(file)); isStored {
-		return o.savedChecksums[file.Name] == file.SHA256
-	}
-	return o.Previous != nil && o.deleteReceipt(ctx, file.Name) == nil && o.Previous.reuseFile(ctx, file)
+	file = o.selectObject(file)
+	return o.isRepetition && o.isStored(getDataName(file)) || o.Previous != nil && o.Previous.reuseFile(ctx, file)
 }
 
 // PutFile implements Destination.
 func (o *Output) PutFile(ctx context.Context, file File, content io.Reader) error {
-	if err := o.deleteReceipt(ctx, file.Name); err != nil {
-		return err
-	}
+	file = o.selectObject(file)
 	content = &guardedReader{input: content, remainingSize: file.Size, checkEnd: func() error { return o.checkOwner(ctx) }}
-	if err := o.store.Put(ctx, getDataName(file), content, file.Size); err != nil {
+	if err := o.store.Put(ctx, getDataName(file), content, file.Size); err != nil || file.HasChecksumInName {
 		return err
 	}
-	return o.store.Put(ctx, receiptPrefix+file.Name+"@"+file.SHA256, strings.NewReader(""), 0)
+	return o.store.Put(ctx, formatReceiptName(file), strings.NewReader(""), 0)
 }

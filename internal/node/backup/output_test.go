@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -116,4 +117,49 @@ func TestFilesAreReusedByContentOnly(t *testing.T) {
 	link, err := os.Stat(filepath.Join(second, dataDirectory, "renamed"))
 	require.NoError(t, err)
 	require.True(t, os.SameFile(original, link))
+}
+
+// lateStore keeps the requests for lateName, which fail, for a later execution.
+type lateStore struct {
+	objectstore.Store
+	lateName string
+	content  *[]byte
+}
+
+func (s lateStore) Put(ctx context.Context, name string, content io.Reader, size int64) (err error) {
+	if name != s.lateName {
+		return s.Store.Put(ctx, name, content, size)
+	}
+	*s.content, err = io.ReadAll(content)
+	return errors.Join(err, context.Canceled)
+}
+
+func TestLateRequestOfAnInterruptedAttemptDamagesNothing(t *testing.T) {
+	for _, lateName := range []string{dataDirectory + "/changed", manifestFileName} {
+		directory := t.TempDir()
+		interrupted := openOutput(t, directory)
+		late := lateStore{interrupted.store, lateName, new([]byte)}
+		interrupted.store = late
+		manifest, source := newSource(map[string]string{"changed": "aaaa"})
+		_, err := interrupted.Save(t.Context(), manifest, source)
+		require.ErrorIs(t, err, context.Canceled)
+
+		saveContents(t, directory, nil, map[string]string{"changed": "bbbbb"})
+		require.NoError(t, objectstore.PutBytes(t.Context(), late.Store, lateName, *late.content))
+		stored := openStored(t, directory)
+		require.EqualValues(t, 5, stored.SumSizes())
+		require.NoError(t, stored.Verify(t.Context()))
+	}
+}
+
+func TestBackupIsRepeatedAfterAKillDuringAnyWrite(t *testing.T) {
+	for _, name := range []string{ownerName, manifestFileName} {
+		directory := t.TempDir()
+		if name != ownerName {
+			require.NoError(t, objectstore.PutBytes(t.Context(), openOutput(t, directory).store, ownerName, nil))
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name+".ABC"+objectstore.TemporarySuffix), nil, 0o600))
+		saveContents(t, directory, nil, map[string]string{"table": "aaaa"})
+		require.NoError(t, openStored(t, directory).Verify(t.Context()))
+	}
 }

@@ -29,12 +29,30 @@ type Stored struct {
 	GetObjectName func(File) string
 }
 
-func getDataName(file File) string { return dataDirectory + "/" + file.Name }
+func getDataName(file File) string {
+	if file.HasChecksumInName {
+		return dataDirectory + "/" + file.SHA256 + "-" + file.Name
+	}
+	return dataDirectory + "/" + file.Name
+}
+
+// readManifest returns the manifest of the last attempt. A late request of an earlier one may have replaced manifestFileName.
+func readManifest(ctx context.Context, store objectstore.Store) ([]byte, error) {
+	content, err := objectstore.ReadBytes(ctx, store, manifestFileName)
+	if err != nil {
+		return nil, err
+	}
+	names, err := store.List(ctx, "")
+	if names = filterNames(names, repeatedManifestPrefix); err != nil || len(names) == 0 {
+		return content, err
+	}
+	return objectstore.ReadBytes(ctx, store, slices.Max(names))
+}
 
 // Open reads the manifest of the backup that an Output has saved in store.
 func Open(ctx context.Context, store objectstore.Store) (Stored, error) {
 	stored := Stored{Store: store, GetObjectName: getDataName}
-	content, err := objectstore.ReadBytes(ctx, store, manifestFileName)
+	content, err := readManifest(ctx, store)
 	if errors.Is(err, fs.ErrNotExist) {
 		return stored, fmt.Errorf("this is not a complete backup: %w", err)
 	} else if err != nil {
@@ -43,8 +61,8 @@ func Open(ctx context.Context, store objectstore.Store) (Stored, error) {
 	if err := json.Unmarshal(content, &stored.Manifest); err != nil {
 		return stored, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestFileName, err)
 	}
-	if stored.FormatVersion != formatVersion {
-		return stored, fmt.Errorf("the backup has format version %d, and this release reads version %d", stored.FormatVersion, formatVersion)
+	if stored.FormatVersion != formatVersion && stored.FormatVersion != checksumNamesFormatVersion {
+		return stored, fmt.Errorf("the backup has format version %d, and this release reads versions up to %d", stored.FormatVersion, checksumNamesFormatVersion)
 	}
 	if checksum, err := stored.computeChecksum(); err != nil || checksum != stored.SHA256 {
 		return stored, fmt.Errorf("%w: the checksum of %s does not match", ErrDamaged, manifestFileName)
