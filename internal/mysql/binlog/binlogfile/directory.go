@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
@@ -38,11 +39,21 @@ func OpenDirectory(ctx context.Context, directory string, source gtid.Source) (S
 		return sequence, fmt.Errorf("%s has no binlog file, such as binlog.000001", directory)
 	}
 	slices.SortFunc(sequence.Files, func(a, b File) int { return cmp.Compare(a.FirstNumber, b.FirstNumber) })
+	// Several files start at one number if all but one are empty, or are earlier copies of it.
+	longest := sequence.Files[:1]
+	for _, file := range sequence.Files[1:] {
+		if previous := &longest[len(longest)-1]; file.FirstNumber != previous.FirstNumber {
+			longest = append(longest, file)
+		} else if sequence.compareLengths(ctx, file, *previous) > 0 {
+			*previous = file
+		}
+	}
+	sequence.Files = longest
 	for index, next := range sequence.Files[1:] {
 		sequence.Files[index].LastNumber = next.FirstNumber - 1
 	}
 	last := &sequence.Files[len(sequence.Files)-1]
-	last.LastNumber = sequence.findLastNumber(ctx, *last)
+	last.LastNumber, _ = sequence.findLastNumber(ctx, *last)
 	sequence.LastNumber = last.LastNumber
 	return sequence, nil
 }
@@ -73,9 +84,16 @@ func (s Sequence) readFirstNumber(ctx context.Context, name string) (firstNumber
 	return firstNumber, nil
 }
 
+// compareLengths orders files by their last transaction, and prefers one that has all of it.
+func (s Sequence) compareLengths(ctx context.Context, a, b File) int {
+	lastOfA, isACutOff := s.findLastNumber(ctx, a)
+	lastOfB, isBCutOff := s.findLastNumber(ctx, b)
+	return cmp.Or(cmp.Compare(lastOfA, lastOfB), generic.IfElse(isBCutOff, 1, 0)-generic.IfElse(isACutOff, 1, 0))
+}
+
 // findLastNumber counts an unreadable remainder of file, or the missing rest of a commit, as a transaction.
 // A reader then reports it unless it stops earlier.
-func (s Sequence) findLastNumber(ctx context.Context, file File) uint64 {
+func (s Sequence) findLastNumber(ctx context.Context, file File) (_ uint64, isCutOff bool) {
 	number, isInsideCommit := file.FirstNumber-1, false
 	if s.scanFile(ctx, file.Name, func(_ []byte, start *binlog.GTIDEvent) error {
 		if start != nil {
@@ -83,7 +101,7 @@ func (s Sequence) findLastNumber(ctx context.Context, file File) uint64 {
 		}
 		return nil
 	}) != nil || isInsideCommit {
-		number++
+		return number + 1, true
 	}
-	return number
+	return number, false
 }
