@@ -167,7 +167,7 @@ const deniedInPerformanceSchema = Create | References | Index | Alter | CreateTe
 func (e *editor) checkObjectExists(clause privilegeClause) error {
 	object := clause.object
 	switch {
-	case e.replicated:
+	case e.replicated, e.session.isReplay:
 	case strings.EqualFold(object.Database, "information_schema"),
 		strings.EqualFold(object.Database, "performance_schema") && slices.ContainsFunc(clause.listGrants(), func(grant Grant) bool { return grant.Privileges&deniedInPerformanceSchema != 0 }):
 		return e.actor.newDatabaseError(object.Database)

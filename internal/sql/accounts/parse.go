@@ -50,6 +50,8 @@ type Session struct {
 	PasswordDefaults PasswordDefaults
 	// IsMySQL57 marks a statement of such a source, where REVOKE ALL ON *.* covers only the global level.
 	IsMySQL57 bool
+	// isReplay marks a statement that this cluster has committed. Release 96ea947 may have logged a GRANT after the DROP of its object.
+	isReplay bool
 }
 
 // parser reports syntax errors without quoting the statement, which may hold a password.

@@ -58,7 +58,8 @@ func newTransaction(state *statemachine.State, session Session, statement *State
 			account.IsLocal = true
 		}
 	}
-	transaction := &logentry.Transaction{}
+	// The statement has checked its objects and definers in this catalog.
+	transaction := &logentry.Transaction{Conditions: logentry.Conditions{CatalogVersion: new(state.Catalog.Version)}}
 	if !e.isLocal {
 		transaction.Origin = logentry.OriginClient
 		transaction.Statement = &logentry.Statement{SQL: e.loggedText, Database: session.Database, SQLMode: session.Mode.String()}
@@ -66,7 +67,8 @@ func newTransaction(state *statemachine.State, session Session, statement *State
 	return transaction, newSet(e.accounts).AddToTransaction(transaction, record)
 }
 
-// NewReplayedTransaction is NewTransaction without the check of privileges, for a statement from the cluster's own binlog.
+// NewReplayedTransaction is NewTransaction without the checks of privileges and objects, for a statement from the cluster's own binlog.
 func NewReplayedTransaction(state *statemachine.State, session Session, statement *Statement) (*logentry.Transaction, error) {
+	session.isReplay = true
 	return newTransaction(state, session, statement, func(*Set) *Access { return NewUnrestrictedAccess() })
 }
