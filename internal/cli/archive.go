@@ -49,23 +49,25 @@ func newArchiveEnableCommand() *cobra.Command {
 	flags.Var((*byteSize)(&setting.BackupBytesPerSecond), "backup-rate", backupRateUsage)
 	requireFlags(command, "to")
 	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
-		if _, err := admin.ClaimArchive.Call(ctx, session.client, setting); err != nil {
+		claim, err := admin.ClaimArchive.Call(ctx, session.client, setting)
+		if err != nil {
 			return err
 		}
-		if err := probeArchive(ctx, session, setting); err != nil {
+		claim.Setting = setting // A leader of release 96ea947 returns none.
+		if err := probeArchive(ctx, session, claim); err != nil {
 			return err
 		}
-		return callAndPrint(ctx, session, admin.EnableArchive, setting, printArchiveStatus)
+		return callAndPrint(ctx, session, admin.EnableArchive, claim, printArchiveStatus)
 	})
 }
 
 // probeArchive fails if a member could not continue the archive as the leader.
-func probeArchive(ctx context.Context, session *remote, setting archive.Setting) error {
+func probeArchive(ctx context.Context, session *remote, claim archive.Claim) error {
 	status, err := session.client.WaitForLeader(ctx)
 	for _, member := range status.Nodes {
 		endpoint := session.endpoints[0]
 		endpoint.Address = member.SQLAddress
-		_, err := admin.ProbeArchive.CallLiveNode(ctx, endpoint, setting)
+		_, err := admin.ProbeArchive.CallLiveNode(ctx, endpoint, claim)
 		if _, isRejection := errors.AsType[*admin.RejectionError](err); isRejection {
 			return fmt.Errorf("member %s cannot use the archive: %w", member.SQLAddress, err)
 		} else if err != nil {
@@ -86,6 +88,8 @@ func printArchiveStatus(output io.Writer, status *archive.Status) {
 	fmt.Fprintf(table, "Settings:\tbinlog every %s, backup every %s, retention %s, encrypted: %t\n", status.ShipInterval, status.BackupInterval, status.Retention, status.IsEncrypted)
 	if status.LastBackup == nil {
 		fmt.Fprintln(table, "Restores to:\tnothing until the first backup is complete")
+	} else if status.RecoveryTime.IsZero() {
+		fmt.Fprintln(table, "Restores to:\tno certain time until the next backup is complete")
 	} else {
 		fmt.Fprintf(table, "Restores to:\t%s, %.0f s ago\n", archive.FormatTime(status.RecoveryTime), status.LagSeconds)
 		fmt.Fprintf(table, "Last backup:\t%s, number %d\n", archive.FormatTime(status.LastBackup.Time), status.LastBackup.Generation)

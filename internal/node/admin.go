@@ -118,11 +118,9 @@ func (n *node) registerArchive(server *admin.Server, binlog *binlogserver.Server
 		Key: n.EncryptionKey, SpillDirectory: n.getPath(spillDirectory), Logger: n.Logger,
 	})
 	n.archive.Store(manager)
-	admin.ClaimArchive.Handle(server, func(ctx context.Context, setting archive.Setting) (admin.Empty, error) {
-		return admin.Empty{}, manager.Claim(ctx, setting)
-	})
-	admin.ProbeArchive.Handle(server, func(ctx context.Context, setting archive.Setting) (admin.Empty, error) {
-		return admin.Empty{}, manager.Probe(ctx, setting)
+	admin.ClaimArchive.Handle(server, manager.Claim)
+	admin.ProbeArchive.Handle(server, func(ctx context.Context, claim archive.Claim) (admin.Empty, error) {
+		return admin.Empty{}, manager.Probe(ctx, claim)
 	})
 	admin.EnableArchive.Handle(server, manager.Enable)
 	admin.DisableArchive.Handle(server, ignoreRequest(manager.Disable))

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/consensus"
@@ -15,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/binlog/binlogfile"
+	"github.com/transload/transload/internal/node/archive"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/engine"
@@ -23,9 +25,13 @@ import (
 	"github.com/transload/transload/internal/txn"
 )
 
-// advanceBackup replays the binlog of request, or else files, on the installed backup. It then applies Tables and IsReadOnly.
-func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, files *binlogfile.Sequence, restoration *Restoration) error {
-	backup := n.machine.State()
+// advanceBackup replays the binlog of request, or else that of plan, on the installed backup. It then applies Tables and IsReadOnly.
+func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, plan archive.Plan, restoration *Restoration) error {
+	backup, files := n.machine.State(), plan.Binlog
+	// The migration takes its databases from the policy, so that cannot be extended to the others.
+	if policy := backup.AccessPolicy; request.IsReadOnly && policy.Mode.AcceptsSource() && len(policy.Databases) > 0 {
+		return fmt.Errorf("--read-only: the backup is from a migration of only %s, during which the other databases cannot be read-only; omit the flag", strings.Join(policy.Databases, ", "))
+	}
 	if request.ReplayDirectory != "" {
 		copied, err := binlogfile.OpenDirectory(ctx, request.ReplayDirectory, backup.LastClientGTID().Source)
 		if err != nil {
@@ -45,7 +51,10 @@ func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, files 
 				MemoryBudget: n.MemoryBudget, Logger: n.Logger,
 			}
 			replayed, err := stream.Replay(ctx, epoch, backup, options, request.Target)
-			if restoration.Replayed = &replayed; err != nil {
+			if restoration.Replayed = &replayed; err == nil && plan.Settings != nil {
+				err = plan.Settings.Apply(ctx, epoch, backup.ClientTransactionCount+replayed.GTIDs.Count(), request.Target.StopTime)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -54,11 +63,12 @@ func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, files 
 				return err
 			}
 		}
-		// A backup from during a migration keeps its mode, which already rejects writes to the migrated databases.
-		if !request.IsReadOnly || backup.AccessPolicy.Mode != logentry.AccessOpen {
+		if !request.IsReadOnly {
 			return nil
 		}
-		return epoch.Commit(ctx, &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessReadOnly}})
+		// A backup from during a migration keeps its mode, which rejects writes too.
+		mode := cmp.Or(epoch.State().AccessPolicy.Mode, logentry.AccessReadOnly)
+		return epoch.Commit(ctx, &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: mode}})
 	})
 }
 

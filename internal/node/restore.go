@@ -12,6 +12,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/base/objectstore"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/consensus"
@@ -76,7 +79,7 @@ func Restore(ctx context.Context, config Config, request RestoreRequest) (restor
 	if err == nil {
 		err = n.runWithStorage(func() (err error) {
 			if err = n.machine.Install(n.getPath(restoreDirectory)); err == nil {
-				err = n.advanceBackup(ctx, request, plan.Binlog, &restoration)
+				err = n.advanceBackup(ctx, request, plan, &restoration)
 			}
 			if err == nil {
 				restoration.Recovery, err = consensus.ForceNewCluster(n.getConsensusConfig(), n.machine)
@@ -85,7 +88,9 @@ func Restore(ctx context.Context, config Config, request RestoreRequest) (restor
 		})
 	}
 	if err == nil {
-		return restoration, os.RemoveAll(n.getPath(restoreDirectory))
+		// After a power loss, restoreDirectory would keep the node from starting.
+		return restoration, errors.Join(os.RemoveAll(n.getPath(restoreDirectory)),
+			diskfile.SyncDirectory(vfs.Default, n.DataDirectory), diskfile.SyncDirectory(vfs.Default, filepath.Join(n.DataDirectory, "..")))
 	}
 	// restoreDirectory is last, because it keeps a node from starting on the others.
 	for _, name := range []string{consensusDirectory, stateDirectory, binlogDirectory, lockFileName, restoreDirectory} {

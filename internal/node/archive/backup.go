@@ -39,7 +39,10 @@ func (w *writer) maintainBackups(ctx context.Context) {
 
 // prepareTask returns the committed progress, if the store is still this cluster's archive.
 func (w *writer) prepareTask(ctx context.Context) (progress progressRecord, err error) {
-	if err = checkOwner(ctx, w.store, w.setting.ServerUUID); err == nil {
+	if err = checkOwner(ctx, w.store, w.setting.owner); err == nil {
+		err = w.updateProgress(ctx, func(*progressRecord) {}) // It advances the clock.
+	}
+	if err == nil {
 		_, progress, err = w.readCommittedState(ctx)
 	}
 	return progress, err
@@ -48,7 +51,7 @@ func (w *writer) prepareTask(ctx context.Context) (progress progressRecord, err 
 func (w *writer) pruneArchive(ctx context.Context) error {
 	progress, err := w.prepareTask(ctx)
 	if err == nil {
-		err = pruneStore(ctx, w.store, progress, w.setting.Retention, time.Now())
+		err = pruneStore(ctx, w.store, progress, w.setting.Retention, progress.UpdateTime)
 	}
 	if err == nil {
 		w.lastPruneTime = time.Now()
@@ -73,8 +76,11 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, w.Exporter.End(export.ID)) }()
 	state, err := statemachine.ReadCheckpoint(vfs.Default, w.Exporter.GetDirectory(export.ID))
-	if err != nil || computeFingerprint(state) != progress.Fingerprint || !progress.isBackupDue(w.setting.Setting, time.Now()) {
-		return err // A new timeline is about to start, and the backup is then due again.
+	if err != nil {
+		return err
+	}
+	if !progress.lastsUntil(state) || !progress.isBackupDue(w.setting.Setting, time.Now()) {
+		return nil // A new timeline is about to start, and the backup is then due again.
 	}
 	id := BackupID{
 		Generation: progress.Generation, Term: w.epoch.Term(), Time: export.Manifest.CreatedAt.Truncate(time.Microsecond),
@@ -85,14 +91,30 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 	if err != nil {
 		return errors.Join(err, w.abandonIfOutdated(ctx, destination))
 	}
-	if err := destination.putManifest(ctx, id, copied, w.epoch.ConfirmLeadership); err != nil {
+	stored := manifest{Backup: copied, ChangeCount: getChangeCount(state), UnobservedTime: progress.UnobservedTime}
+	if err := destination.putManifest(ctx, id, stored, w.epoch.ConfirmLeadership); err != nil {
 		return err
 	}
 	failpoint.Trigger("archive-manifest-saved")
 	w.Logger.Info("saved a backup in the archive", "generation", id.Generation, "bytes", copied.SumSizes())
-	return w.updateProgress(ctx, func(progress *progressRecord) {
-		progress.addBackup(id, startTime, computeSettingsDigest(state))
+	// The store may have lost an object since the backup began.
+	damage := auditStore(ctx, w.store, id, decodeRecord[progressRecord](w.GetState(), progressRecordName))
+	if damage != nil && !errors.Is(damage, backup.ErrDamaged) {
+		return damage
+	}
+	err = w.updateProgress(ctx, func(progress *progressRecord) {
+		if progress.addBackup(id, startTime, readSettings(state).computeDigest()); damage != nil {
+			progress.setDamage(damage)
+		}
 	})
+	return errors.Join(damage, err)
+}
+
+// lastsUntil reports whether the timeline of p lasts until the checkpoint with state.
+func (p *progressRecord) lastsUntil(state *statemachine.State) bool {
+	progress := decodeRecord[progressRecord](state, progressRecordName)
+	_, err := progress.listUnshippedChanges(state)
+	return err == nil && progress.Timeline == p.Timeline
 }
 
 // abandonIfOutdated lets pruning delete the files of failed attempts, which could otherwise fill the store for good.
@@ -203,7 +225,7 @@ func (u *uploader) PutFile(ctx context.Context, file backup.File, content io.Rea
 }
 
 // putManifest calls confirmLeadership after it has written the marker, so every later leader sees that before a late manifest.
-func (u *uploader) putManifest(ctx context.Context, id BackupID, copied backup.Manifest, confirmLeadership func(context.Context) error) error {
+func (u *uploader) putManifest(ctx context.Context, id BackupID, stored manifest, confirmLeadership func(context.Context) error) error {
 	if u.firstAbandoned != 0 { // A late marker of those generations must not count as a missing backup.
 		if err := objectstore.PutBytes(ctx, u.store, fenceID{id.Term, u.firstAbandoned}.formatName(), nil); err != nil {
 			return err
@@ -215,9 +237,12 @@ func (u *uploader) putManifest(ctx context.Context, id BackupID, copied backup.M
 	if err := confirmLeadership(ctx); err != nil {
 		return err
 	}
-	stored := manifest{copied, map[string]uint64{}}
-	for _, file := range copied.Files {
+	stored.Generations = map[string]uint64{}
+	for _, file := range stored.Backup.Files {
 		stored.Generations[file.SHA256] = cmp.Or(u.reusable[file.SHA256], u.generation)
 	}
-	return putDocument(ctx, u.store, id.formatName(), stored)
+	if err := putDocument(ctx, u.store, id.formatName(), stored); err != nil || id.Timeline != 0 {
+		return err
+	}
+	return putDocument(ctx, u.store, headID{term: id.Term}.formatName(), head{LastBackup: &id})
 }

@@ -5,6 +5,7 @@
 //	backups/GENERATION-TERM-....json       the manifest of a backup, written after its files
 //	markers/GENERATION-TERM-....json       an empty object, written and pruned before the manifest of that name
 //	binlog/TIMELINE/FIRST-LAST.zst         a segment: a binlog file with these GTID numbers
+//	changes/TIMELINE-NUMBER.json           the settings that the binlog lacks, after one change of them
 //	heads/TIMELINE-TERM.json               the end of a timeline, written after its segments
 //	fences/TERM-GENERATION                 an empty object: no earlier term has committed this generation or a later one
 //
@@ -14,7 +15,7 @@
 //
 // A request of a deposed leader may reach the store at any later time. It is harmless, without a lock in the store:
 //
-//   - Only committed data is written. A file's or segment's name determines its content, and the other names contain the term.
+//   - Only committed data is written. The name of a file, a segment or a change determines its content, and the other names contain the term.
 //   - Of the manifests of one generation, that of the highest term counts. A fence keeps it so after that one is pruned.
 //   - A backup refers only to files of its own generation and to those of the last committed backup.
 //     Pruning deletes neither, so what it selects is never needed again.
@@ -43,6 +44,7 @@ const (
 	backupDirectory  = "backups"
 	markerDirectory  = "markers"
 	segmentDirectory = "binlog"
+	changeDirectory  = "changes"
 	headDirectory    = "heads"
 	fenceDirectory   = "fences"
 
@@ -50,6 +52,7 @@ const (
 	fileNameFormat    = fileDirectory + "/%010d-%s"
 	backupNameFormat  = backupDirectory + "/%010d-%010d-%016d-%016d-%016d.json"
 	segmentNameFormat = segmentDirectory + "/%016d/%016d-%016d.zst"
+	changeNameFormat  = changeDirectory + "/%016d-%016d.json"
 	headNameFormat    = headDirectory + "/%016d-%010d.json"
 	fenceNameFormat   = fenceDirectory + "/%010d-%010d"
 )
@@ -92,6 +95,17 @@ func (id segmentID) formatName() string {
 
 func parseSegmentName(name string) (id segmentID, err error) {
 	_, err = fmt.Sscanf(name, segmentNameFormat, &id.timeline, &id.firstNumber, &id.lastNumber)
+	return id, err
+}
+
+type changeID struct{ timeline, sequenceNumber uint64 }
+
+func (id changeID) formatName() string {
+	return fmt.Sprintf(changeNameFormat, id.timeline, id.sequenceNumber)
+}
+
+func parseChangeName(name string) (id changeID, err error) {
+	_, err = fmt.Sscanf(name, changeNameFormat, &id.timeline, &id.sequenceNumber)
 	return id, err
 }
 
@@ -192,23 +206,29 @@ type manifest struct {
 	Backup backup.Manifest `json:"backup"`
 	// Generations has the generation of each file's object, by SHA-256.
 	Generations map[string]uint64 `json:"generations"`
+	// ChangeCount is the sequence number of the last settingsChange in the backup.
+	ChangeCount uint64 `json:"change_count,omitempty"`
+	// UnobservedTime is that of the progress.
+	UnobservedTime time.Duration `json:"unobserved_time_ns,omitempty"`
 }
 
 func (m manifest) getObjectName(file backup.File) string {
 	return fileID{m.Generations[file.SHA256], file.SHA256}.formatName()
 }
 
-// head lets a reader detect that the last segment or backup is missing.
+// head lets a reader detect that the last segment, change or backup is missing. That of timeline zero has only LastBackup.
 type head struct {
 	// LastNumber ends the transactions that were acknowledged before Time.
 	LastNumber uint64    `json:"last_number"`
 	Time       time.Time `json:"time"`
 	LastBackup *BackupID `json:"last_backup,omitempty"`
+	// ChangeCount is the sequence number of the last settingsChange.
+	ChangeCount uint64 `json:"change_count,omitempty"`
 	// damage is set, instead of the other fields, if the object is corrupt.
 	damage error
 }
 
-// document is the stored form of a manifest, a head or an owner.
+// document is the stored form of a manifest, a change, a head or an owner.
 type document struct {
 	SHA256  string          `json:"sha256"`
 	Content json.RawMessage `json:"content"`

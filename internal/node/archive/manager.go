@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
+	"math"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +54,7 @@ func (m *Manager) Run(ctx context.Context) {
 			return
 		}
 		state := m.config.GetState()
-		if setting := decodeRecord[settingRecord](state, settingRecordName); setting.Location != "" && setting.ServerUUID == state.ServerUUID {
+		if setting := decodeRecord[settingRecord](state, settingRecordName); setting.isActive(state) {
 			m.runWriter(ctx, &writer{Config: m.config, epoch: epoch, setting: setting, encodedSetting: state.Record(settingRecordName), errorsByTask: map[string]string{}})
 		}
 	}
@@ -81,13 +84,27 @@ func (m *Manager) runWriter(ctx context.Context, current *writer) {
 	}
 }
 
-// Claim validates setting, and makes its location the archive of this cluster without enabling it.
-func (m *Manager) Claim(ctx context.Context, setting Setting) error {
-	_, _, err := m.claimLocation(ctx, setting)
-	return err
+// Claim is a Setting with the archive that the leader has found or created at its location.
+type Claim struct {
+	Setting
+	ArchiveID string `json:"archive_id,omitempty"`
 }
 
-func (m *Manager) claimLocation(ctx context.Context, setting Setting) (*commit.Epoch, objectstore.Store, error) {
+// Claim validates setting, and makes its location the archive of this cluster without enabling it.
+func (m *Manager) Claim(ctx context.Context, setting Setting) (Claim, error) {
+	epoch, store, err := m.openLocation(setting)
+	if err != nil {
+		return Claim{}, err
+	}
+	claimant := owner{ServerUUID: epoch.State().ServerUUID}
+	if epoch.SupportsFeature(logentry.FeatureArchivedSettings) {
+		claimant.ArchiveID = rand.Text()
+	}
+	current, err := claimStore(ctx, store, claimant)
+	return Claim{setting, current.ArchiveID}, err
+}
+
+func (m *Manager) openLocation(setting Setting) (*commit.Epoch, objectstore.Store, error) {
 	epoch, err := m.config.Pipeline.Epoch()
 	if err := cmp.Or(err, setting.validateValues()); err != nil {
 		return nil, nil, err
@@ -96,25 +113,26 @@ func (m *Manager) claimLocation(ctx context.Context, setting Setting) (*commit.E
 		return nil, nil, errors.New("a member runs an earlier release, which would purge transactions that the archive lacks; upgrade every member first")
 	}
 	store, err := objectstore.Open(setting.Location, m.config.Key)
-	if err != nil {
-		return nil, nil, err
-	}
-	return epoch, store, claimStore(ctx, store, epoch.State().ServerUUID)
+	return epoch, store, err
 }
 
 // Probe fails unless this node can read the archive that Claim has created.
-func (m *Manager) Probe(ctx context.Context, setting Setting) error {
-	store, err := objectstore.Open(setting.Location, m.config.Key)
+func (m *Manager) Probe(ctx context.Context, claim Claim) error {
+	store, err := objectstore.Open(claim.Location, m.config.Key)
 	if err != nil {
 		return err
 	}
-	return checkOwner(ctx, store, m.config.GetState().ServerUUID)
+	return checkOwner(ctx, store, owner{m.config.GetState().ServerUUID, claim.ArchiveID})
 }
 
 // Enable starts the archive, or changes its setting.
-func (m *Manager) Enable(ctx context.Context, setting Setting) (*Status, error) {
-	epoch, store, err := m.claimLocation(ctx, setting)
+func (m *Manager) Enable(ctx context.Context, claim Claim) (*Status, error) {
+	epoch, store, err := m.openLocation(claim.Setting)
 	if err != nil {
+		return nil, err
+	}
+	claimed := owner{epoch.State().ServerUUID, claim.ArchiveID}
+	if err := checkOwner(ctx, store, claimed); err != nil {
 		return nil, err
 	}
 	backups, err := listBackups(ctx, store)
@@ -124,15 +142,15 @@ func (m *Manager) Enable(ctx context.Context, setting Setting) (*Status, error) 
 	state := epoch.State()
 	transaction := &logentry.Transaction{Conditions: logentry.Conditions{Records: []logentry.RecordWrite{{Name: settingRecordName, Value: state.Record(settingRecordName)}}}}
 	record := decodeRecord[settingRecord](state, settingRecordName)
-	if record.Location != setting.Location || record.ServerUUID != state.ServerUUID {
+	if record.Location != claim.Location || record.owner != claimed {
 		progress := progressRecord{Generation: 1}
 		if len(backups) > 0 {
 			progress.Generation += backups[len(backups)-1].Generation
 		}
-		record.ServerUUID, record.EnableTime = state.ServerUUID, time.Now().UTC()
+		record.owner, record.EnableTime = claimed, time.Now().UTC()
 		transaction.Records = append(transaction.Records, encodeRecord(progressRecordName, progress))
 	}
-	record.Setting = setting
+	record.Setting = claim.Setting
 	transaction.Records = append(transaction.Records, encodeRecord(settingRecordName, record))
 	err = epoch.Commit(ctx, transaction)
 	return m.GetStatus(), err
@@ -144,7 +162,8 @@ func (m *Manager) Disable(ctx context.Context) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: settingRecordName}, {Name: progressRecordName}}})
+	deletions := append(listChangeDeletions(epoch.State(), math.MaxUint64), logentry.RecordWrite{Name: settingRecordName}, logentry.RecordWrite{Name: progressRecordName})
+	return nil, epoch.Commit(ctx, &logentry.Transaction{Records: deletions})
 }
 
 // Status describes an enabled archive.
@@ -153,7 +172,7 @@ type Status struct {
 	IsEncrypted bool `json:"is_encrypted"`
 	// FollowsSource means that the archive advances only by backups.
 	FollowsSource bool `json:"follows_source"`
-	// RecoveryTime is the time to which a restore gets, or zero before the first backup.
+	// RecoveryTime is the time to which a restore gets, or zero while the archive has no intact backup.
 	RecoveryTime time.Time `json:"recovery_time,omitzero"`
 	// LagSeconds is the age of RecoveryTime, and BackupAgeSeconds that of LastBackup. Both count from `archive enable` until that exists.
 	LagSeconds       float64   `json:"lag_seconds"`
@@ -184,6 +203,9 @@ func (m *Manager) GetStatus() *Status {
 	} else if current := m.writer.Load(); current != nil && current.setting.Location == setting.Location {
 		// The writer of the previous location runs until it notices the new setting.
 		status.BackupSavedBytes, status.BackupTotalBytes, status.Error = current.savedBytes.Load(), current.totalBytes.Load(), current.formatErrors()
+	}
+	if progress.Damage != "" {
+		status.Error = strings.TrimSuffix(progress.Damage+"; "+status.Error, "; ")
 	}
 	return status
 }

@@ -16,62 +16,73 @@ import (
 var ErrNoArchive = errors.New("the location has no archive: it lacks " + ownerDirectory + "/UUID.json")
 
 type owner struct {
-	FormatVersion int       `json:"format_version"`
-	ServerUUID    uuid.UUID `json:"server_uuid"`
+	ServerUUID uuid.UUID `json:"server_uuid"`
+	// ArchiveID tells apart two archives of one cluster, such as a mount and the directory below it.
+	// It is empty if the archive precedes logentry.FeatureArchivedSettings.
+	ArchiveID string `json:"archive_id,omitempty"`
+}
+
+type ownerDocument struct {
+	FormatVersion int `json:"format_version"`
+	owner
 }
 
 func formatOwnerName(serverUUID uuid.UUID) string {
 	return ownerDirectory + "/" + serverUUID.String() + ".json"
 }
 
-// readOwner returns the server UUID of the archive's cluster.
-func readOwner(ctx context.Context, store objectstore.Store) (uuid.UUID, error) {
+// readOwner returns the identity of the archive.
+func readOwner(ctx context.Context, store objectstore.Store) (owner, error) {
 	names, err := store.List(ctx, ownerDirectory)
 	switch names = slices.DeleteFunc(names, isTemporary); {
 	case err != nil:
-		return uuid.Nil, err
+		return owner{}, err
 	case len(names) == 0:
-		return uuid.Nil, ErrNoArchive
+		return owner{}, ErrNoArchive
 	case len(names) > 1:
-		return uuid.Nil, fmt.Errorf("several clusters have claimed the archive: %v", names)
+		return owner{}, fmt.Errorf("several clusters have claimed the archive: %v", names)
 	}
-	stored, err := readDocument[owner](ctx, store, names[0])
+	stored, err := readDocument[ownerDocument](ctx, store, names[0])
 	if err == nil && stored.FormatVersion != formatVersion {
 		err = fmt.Errorf("the archive has format version %d, and this release reads version %d", stored.FormatVersion, formatVersion)
 	}
-	return stored.ServerUUID, err
+	return stored.owner, err
 }
 
-// claimStore makes an empty store the archive of serverUUID, or accepts one that already is.
-func claimStore(ctx context.Context, store objectstore.Store, serverUUID uuid.UUID) error {
+// claimStore makes an empty store the archive of claimant, or accepts one of that cluster. It returns the owner of the store.
+func claimStore(ctx context.Context, store objectstore.Store, claimant owner) (owner, error) {
 	current, err := readOwner(ctx, store)
-	if err == nil && current != serverUUID {
-		return fmt.Errorf("the location has the archive of another cluster: its server UUID is %s, and this cluster's is %s; "+
-			"a restored or recovered cluster needs a new location too", current, serverUUID)
+	if err == nil && current.ServerUUID != claimant.ServerUUID {
+		return current, fmt.Errorf("the location has the archive of another cluster: its server UUID is %s, and this cluster's is %s; "+
+			"a restored or recovered cluster needs a new location too", current.ServerUUID, claimant.ServerUUID)
 	}
 	if !errors.Is(err, ErrNoArchive) {
-		return err
+		return current, err
 	}
 	if names, err := store.List(ctx, ""); err != nil {
-		return err
+		return current, err
 	} else if names = slices.DeleteFunc(names, isTemporary); len(names) > 0 {
-		return fmt.Errorf("the location is neither empty nor an archive: it has %s", names[0])
+		return current, fmt.Errorf("the location is neither empty nor an archive: it has %s", names[0])
 	}
-	if err := putDocument(ctx, store, formatOwnerName(serverUUID), owner{formatVersion, serverUUID}); err != nil {
-		return err
+	name := formatOwnerName(claimant.ServerUUID)
+	if err := putDocument(ctx, store, name, ownerDocument{formatVersion, claimant}); err != nil {
+		return current, err
 	}
 	// Of two concurrent claims, at least one sees the other here.
-	if _, err := readOwner(ctx, store); err != nil {
-		return errors.Join(err, store.Delete(ctx, formatOwnerName(serverUUID)))
+	if current, err = readOwner(ctx, store); err != nil {
+		return current, errors.Join(err, store.Delete(ctx, name))
 	}
-	return nil
+	return current, nil
 }
 
 // checkOwner fails unless this node reaches the claimed store, with its key.
-func checkOwner(ctx context.Context, store objectstore.Store, serverUUID uuid.UUID) error {
-	_, err := readDocument[owner](ctx, store, formatOwnerName(serverUUID))
+func checkOwner(ctx context.Context, store objectstore.Store, expected owner) error {
+	name := formatOwnerName(expected.ServerUUID)
+	stored, err := readDocument[ownerDocument](ctx, store, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("the archive has no %s: it was deleted, or is a directory that this node does not share", formatOwnerName(serverUUID))
+		return fmt.Errorf("the archive has no %s: it was deleted, or is a directory that this node does not share", name)
+	} else if err == nil && stored.owner != expected {
+		return fmt.Errorf("%s has the archive ID %q, expected %q: the archive was replaced, or is a directory that not all nodes share", name, stored.ArchiveID, expected.ArchiveID)
 	}
 	return err
 }

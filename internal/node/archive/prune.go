@@ -16,7 +16,7 @@ import (
 const maxFollowingRetention = 3 * time.Hour
 
 // selectRetainedBackups returns those of backups that a restore to any time within retention needs.
-func selectRetainedBackups(backups []BackupID, last BackupID, retention time.Duration, now time.Time) []BackupID {
+func selectRetainedBackups(backups []BackupID, last BackupID, retention time.Duration, isOlder func(BackupID, time.Duration) bool) []BackupID {
 	retained := []BackupID{last}
 	for index, id := range backups {
 		if id.Generation < last.Generation && index+1 < len(backups) {
@@ -24,7 +24,7 @@ func selectRetainedBackups(backups []BackupID, last BackupID, retention time.Dur
 			if id.Timeline == 0 && id.Time.YearDay() == next.Time.YearDay() {
 				limit = min(limit, maxFollowingRetention)
 			}
-			if now.Sub(next.Time) > limit {
+			if isOlder(next, limit) {
 				continue
 			}
 		}
@@ -33,12 +33,18 @@ func selectRetainedBackups(backups []BackupID, last BackupID, retention time.Dur
 	return retained
 }
 
-// findRetainedBackups fails if the manifest of one is missing, since its files must stay. Nothing expires while last is nil.
-func findRetainedBackups(ctx context.Context, store objectstore.Store, backups []BackupID, last *BackupID, retention time.Duration, now time.Time) ([]BackupID, error) {
+// findRetainedBackups fails if the manifest of one is missing, since its files must stay. Nothing expires before progress has a backup.
+func findRetainedBackups(ctx context.Context, store objectstore.Store, backups []BackupID, progress progressRecord, retention time.Duration, now time.Time) ([]BackupID, error) {
 	missing, err := listMissingBackups(ctx, store, backups)
 	retained := slices.SortedFunc(slices.Values(slices.Concat(backups, missing)), compareGenerations)
-	if last != nil {
-		retained = selectRetainedBackups(retained, *last, retention, now)
+	if progress.LastBackup != nil {
+		retained = selectRetainedBackups(retained, *progress.LastBackup, retention, func(id BackupID, limit time.Duration) bool {
+			if now.Sub(id.Time) <= limit {
+				return false
+			}
+			stored, _ := readDocument[manifest](ctx, store, id.formatName()) // Without it, all unobserved time is subtracted.
+			return now.Sub(id.Time)-(progress.UnobservedTime-stored.UnobservedTime) > limit
+		})
 	}
 	missing = slices.DeleteFunc(missing, func(id BackupID) bool { return !slices.Contains(retained, id) })
 	return retained, cmp.Or(err, describeMissingBackups(missing))
@@ -51,14 +57,14 @@ func pruneStore(ctx context.Context, store objectstore.Store, progress progressR
 	if err != nil {
 		return err
 	}
-	retainedBackups, err := findRetainedBackups(ctx, store, backups, progress.LastBackup, retention, now)
+	retainedBackups, err := findRetainedBackups(ctx, store, backups, progress, retention, now)
 	if err != nil {
 		return err
 	}
 	// A full store rejects the fences, and must be pruned nevertheless. Without one, a late manifest of an expired generation counts until the next pruning.
 	fenceErr := putFences(ctx, store, backups, progress.Generation)
-	// firstNumbers has the first transaction that a retained backup lacks, by timeline.
-	isUsed, firstNumbers := map[string]bool{}, map[uint64]uint64{}
+	// firstNumbers has the first transaction that a retained backup lacks, by timeline, and firstChanges the first change.
+	isUsed, firstNumbers, firstChanges := map[string]bool{}, map[uint64]uint64{}, map[uint64]uint64{}
 	for _, id := range retainedBackups {
 		retained, err := readDocument[manifest](ctx, store, id.formatName())
 		if err != nil {
@@ -69,6 +75,7 @@ func pruneStore(ctx context.Context, store objectstore.Store, progress progressR
 		}
 		isUsed[id.formatName()], isUsed[id.formatMarkerName()] = true, true
 		firstNumbers[id.Timeline] = min(id.LastNumber+1, cmp.Or(firstNumbers[id.Timeline], math.MaxUint64))
+		firstChanges[id.Timeline] = min(retained.ChangeCount+1, cmp.Or(firstChanges[id.Timeline], math.MaxUint64))
 	}
 	isExpired := func(timeline uint64) bool { return timeline < progress.Timeline && firstNumbers[timeline] == 0 }
 	heads, err := listHeads(ctx, store)
@@ -90,6 +97,11 @@ func pruneStore(ctx context.Context, store objectstore.Store, progress progressR
 	if err == nil {
 		err = pruneDirectory(ctx, store, segmentDirectory, parseSegmentName, nil, func(id segmentID) bool {
 			return isExpired(id.timeline) || id.lastNumber < firstNumbers[id.timeline]
+		})
+	}
+	if err == nil {
+		err = pruneDirectory(ctx, store, changeDirectory, parseChangeName, nil, func(id changeID) bool {
+			return isExpired(id.timeline) || id.sequenceNumber < firstChanges[id.timeline]
 		})
 	}
 	return errors.Join(fenceErr, err)

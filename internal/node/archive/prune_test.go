@@ -55,6 +55,11 @@ func (s memoryStore) Delete(_ context.Context, name string) error {
 	return nil
 }
 
+func claimNewStore(t *testing.T, store memoryStore) {
+	_, err := claimStore(t.Context(), store, owner{ServerUUID: uuid.New()})
+	require.NoError(t, err)
+}
+
 // simulation executes one store request at a time, of the leader or of any deposed one.
 type simulation struct {
 	random    *rand.Rand
@@ -89,7 +94,7 @@ func (s *simulation) runLeader(ctx context.Context, store memoryStore, term uint
 				s.committed.abandonGeneration()
 				_ = pruneStore(ctx, store, s.committed, 5*time.Second, s.now)
 			}
-		} else if destination.putManifest(ctx, id, copied, confirmLeadership) == nil && s.term == term {
+		} else if destination.putManifest(ctx, id, manifest{Backup: copied}, confirmLeadership) == nil && s.term == term {
 			s.committed.addBackup(id, s.now, "")
 			_ = pruneStore(ctx, store, s.committed, 5*time.Second, s.now) // It may fail in a deposed leader.
 		}
@@ -101,7 +106,7 @@ func TestDelayedRequestsOfDeposedLeadersDamageNothing(t *testing.T) {
 	for seed := range uint64(3) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, direct := t.Context(), memoryStore{map[string][]byte{}, func(string) {}}
-			require.NoError(t, claimStore(ctx, direct, uuid.New()))
+			claimNewStore(t, direct)
 			s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), committed: progressRecord{Generation: 1}, now: time.Now().UTC(), hasFailures: seed >= 2}
 			var mutex sync.Mutex
 			pending := map[string]chan struct{}{}
@@ -164,10 +169,10 @@ func TestFullStoreIsPruned(t *testing.T) {
 
 func TestDeletedManifestIsReportedUntilItExpires(t *testing.T) {
 	ctx, store, startTime := t.Context(), memoryStore{map[string][]byte{}, func(string) {}}, time.Unix(1e9, 0).UTC()
-	require.NoError(t, claimStore(ctx, store, uuid.New()))
+	claimNewStore(t, store)
 	deleted, last := BackupID{Generation: 1, Term: 1, Time: startTime}, BackupID{Generation: 2, Term: 1, Time: startTime.Add(time.Minute)}
 	for _, id := range []BackupID{deleted, last} {
-		require.NoError(t, (&uploader{store: store}).putManifest(ctx, id, backup.Manifest{}, context.Context.Err))
+		require.NoError(t, (&uploader{store: store}).putManifest(ctx, id, manifest{}, context.Context.Err))
 	}
 	delete(store.objects, deleted.formatName())
 	verify := func() error {
@@ -180,4 +185,20 @@ func TestDeletedManifestIsReportedUntilItExpires(t *testing.T) {
 	require.ErrorContains(t, verify(), deleted.formatName())
 	require.NoError(t, pruneStore(ctx, store, progress, time.Hour, last.Time.Add(2*time.Hour)))
 	require.NoError(t, verify())
+}
+
+func TestClockJumpExpiresNoBackup(t *testing.T) {
+	store, startTime := memoryStore{map[string][]byte{}, func(string) {}}, time.Unix(1e9, 0).UTC()
+	first, last := BackupID{Generation: 1, Term: 1, Time: startTime}, BackupID{Generation: 2, Term: 1, Time: startTime}
+	for _, id := range []BackupID{first, last} {
+		require.NoError(t, putDocument(t.Context(), store, id.formatName(), manifest{}))
+	}
+	progress := progressRecord{Generation: 3, LastBackup: &last, UpdateTime: startTime}
+	progress.advanceClock(startTime.AddDate(0, 1, 0), time.Minute)
+	require.NoError(t, pruneStore(t.Context(), store, progress, time.Hour, progress.UpdateTime))
+	require.Contains(t, store.objects, first.formatName())
+
+	progress.advanceClock(progress.UpdateTime.Add(time.Hour), time.Hour)
+	require.NoError(t, pruneStore(t.Context(), store, progress, time.Hour, progress.UpdateTime))
+	require.NotContains(t, store.objects, first.formatName())
 }

@@ -32,7 +32,7 @@ type Reader struct {
 
 // Open lists the archive in store. It fails with ErrNoArchive if there is none.
 func Open(ctx context.Context, store objectstore.Store) (*Reader, error) {
-	serverUUID, err := readOwner(ctx, store)
+	identity, err := readOwner(ctx, store)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +41,7 @@ func Open(ctx context.Context, store objectstore.Store) (*Reader, error) {
 	const maxAttemptCount = 5
 	headIDs, err := listHeads(ctx, store)
 	for attemptCount := 1; err == nil; attemptCount++ {
-		reader := &Reader{store: store, source: gtid.Source{UUID: serverUUID}, heads: map[uint64]head{}}
+		reader := &Reader{store: store, source: gtid.Source{UUID: identity.ServerUUID}, heads: map[uint64]head{}}
 		listingErr, previousIDs := reader.listContent(ctx, headIDs), headIDs
 		if headIDs, err = listHeads(ctx, store); maps.Equal(headIDs, previousIDs) || attemptCount == maxAttemptCount {
 			return reader, cmp.Or(listingErr, err)
@@ -154,6 +154,8 @@ type Plan struct {
 	Backup backup.Stored
 	// Binlog is nil if the cluster followed a source.
 	Binlog *binlogfile.Sequence
+	// Settings is nil if Binlog is.
+	Settings *SettingsHistory
 	// Warning is set if the cluster had later writes than the restore reaches.
 	Warning string
 }
@@ -178,7 +180,8 @@ func (r *Reader) OpenBackup(ctx context.Context, target binlogfile.Target, gener
 	if err != nil {
 		return backup.Stored{}, err
 	}
-	return r.readManifest(ctx, id)
+	stored, _, err := r.readManifest(ctx, id)
+	return stored, err
 }
 
 // PlanRestore starts from the last backup before target, or from that of generation unless it is zero.
@@ -188,6 +191,10 @@ func (r *Reader) PlanRestore(ctx context.Context, target binlogfile.Target, gene
 		return plan, err
 	}
 	sequence := r.getSequence(id)
+	if id.Timeline == 0 && !target.StopTime.IsZero() {
+		return plan, fmt.Errorf("the archive has a gap at the stop time, because the cluster followed a source; pass --backup %d instead, for the state of %s",
+			id.Generation, FormatTime(id.Time))
+	}
 	if target.StopTime.After(sequence.EndTime) {
 		return plan, cmp.Or(r.checkHead(id.Timeline), fmt.Errorf("the archive ends or has a gap at %s, before the stop time; %s", FormatTime(r.getEndTime(id)), listHint))
 	}
@@ -200,10 +207,10 @@ func (r *Reader) PlanRestore(ctx context.Context, target binlogfile.Target, gene
 		plan.Warning = fmt.Sprintf("The binlog after backup %d ends at %s, and the cluster ran beyond that. Its later writes are not restored.",
 			id.Generation, FormatTime(r.getEndTime(id)))
 	}
-	if id.Timeline != 0 {
-		plan.Binlog = &sequence
+	var settings SettingsHistory
+	if plan.Backup, settings, err = r.readManifest(ctx, id); id.Timeline != 0 {
+		plan.Binlog, plan.Settings = &sequence, &settings
 	}
-	plan.Backup, err = r.readManifest(ctx, id)
 	return plan, err
 }
 
@@ -218,21 +225,28 @@ func (r *Reader) findLastWriteTime() time.Time {
 	return lastTime
 }
 
-func (r *Reader) readManifest(ctx context.Context, id BackupID) (backup.Stored, error) {
+func (r *Reader) readManifest(ctx context.Context, id BackupID) (backup.Stored, SettingsHistory, error) {
 	stored, err := readDocument[manifest](ctx, r.store, id.formatName())
-	return backup.Stored{Manifest: stored.Backup, Store: r.store, GetObjectName: stored.getObjectName}, err
+	settings := SettingsHistory{r.store, changeID{id.Timeline, stored.ChangeCount + 1}, r.heads[id.Timeline].ChangeCount}
+	return backup.Stored{Manifest: stored.Backup, Store: r.store, GetObjectName: stored.getObjectName}, settings, err
 }
 
 // WriteBinlog writes one binlog file with the transactions after the backup of generation, or after the oldest if that is zero.
+// It fails at the first gap that omits a transaction.
 func (r *Reader) WriteBinlog(ctx context.Context, output io.Writer, generation uint64) error {
-	if generation != 0 && !slices.ContainsFunc(r.backups, func(id BackupID) bool { return id.Generation == generation }) {
+	index := slices.IndexFunc(r.backups, func(id BackupID) bool { return id.Generation == generation || generation == 0 })
+	if index < 0 {
 		return fmt.Errorf("the archive has no backup %d", generation)
 	}
 	_, err := io.WriteString(output, binlog.FileMagic)
-	for _, covered := range r.ListRanges() {
-		if index := slices.IndexFunc(covered.Backups, func(id BackupID) bool { return id.Generation >= generation }); index >= 0 && err == nil {
-			sequence := r.getSequence(covered.Backups[index])
-			err = sequence.WriteEvents(ctx, output, covered.Backups[index].LastNumber+1, sequence.LastNumber)
+	lastNumber := r.backups[index].LastNumber
+	for _, id := range r.backups[index:] {
+		switch sequence := r.getSequence(id); {
+		case err != nil:
+		case id.LastNumber > lastNumber:
+			err = fmt.Errorf("the output ends at a gap: the archive lacks %s; pass --backup %d for the later transactions", sequence.BuildSet(lastNumber+1, id.LastNumber), id.Generation)
+		case sequence.LastNumber > lastNumber:
+			err, lastNumber = sequence.WriteEvents(ctx, output, lastNumber+1, sequence.LastNumber), sequence.LastNumber
 		}
 	}
 	return err

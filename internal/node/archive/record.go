@@ -7,14 +7,9 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
-	"slices"
 	"time"
 
-	"github.com/google/uuid"
-
 	"github.com/transload/transload/internal/base/objectstore"
-	"github.com/transload/transload/internal/sql/accounts"
-	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -52,9 +47,14 @@ func (s Setting) validateValues() error {
 
 type settingRecord struct {
 	Setting
-	// ServerUUID keeps a restored copy of the cluster from writing to the original's archive.
-	ServerUUID uuid.UUID `json:"server_uuid"`
+	// The owner keeps a restored copy of the cluster from writing to the original's archive.
+	owner
 	EnableTime time.Time `json:"enable_time"`
+}
+
+// isActive reports whether the cluster of state writes to the archive.
+func (r settingRecord) isActive(state *statemachine.State) bool {
+	return r.Location != "" && r.ServerUUID == state.ServerUUID
 }
 
 // Gap is a period to which the archive cannot be restored.
@@ -72,17 +72,25 @@ type progressRecord struct {
 	// ShippedNumber and ShippedTime are those of the timeline's head. ShippedTime is zero until that exists.
 	ShippedNumber uint64    `json:"shipped_number"`
 	ShippedTime   time.Time `json:"shipped_time,omitzero"`
+	// ShippedChangeCount is the sequence number of the last settingsChange that is shipped or precedes the timeline.
+	ShippedChangeCount uint64 `json:"shipped_change_count,omitempty"`
 	// Generation is that of the next backup.
 	Generation uint64    `json:"generation"`
 	LastBackup *BackupID `json:"last_backup,omitempty"`
 	// FirstAbandoned is the first generation after LastBackup that was abandoned, or zero.
 	FirstAbandoned uint64 `json:"first_abandoned,omitempty"`
-	// SettingsDigest is computeSettingsDigest at the head, and SavedSettingsDigest in LastBackup.
+	// SettingsDigest covers the unloggedSettings at the head, and SavedSettingsDigest those in LastBackup.
 	SettingsDigest      string `json:"settings_digest"`
 	SavedSettingsDigest string `json:"saved_settings_digest"`
 	// A restore has every write that was acknowledged before RecoveryTime.
 	RecoveryTime time.Time `json:"recovery_time,omitzero"`
 	LastGap      *Gap      `json:"last_gap,omitempty"`
+	// Damage names a lost object that a restore from LastBackup needs. RecoveryTime is then zero.
+	Damage string `json:"damage,omitempty"`
+	// UnobservedTime is the advance of the leaders' wall clocks up to UpdateTime that no leader's monotonic clock has confirmed,
+	// such as downtime or a jump. It does not count as the age of a backup.
+	UpdateTime     time.Time     `json:"update_time,omitzero"`
+	UnobservedTime time.Duration `json:"unobserved_time_ns,omitempty"`
 }
 
 // followingFingerprint is that of a cluster that follows a source, whose transactions are not in its binlog.
@@ -96,19 +104,6 @@ func computeFingerprint(state *statemachine.State) string {
 	return fmt.Sprintf("%x", sha256.Sum256(state.SourceGTIDSet().AppendBinary(nil)))
 }
 
-// computeSettingsDigest covers what clients can change outside the binlog: global variables and the reserved accounts.
-func computeSettingsDigest(state *statemachine.State) string {
-	hash := sha256.New()
-	for name, value := range state.ScanRecords(sessionvar.RecordPrefix) {
-		fmt.Fprintf(hash, "%q=%q", name, value)
-	}
-	if set, err := accounts.Decode(state.Record(accounts.RecordName)); err == nil {
-		reserved := slices.DeleteFunc(slices.Clone(set.List()), func(account *accounts.Account) bool { return !account.IsReserved() })
-		_ = json.NewEncoder(hash).Encode(reserved) // They were decoded from JSON.
-	}
-	return fmt.Sprintf("%x", hash.Sum(nil))
-}
-
 func (p *progressRecord) isFollowing() bool { return p.Fingerprint == followingFingerprint }
 
 // getBackupTimeline returns the BackupID.Timeline of a backup that starts now.
@@ -120,23 +115,40 @@ func (p *progressRecord) getBackupTimeline() uint64 {
 }
 
 func (p *progressRecord) hasCurrentBackup() bool {
-	return p.LastBackup != nil && p.LastBackup.Timeline == p.getBackupTimeline()
+	return p.LastBackup != nil && p.Damage == "" && p.LastBackup.Timeline == p.getBackupTimeline()
 }
 
 func (p *progressRecord) startTimeline(state *statemachine.State, cause string) {
 	p.Timeline, p.Fingerprint = max(state.AppliedIndex, p.Timeline+1), computeFingerprint(state)
-	p.ShippedNumber, p.ShippedTime = state.ClientTransactionCount, time.Time{}
+	p.ShippedNumber, p.ShippedTime, p.ShippedChangeCount = state.ClientTransactionCount, time.Time{}, getChangeCount(state)
 	if p.LastBackup != nil {
-		p.LastGap = &Gap{Cause: cause, Start: p.RecoveryTime}
+		p.LastGap = &Gap{Cause: cause, Start: cmp.Or(p.RecoveryTime, p.LastBackup.Time)}
 	}
 }
 
 // addBackup takes the time before the checkpoint, because the backup lacks some commits before id.Time.
 func (p *progressRecord) addBackup(id BackupID, startTime time.Time, settingsDigest string) {
-	p.LastBackup, p.Generation, p.FirstAbandoned, p.SavedSettingsDigest = &id, id.Generation+1, 0, settingsDigest
-	if startTime.After(p.RecoveryTime) {
-		p.RecoveryTime = startTime
+	p.LastBackup, p.Generation, p.FirstAbandoned, p.SavedSettingsDigest, p.Damage = &id, id.Generation+1, 0, settingsDigest, ""
+	p.extendRecoveryTime(startTime)
+}
+
+func (p *progressRecord) setDamage(cause error) {
+	p.Damage, p.RecoveryTime = cause.Error(), time.Time{}
+}
+
+// extendRecoveryTime also replaces a time in the future, which the clock of an earlier leader has left.
+func (p *progressRecord) extendRecoveryTime(coveredTime time.Time) {
+	if coveredTime.After(p.RecoveryTime) || !p.UpdateTime.IsZero() && p.RecoveryTime.After(p.UpdateTime) {
+		p.RecoveryTime = coveredTime
 	}
+}
+
+// advanceClock takes the wall clock's time, and the monotonic time that this leader has observed since the previous call.
+func (p *progressRecord) advanceClock(now time.Time, observedTime time.Duration) {
+	if !p.UpdateTime.IsZero() {
+		p.UnobservedTime += now.Sub(p.UpdateTime) - observedTime
+	}
+	p.UpdateTime = now
 }
 
 func (p *progressRecord) abandonGeneration() {
@@ -148,8 +160,8 @@ func (p *progressRecord) advanceRecoveryTime() {
 	if !p.hasCurrentBackup() {
 		return
 	}
-	if p.ShippedTime.After(p.RecoveryTime) {
-		p.RecoveryTime = p.ShippedTime
+	if !p.ShippedTime.IsZero() {
+		p.extendRecoveryTime(p.ShippedTime)
 	}
 	if p.LastGap != nil && p.LastGap.End.IsZero() {
 		p.LastGap.End = p.LastBackup.Time
@@ -174,14 +186,14 @@ func decodeRecord[Record any](state *statemachine.State, name string) (record Re
 }
 
 func encodeRecord(name string, record any) logentry.RecordWrite {
-	value, _ := json.Marshal(record) // Neither record has a field that can fail.
+	value, _ := json.Marshal(record) // No record has a field that can fail.
 	return logentry.RecordWrite{Name: name, Value: value}
 }
 
 // GetFirstUnshippedNumber returns the first GTID number that the binlog must keep for the archive.
 func GetFirstUnshippedNumber(state *statemachine.State) uint64 {
 	progress := decodeRecord[progressRecord](state, progressRecordName)
-	if progress.Timeline == 0 || progress.isFollowing() || decodeRecord[settingRecord](state, settingRecordName).ServerUUID != state.ServerUUID {
+	if progress.Timeline == 0 || progress.isFollowing() || !decodeRecord[settingRecord](state, settingRecordName).isActive(state) {
 		return math.MaxUint64
 	}
 	return progress.ShippedNumber + 1

@@ -21,3 +21,10 @@ func TestBackupCoversNoCommitAfterItsStart(t *testing.T) {
 	_, err := reader.PlanRestore(t.Context(), binlogfile.Target{StopTime: id.Time}, 0)
 	require.ErrorContains(t, err, "before the stop time")
 }
+
+func TestRecoveryTimeOfAFastClockIsReplaced(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	progress := progressRecord{Timeline: 1, LastBackup: &BackupID{Timeline: 1}, RecoveryTime: now.AddDate(0, 1, 0), ShippedTime: now, UpdateTime: now}
+	progress.advanceRecoveryTime()
+	require.Equal(t, now, progress.RecoveryTime)
+}

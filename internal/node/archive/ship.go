@@ -25,23 +25,31 @@ func (w *writer) shipContinuously(ctx context.Context) {
 	}
 }
 
-// shipChanges writes the next segments and then the head, or else starts a new timeline.
+// shipChanges writes the next changes and segments, and then the head, or else starts a new timeline.
 func (w *writer) shipChanges(ctx context.Context) (hasBacklog bool, err error) {
-	if err := checkOwner(ctx, w.store, w.setting.ServerUUID); err != nil {
+	if err := checkOwner(ctx, w.store, w.setting.owner); err != nil {
 		return false, err
 	}
 	startTime := time.Now().UTC()
 	state, progress, err := w.readCommittedState(ctx)
+	if err == nil {
+		err = w.auditLastBackup(ctx, progress)
+	}
 	if err != nil {
 		return false, err
 	}
-	end := head{LastNumber: state.ClientTransactionCount, Time: startTime, LastBackup: progress.LastBackup}
-	switch {
-	case computeFingerprint(state) != progress.Fingerprint:
-		err = errUnloggedChange
-	case progress.isFollowing():
+	end := head{LastNumber: state.ClientTransactionCount, Time: startTime, LastBackup: progress.LastBackup, ChangeCount: getChangeCount(state)}
+	changes, err := progress.listUnshippedChanges(state)
+	if err == nil && progress.isFollowing() {
 		return false, nil
-	case end.LastNumber > progress.ShippedNumber:
+	}
+	// The changes are first, because a restore also replays the segments beyond the head.
+	for index, change := range changes {
+		if err := putDocument(ctx, w.store, changeID{progress.Timeline, progress.ShippedChangeCount + 1 + uint64(index)}.formatName(), change); err != nil {
+			return false, err
+		}
+	}
+	if err == nil && end.LastNumber > progress.ShippedNumber {
 		end, err = w.shipSegments(ctx, state, progress, end)
 	}
 	if cause := describeGap(err); cause != "" {
@@ -59,7 +67,8 @@ func (w *writer) shipChanges(ctx context.Context) (hasBacklog bool, err error) {
 	failpoint.Trigger("archive-head-saved")
 	return end.LastNumber < state.ClientTransactionCount,
 		w.updateProgress(ctx, func(progress *progressRecord) {
-			progress.ShippedNumber, progress.ShippedTime, progress.SettingsDigest = end.LastNumber, end.Time, computeSettingsDigest(state)
+			progress.ShippedNumber, progress.ShippedTime, progress.SettingsDigest = end.LastNumber, end.Time, readSettings(state).computeDigest()
+			progress.ShippedChangeCount = end.ChangeCount
 		})
 }
 
@@ -67,6 +76,8 @@ func (w *writer) shipChanges(ctx context.Context) (hasBacklog bool, err error) {
 func describeGap(err error) string {
 	if errors.Is(err, errUnloggedChange) {
 		return errUnloggedChange.Error()
+	} else if errors.Is(err, errDroppedChange) {
+		return errDroppedChange.Error()
 	}
 	if rejection, isRejection := sqlerror.As(err); isRejection && rejection.Number == sqlerror.BinlogReadFailed {
 		return "the binlog lost transactions before they were shipped, as it does above --binlog-max-size"

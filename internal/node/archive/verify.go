@@ -44,14 +44,22 @@ func isInterruption(ctx context.Context, err error) bool {
 	return ctx.Err() != nil || errors.Is(err, objectstore.ErrUnavailable)
 }
 
-// verifyFiles skips the objects in isVerified, and adds the others to it.
+// verifyFiles covers the files of a backup and the changes after it. It skips the objects in isVerified, and adds the others to it.
 func (r *Reader) verifyFiles(ctx context.Context, id BackupID, isVerified map[string]bool) error {
-	stored, err := r.readManifest(ctx, id)
+	stored, settings, err := r.readManifest(ctx, id)
+	if err == nil && id.Timeline != 0 {
+		next := settings.first
+		err = settings.visitChanges(ctx, func(settingsChange) bool {
+			isVerified[next.formatName()] = true
+			next.sequenceNumber++
+			return !isVerified[next.formatName()]
+		})
+	}
 	stored.Files = slices.DeleteFunc(stored.Files, func(file backup.File) bool { return isVerified[stored.GetObjectName(file)] })
 	for _, file := range stored.Files {
 		isVerified[stored.GetObjectName(file)] = true
 	}
-	return cmp.Or(err, stored.Verify(ctx))
+	return errors.Join(err, stored.Verify(ctx))
 }
 
 // verifySegments continues after a damaged segment.

@@ -29,15 +29,19 @@ type writer struct {
 	// checksums and lastPruneTime belong to maintainBackups.
 	checksums     map[fileVersion]string
 	lastPruneTime time.Time
+	// nextAuditTime belongs to shipContinuously.
+	nextAuditTime time.Time
 
 	savedBytes, totalBytes atomic.Int64
-	// progressMutex serializes updateProgress.
-	progressMutex sync.Mutex
-	errorMutex    sync.Mutex
-	errorsByTask  map[string]string
+	// progressMutex serializes updateProgress, and protects lastUpdateTime.
+	progressMutex  sync.Mutex
+	lastUpdateTime time.Time
+	errorMutex     sync.Mutex
+	errorsByTask   map[string]string
 }
 
 func (w *writer) run(ctx context.Context) {
+	w.lastUpdateTime = time.Now()
 	for {
 		var err error
 		w.store, err = objectstore.Open(w.setting.Location, w.Key)
@@ -92,10 +96,13 @@ func (w *writer) updateProgress(ctx context.Context, change func(*progressRecord
 	defer w.progressMutex.Unlock()
 	state := w.epoch.State()
 	progress := decodeRecord[progressRecord](state, progressRecordName)
+	now := time.Now()
+	progress.advanceClock(now.UTC(), now.Sub(w.lastUpdateTime))
+	w.lastUpdateTime = now
 	change(&progress)
 	progress.advanceRecoveryTime()
 	return w.epoch.Commit(ctx, &logentry.Transaction{
-		Records: []logentry.RecordWrite{encodeRecord(progressRecordName, progress)},
+		Records: append(listChangeDeletions(state, progress.ShippedChangeCount), encodeRecord(progressRecordName, progress)),
 		Conditions: logentry.Conditions{Records: []logentry.RecordWrite{
 			{Name: settingRecordName, Value: w.encodedSetting}, {Name: progressRecordName, Value: state.Record(progressRecordName)},
 		}},

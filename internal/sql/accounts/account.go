@@ -122,6 +122,16 @@ func newSet(byName map[Name]*Account) *Set {
 	return &Set{accounts: slices.SortedFunc(maps.Values(byName), compareSpecificity), byName: byName}
 }
 
+// ReplaceReserved returns s with reserved in place of its reserved accounts.
+func (s *Set) ReplaceReserved(reserved []*Account) *Set {
+	byName := maps.Clone(s.byName)
+	maps.DeleteFunc(byName, func(name Name, _ *Account) bool { return name.IsReserved() })
+	for _, account := range reserved {
+		byName[account.Name] = account
+	}
+	return newSet(byName)
+}
+
 // Decode decodes the record RecordName. An absent record is the empty set.
 func Decode(record []byte) (*Set, error) {
 	byName := map[Name]*Account{}
