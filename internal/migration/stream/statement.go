@@ -42,6 +42,7 @@ func (r *resolver) convertStatement(ctx context.Context, transaction *decodedTra
 	if classified.Session.IsFromCluster = r.server.isCluster; classified.Session.IsFromCluster {
 		logged = new(*logged)
 		classified.Statement, logged.SQL = logged, classified.Session.CutSettingsComment(logged.SQL)
+		logged.TimeZone = cmp.Or(classified.Session.GetLoggedTimeZone(), logged.TimeZone)
 	}
 	classified.Mode = r.getLexerMode(logged)
 	classified.Classification, classified.ParseError = ddl.Classify(classified.Session, logged.SQL)

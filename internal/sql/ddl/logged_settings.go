@@ -11,9 +11,9 @@ const settingsComment = "/* div_precision_increment=%d default_week_format=%d bl
 // FormatSettingsComment returns the text that must precede the logged statement of result, so that a replay has the settings of s.
 func (s *Session) FormatSettingsComment(result *Result) string {
 	if !result.UsesUnloggedSettings || s.DivisionScaleIncrement == nil {
-		return ""
+		return s.formatReplayComment(result)
 	}
-	return fmt.Sprintf(settingsComment, *s.DivisionScaleIncrement, s.DefaultWeekFormat, s.BlockEncryptionMode)
+	return fmt.Sprintf(settingsComment, *s.DivisionScaleIncrement, s.DefaultWeekFormat, s.BlockEncryptionMode) + s.formatReplayComment(result)
 }
 
 // CutSettingsComment returns sql without the result of FormatSettingsComment, whose settings it gives to s.
@@ -21,8 +21,8 @@ func (s *Session) CutSettingsComment(sql string) string {
 	var increment, weekFormat int
 	var encryptionMode string
 	if _, err := fmt.Sscanf(sql, strings.TrimSpace(settingsComment), &increment, &weekFormat, &encryptionMode); err != nil {
-		return sql
+		return s.cutReplayComment(sql)
 	}
 	s.DivisionScaleIncrement, s.DefaultWeekFormat, s.BlockEncryptionMode = &increment, weekFormat, encryptionMode
-	return strings.TrimPrefix(sql, fmt.Sprintf(settingsComment, increment, weekFormat, encryptionMode))
+	return s.cutReplayComment(strings.TrimPrefix(sql, fmt.Sprintf(settingsComment, increment, weekFormat, encryptionMode)))
 }

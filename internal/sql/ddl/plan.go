@@ -51,6 +51,7 @@ type Result struct {
 	counterOffset int
 	// binlogComment precedes BinlogSQL, and tells a replay what the statement itself cannot.
 	binlogComment string
+	replayContext replayContext
 	// IsReplayed is that of the Session.
 	IsReplayed bool
 	// UsesTime tells that existing rows may get Session.Time, which a replica must then use as well.

@@ -260,9 +260,9 @@ func (p *planner) createRoutine() {
 	kind, name := p.statement.Object, p.statement.Names[0]
 	p.checkName(sqlerror.RoutineWrongName, "routine", name.Name)
 	program := &p.statement.Program
+	program.Characteristics = p.session.replayContext.getClientCharacteristics(program.Characteristics)
 	if sql := p.result.BinlogSQL; kind == catalog.ObjectFunction && !program.IsSafeForBinlog {
-		// A replica without log_bin_trust_function_creators requires this declaration, which has no other effect.
-		p.result.BinlogSQL = sql[:program.BodyStart] + " READS SQL DATA " + sql[program.BodyStart:]
+		p.result.BinlogSQL, p.result.replayContext.AddsDataAccess = sql[:program.BodyStart]+" "+addedDataAccess+" "+sql[program.BodyStart:], true
 	}
 	if routine := p.newObject(nil); p.catalog.Object(kind, name.Database, name.Name) != nil {
 		p.failUnlessConditional(sqlerror.RoutineAlreadyExists, "%s %s already exists", kind, name.Name)
@@ -287,9 +287,9 @@ func (p *planner) alterRoutine() {
 	}
 	// A later characteristic overrides an earlier one.
 	if kind == catalog.ObjectFunction && (hasTokens(change.Characteristics, "contains") || hasTokens(change.Characteristics, "modifies")) {
-		p.result.BinlogSQL += "\nREADS SQL DATA"
+		p.result.BinlogSQL, p.result.replayContext.AddsDataAccess = p.result.BinlogSQL+"\n"+addedDataAccess, true
 	}
-	program.Characteristics = strings.TrimSpace(program.Characteristics + " " + change.Characteristics)
+	program.Characteristics = strings.TrimSpace(program.Characteristics + " " + p.session.replayContext.getClientCharacteristics(change.Characteristics))
 	p.putRoutine(&routine, program)
 }
 

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -13,7 +14,14 @@ import (
 
 // UsesTimeZone reports whether the result depends on the offsets of the session's time zone at other times than Session.Time.
 func (r *Result) UsesTimeZone() bool {
-	return r.SetsSchedule || slices.ContainsFunc(r.Change.PutTables, hasLocalTimeConstant) || r.Work != nil && r.Work.usesTimeZone()
+	return r.SetsSchedule || slices.ContainsFunc(r.Change.PutTables, hasLocalTimeConstant) || r.hasOffsetLiteral() || r.Work != nil && r.Work.usesTimeZone()
+}
+
+// offsetLiteralPattern matches the end of a date and time with a UTC offset, which is converted to local time.
+var offsetLiteralPattern = regexp.MustCompile(`\d[+-]\d\d:\d\d['"]`)
+
+func (r *Result) hasOffsetLiteral() bool {
+	return len(r.Change.PutTables) > 0 && offsetLiteralPattern.MatchString(r.BinlogSQL)
 }
 
 // hasLocalTimeConstant reports whether the definition may have a constant that is written in local time and stored as an instant.
@@ -29,6 +37,9 @@ func (w *Work) usesTimeZone() bool {
 		if source.Expression != "" && w.New.Columns[columnIndex].Type.Kind == catalog.KindTimestamp && !isClockOnly(source.Expression) {
 			return true
 		}
+		if w.mayParseOffset(source.Expression, w.New.Columns[columnIndex].Type.Kind.IsTemporal()) {
+			return true
+		}
 		if !source.Converts {
 			continue
 		}
@@ -38,7 +49,29 @@ func (w *Work) usesTimeZone() bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(w.ListExpressions(), w.New.MayDependOnTimeZone)
+	return slices.ContainsFunc(w.ListExpressions(), func(expression string) bool {
+		return w.New.MayDependOnTimeZone(expression) || w.mayParseOffset(expression, false)
+	})
+}
+
+// temporalConversionPattern matches the expressions that take the date or the time of their argument.
+var temporalConversionPattern = regexp.MustCompile(` as (date|time)|\binterval |\b\w*(date|time|timestamp|year|month|week|day|days|hour|minute|extract)\w*\(`)
+
+// mayParseOffset reports whether expression may read a date and time from the text of a column, which may have a UTC offset.
+func (w *Work) mayParseOffset(expression string, hasTemporalTarget bool) bool {
+	return expression != "" && (hasTemporalTarget || temporalConversionPattern.MatchString(strings.ReplaceAll(expression, "json_extract(", "("))) &&
+		slices.ContainsFunc(w.New.Columns, func(input catalog.Column) bool {
+			return (input.Type.Kind.IsString() || input.Type.Kind == catalog.KindJSON) && input.MayBeReadBy(expression)
+		})
+}
+
+// MayUseDate reports whether an expression may convert a TIME, which then gets the date of Session.Time.
+func (w *Work) MayUseDate() bool {
+	return slices.ContainsFunc(w.ListExpressions(), func(expression string) bool {
+		return strings.Contains(expression, "time") || slices.ContainsFunc(w.New.Columns, func(input catalog.Column) bool {
+			return input.Type.Kind == catalog.KindTime && input.MayBeReadBy(expression)
+		})
+	})
 }
 
 // isClockOnly reports whether expression is the current time, which needs only the current offset of the zone.
@@ -48,7 +81,11 @@ func isClockOnly(expression string) bool { return strings.TrimRight(expression, 
 // first occurrence of its local time. A client's statement that needs no named zone keeps the instants, and so does a replica,
 // which gets an offset.
 func (b *tableBuilder) planTimestampConversion() {
-	if !b.isCopied || !b.session.HasOffsetTransitions() || b.session.isClient() && !hasLocalTimeConstant(b.table) && !b.work.usesTimeZone() {
+	if !b.isCopied || !b.session.HasOffsetTransitions() {
+		return
+	}
+	if (b.session.isClient() || b.session.replayContext.TimeZone != "") &&
+		!hasLocalTimeConstant(b.table) && !offsetLiteralPattern.MatchString(b.result.BinlogSQL) && !b.work.usesTimeZone() {
 		return
 	}
 	for columnIndex, column := range b.table.Columns {

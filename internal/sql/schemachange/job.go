@@ -1,6 +1,7 @@
 package schemachange
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -114,6 +115,10 @@ func (e *execution) computeFingerprint(p plan) (string, error) {
 	}
 	if session.Time = session.Time.UTC(); !p.UsesTime {
 		session.Time = time.Time{}
+		if p.Work.MayUseDate() {
+			year, month, day := e.Session.Time.In(cmp.Or(session.TimeZone, time.UTC)).Date()
+			session.Time = time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
+		}
 	}
 	encoded, err := json.Marshal([]any{[]byte(e.SQL), session, session.TimeZone.String(), p.Work.New, p.listReadTables(), e.isOffline, sourceGTIDs, statemachine.FunctionsVersion})
 	return fmt.Sprintf("%x", sha256.Sum256(encoded)), err

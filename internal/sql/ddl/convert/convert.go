@@ -40,7 +40,7 @@ func New(to *catalog.Column, from *catalog.Type, mode *Mode) *Converter {
 	if from.ZeroFill && from.Kind.IsInteger() || from.Kind == catalog.KindYear && to.Type.Kind.IsString() { // Unlike an assignment from the column, ALTER TABLE keeps the leading zeros.
 		c.source = c.source.With(func(t *sqlvalue.Type) { t.IsColumn = false })
 	}
-	// A TIMESTAMP that stays one passes through local time.
+	// A TIMESTAMP that stays one passes through local time, in every sql_mode.
 	if isFromInstant, isToInstant := from.Kind == catalog.KindTimestamp, to.Type.Kind == catalog.KindTimestamp; isFromInstant && isToInstant {
 		c.context.TimeZone = cmp.Or(mode.TimeZone, time.UTC)
 		if c.keepsBytes {
@@ -85,7 +85,7 @@ func (c *Converter) AppendValue(dst []byte, value rowcodec.Value, rowNumber int6
 		return rowcodec.AppendString(dst, &c.to.Type, value), nil
 	}
 	c.context.RowNumber = int(rowNumber)
-	source := sqlvalue.Value{Type: c.source, Datum: c.context.Load(c.from, value)}
+	source := sqlvalue.Value{Type: c.source, Datum: sqlvalue.DiscardInstant(c.context.Load(c.from, value))}
 	if c.from.Kind.IsBinary() && c.to.Type.Kind.IsText() && c.to.Type.Collation.CharsetName() == "ascii" && !sqlvalue.IsASCII(string(value)) {
 		if !c.context.IsStrict {
 			return nil, c.newRejection(value)
