@@ -241,6 +241,10 @@ func TestBinlogStatementCarriesTheSession(t *testing.T) {
 		if c.sql != "CREATE DATABASE d" {
 			sqlMode = "STRICT_TRANS_TABLES,NO_ENGINE_SUBSTITUTION"
 		}
-		require.Equal(t, &logentry.Statement{SQL: c.sql, Database: "d", SQLMode: sqlMode, TimeZone: c.expected}, recorder.last.Load())
+		logged := c.sql
+		if c.zone == berlin {
+			logged = `/* replay={"time_zone":"Europe/Berlin"} */ ` + logged
+		}
+		require.Equal(t, &logentry.Statement{SQL: logged, Database: "d", SQLMode: sqlMode, TimeZone: c.expected}, recorder.last.Load())
 	}
 }
