@@ -44,7 +44,7 @@ func corruptBeforeChecksums(t *testing.T, directory string) {
 	var manifest backup.Manifest
 	require.NoError(t, json.Unmarshal(encoded, &manifest))
 	for index, file := range manifest.Files {
-		if path := filepath.Join(directory, "data", file.Name); file.Size > 100_000 {
+		if path := filepath.Join(directory, file.GetObjectName()); file.Size > 100_000 {
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
 			content[len(content)/2] ^= 1

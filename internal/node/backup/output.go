@@ -122,7 +122,7 @@ func (o *Output) putManifest(ctx context.Context, manifest Manifest) error {
 	}
 	isUsed := map[string]bool{repeatedManifestPrefix + number: true}
 	for _, file := range manifest.Files {
-		isUsed[getDataName(file)] = true
+		isUsed[file.GetObjectName()] = true
 	}
 	return o.deleteUnusedObjects(ctx, isUsed)
 }
@@ -161,14 +161,14 @@ func (o *Output) selectObject(file File) File {
 // ReuseFile implements Destination.
 func (o *Output) ReuseFile(ctx context.Context, file File) bool {
 	file = o.selectObject(file)
-	return o.isRepetition && o.isStored(getDataName(file)) || o.Previous != nil && o.Previous.reuseFile(ctx, file)
+	return o.isRepetition && o.isStored(file.GetObjectName()) || o.Previous != nil && o.Previous.reuseFile(ctx, file)
 }
 
 // PutFile implements Destination.
 func (o *Output) PutFile(ctx context.Context, file File, content io.Reader) error {
 	file = o.selectObject(file)
 	content = &guardedReader{input: content, remainingSize: file.Size, checkEnd: func() error { return o.checkOwner(ctx) }}
-	if err := o.store.Put(ctx, getDataName(file), content, file.Size); err != nil || file.HasChecksumInName {
+	if err := o.store.Put(ctx, file.GetObjectName(), content, file.Size); err != nil || file.HasChecksumInName {
 		return err
 	}
 	return o.store.Put(ctx, formatReceiptName(file), strings.NewReader(""), 0)

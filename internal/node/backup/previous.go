@@ -54,7 +54,7 @@ func (p *Previous) reuseFile(ctx context.Context, file File) bool {
 	if !isFound {
 		return false
 	}
-	err := p.linkFile(ctx, original, filepath.Join(p.outputDirectory, getDataName(file)))
+	err := p.linkFile(ctx, original, filepath.Join(p.outputDirectory, file.GetObjectName()))
 	if err != nil {
 		p.ReportFailure(file, err)
 	}
@@ -66,7 +66,7 @@ func (p *Previous) linkFile(ctx context.Context, original File, linkPath string)
 		return err
 	}
 	// A link to a symbolic link would leave the new backup dependent on its target.
-	originalPath, err := filepath.EvalSymlinks(filepath.Join(p.directory, getDataName(original)))
+	originalPath, err := filepath.EvalSymlinks(filepath.Join(p.directory, original.GetObjectName()))
 	if err != nil {
 		return err
 	}

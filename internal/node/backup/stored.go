@@ -29,11 +29,12 @@ type Stored struct {
 	GetObjectName func(File) string
 }
 
-func getDataName(file File) string {
-	if file.HasChecksumInName {
-		return dataDirectory + "/" + file.SHA256 + "-" + file.Name
+// GetObjectName returns the name of the file in a single backup.
+func (f File) GetObjectName() string {
+	if f.HasChecksumInName {
+		return dataDirectory + "/" + f.SHA256 + "-" + f.Name
 	}
-	return dataDirectory + "/" + file.Name
+	return dataDirectory + "/" + f.Name
 }
 
 // readManifest returns the manifest of the last attempt. A late request of an earlier one may have replaced manifestFileName.
@@ -51,7 +52,7 @@ func readManifest(ctx context.Context, store objectstore.Store) ([]byte, error) 
 
 // Open reads the manifest of the backup that an Output has saved in store.
 func Open(ctx context.Context, store objectstore.Store) (Stored, error) {
-	stored := Stored{Store: store, GetObjectName: getDataName}
+	stored := Stored{Store: store, GetObjectName: File.GetObjectName}
 	content, err := readManifest(ctx, store)
 	if errors.Is(err, fs.ErrNotExist) {
 		return stored, fmt.Errorf("this is not a complete backup: %w", err)
