@@ -16,7 +16,7 @@ import (
 // session, so it does not matter whether this node, the leader or a migration's source produced it. See journal/server-side-cursors.md.
 
 const (
-	// maxCursorsPerNode bounds their memory and file descriptors. A further request gets the complete result, as the protocol allows.
+	// maxCursorsPerNode bounds their memory. A further request gets the complete result, as the protocol allows.
 	maxCursorsPerNode = 4096
 	// readOnlyCursorFlag is CURSOR_TYPE_READ_ONLY.
 	readOnlyCursorFlag = 1

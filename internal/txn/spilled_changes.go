@@ -33,7 +33,7 @@ func spillChanges(source *memoryChanges, directory string, memoryBudget int64) (
 	if s.recordError(err) {
 		return nil, s.err
 	}
-	s.log.path = filepath.Join(directory, "changes")
+	s.log = newSpilledLog(filepath.Join(directory, "changes"))
 	for i := range source.log {
 		s.appendRecord(changeRecord{source.log[i], source.undo[i]})
 	}
@@ -63,6 +63,7 @@ func (s *spilledChanges) getError() error { return s.err }
 
 func (s *spilledChanges) close() {
 	if s.referenceCount--; s.referenceCount == 0 {
+		s.log.clear()
 		_ = s.scratch.Close() // A restart removes what is left.
 	}
 }

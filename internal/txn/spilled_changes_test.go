@@ -46,7 +46,8 @@ func TestSpilledChangesEqualThoseInMemory(t *testing.T) {
 		actual.add(row, len(row.After))
 	}
 	addRow(0)
-	spilled, err := spillChanges(actual.store.(*memoryChanges), filepath.Join(t.TempDir(), "spill"), minimumSpillMemory)
+	directory := filepath.Join(t.TempDir(), "spill")
+	spilled, err := spillChanges(actual.store.(*memoryChanges), directory, minimumSpillMemory)
 	require.NoError(t, err)
 	defer spilled.close()
 	actual.store = spilled
@@ -68,6 +69,9 @@ func TestSpilledChangesEqualThoseInMemory(t *testing.T) {
 	require.Equal(t, listLoggedRows(t, expected.store), listLoggedRows(t, actual.store))
 	require.Equal(t, listFrozenChanges(expected.store), listFrozenChanges(actual.store))
 
-	require.NoError(t, spilled.log.accessFile((*os.File).WriteAt, []byte("corrupt"), 100))
+	content, err := os.ReadFile(filepath.Join(directory, "changes"))
+	require.NoError(t, err)
+	copy(content[100:], "corrupt")
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "changes"), content, 0o600))
 	require.ErrorIs(t, spilled.visitRows(func([]logentry.RowChange) error { return nil }), errSpillFailed)
 }

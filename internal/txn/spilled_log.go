@@ -3,12 +3,9 @@ package txn
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
-	"fmt"
-	"hash/crc32"
-	"os"
 	"sort"
 
+	"github.com/transload/transload/internal/base/tempfile"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -22,16 +19,23 @@ const (
 
 // spilledLog is a stack of changeRecords in a temporary file, which it writes and reads in chunks of whole records.
 type spilledLog struct {
-	path   string
+	file   *tempfile.File
 	chunks []logChunk
 	// tail has the records after the last chunk.
 	tail []byte
 }
 
 // logChunk is the range [start, end) of the file.
-type logChunk struct {
-	start, end int64
-	checksum   uint32
+type logChunk struct{ start, end int64 }
+
+func newSpilledLog(path string) spilledLog {
+	return spilledLog{file: tempfile.New(path, tempfile.DefaultBufferSize, nil)}
+}
+
+// clear deletes the file.
+func (l *spilledLog) clear() {
+	l.file.Close()
+	*l = spilledLog{file: l.file}
 }
 
 func (l *spilledLog) getTailOffset() int64 {
@@ -56,9 +60,14 @@ func (l *spilledLog) appendRecord(record changeRecord) error {
 	if l.tail = binary.BigEndian.AppendUint64(l.tail, length); len(l.tail) < rowChunkSize || record.KeyChanged {
 		return nil
 	}
-	err := l.accessFile((*os.File).WriteAt, l.tail, l.getTailOffset())
-	l.chunks = append(l.chunks, logChunk{l.getTailOffset(), l.getSize(), crc32.ChecksumIEEE(l.tail)})
-	l.tail = l.tail[:0]
+	// A removed chunk or a failed write may have left bytes.
+	err := l.file.Truncate(l.getTailOffset())
+	if err == nil {
+		_, err = l.file.Write(l.tail)
+	}
+	if err == nil {
+		l.chunks, l.tail = append(l.chunks, logChunk{l.getTailOffset(), l.getSize()}), l.tail[:0]
+	}
 	return err
 }
 
@@ -76,22 +85,9 @@ func (l *spilledLog) removeLastRecord() (record changeRecord, err error) {
 	return record, err
 }
 
-// accessFile opens the file for one read or write, so that an idle transaction holds no descriptor for it.
-func (l *spilledLog) accessFile(transfer func(*os.File, []byte, int64) (int, error), content []byte, offset int64) error {
-	file, err := os.OpenFile(l.path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = transfer(file, content, offset)
-	return errors.Join(err, file.Close())
-}
-
 func (l *spilledLog) readChunk(chunk logChunk) ([]byte, error) {
 	content := make([]byte, chunk.end-chunk.start)
-	err := l.accessFile((*os.File).ReadAt, content, chunk.start)
-	if err == nil && crc32.ChecksumIEEE(content) != chunk.checksum {
-		err = fmt.Errorf("checksum mismatch in %s at offset %d", l.path, chunk.start)
-	}
+	_, err := l.file.ReadAt(content, chunk.start)
 	return content, err
 }
 

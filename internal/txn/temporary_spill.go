@@ -53,7 +53,7 @@ func (t *TemporaryTable) moveToDisk(memorySize int64) error {
 	if err != nil {
 		return err
 	}
-	t.entries, t.spill = store, &temporarySpill{store: store, undoLog: spilledLog{path: filepath.Join(directory, "undo")}, epoch: epoch, memorySize: memorySize, dataSize: t.size}
+	t.entries, t.spill = store, &temporarySpill{store: store, undoLog: newSpilledLog(filepath.Join(directory, "undo")), epoch: epoch, memorySize: memorySize, dataSize: t.size}
 	t.addSize(missingSize)
 	t.releaseMovedRows()
 	return nil

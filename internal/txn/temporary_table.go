@@ -41,6 +41,9 @@ func (m *Manager) NewTemporaryTable(definition *catalog.Table) *TemporaryTable {
 // Close releases the table's memory and files. Further calls do nothing.
 func (t *TemporaryTable) Close() {
 	t.addSize(-t.size)
+	if t.spill != nil {
+		t.spill.undoLog.clear()
+	}
 	t.entries.close()
 	t.isDropped, t.entries = true, &memoryChanges{tree: newChangeTree()}
 }
@@ -205,7 +208,7 @@ func (c *temporaryChange) release(key, image []byte) {
 	switch t := c.table; {
 	case t.isDropped:
 	case c.isLogged: // No earlier change of the table can be undone either.
-		t.spill.undoLog = spilledLog{path: t.spill.undoLog.path}
+		t.spill.undoLog.clear()
 	case t.spill != nil:
 		t.heldChangeCount--
 		t.releaseMovedRows()

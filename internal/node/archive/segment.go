@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
-	"os"
+	"path/filepath"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/base/tempfile"
 	"github.com/transload/transload/internal/mysql/binlog"
 )
 
@@ -27,7 +28,7 @@ const (
 var errRoundComplete = errors.New("the last segment before the head is complete")
 
 // segmentWriter is the binlogserver.Replica that cuts a stream into segments and uploads them.
-// A commit has any size, so each segment is compressed into an unlinked file.
+// A commit has any size, so each segment is compressed into a temporary file.
 type segmentWriter struct {
 	ctx               context.Context
 	store             objectstore.Store
@@ -39,7 +40,7 @@ type segmentWriter struct {
 	segmentCount      int
 
 	// file holds size bytes of the segment current. It is nil between segments.
-	file    *os.File
+	file    *tempfile.File
 	current segmentID
 	size    int
 }
@@ -104,13 +105,11 @@ func (w *segmentWriter) startTransaction(start binlog.GTIDEvent) (err error) {
 	if w.current.lastNumber++; w.file != nil {
 		return nil
 	}
-	if w.file, err = os.CreateTemp(w.spillDirectory, "archive-"); err != nil {
-		return err
-	}
+	w.file = tempfile.New(filepath.Join(w.spillDirectory, "archive-"+rand.Text()), tempfile.DefaultBufferSize, nil)
 	w.segmentCount++
 	w.encoder.Reset(w.file)
 	_, err = w.encoder.Write(append([]byte(binlog.FileMagic), w.formatDescription...))
-	return errors.Join(err, os.Remove(w.file.Name()))
+	return err
 }
 
 func (w *segmentWriter) uploadSegment() error {
@@ -121,11 +120,7 @@ func (w *segmentWriter) uploadSegment() error {
 	w.file, w.size, w.current.firstNumber = nil, 0, w.current.lastNumber+1
 	w.uploads.Go(func() error {
 		defer file.Close()
-		size, err := file.Seek(0, io.SeekEnd)
-		if err != nil {
-			return err
-		}
-		return objectstore.Retry(w.ctx, func() error { return w.store.Put(w.ctx, name, io.NewSectionReader(file, 0, size), size) })
+		return objectstore.Retry(w.ctx, func() error { return w.store.Put(w.ctx, name, file.NewReader(), file.Size()) })
 	})
 	return nil
 }
@@ -140,7 +135,7 @@ func (w *segmentWriter) finishUploads(err error) (head, error) {
 		err = w.uploadSegment()
 	}
 	if w.file != nil {
-		err = errors.Join(err, w.file.Close())
+		w.file.Close()
 	}
 	return w.target, cmp.Or(w.uploads.Wait(), err)
 }

@@ -5,9 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/base/tempfile"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/store/storage"
 )
@@ -30,7 +28,7 @@ type externalSort struct {
 	rowCount   uint64
 	// byteCount is the size of all records.
 	byteCount           int64
-	disk                diskReservation
+	disk                tempfile.Reservation
 	maxRecordSize       int
 	memory, mergeMemory expression.Reservation
 }
@@ -54,7 +52,7 @@ func (s *externalSort) add(ctx *expression.Context, key []byte, row expression.R
 		return err
 	}
 	s.byteCount, s.maxRecordSize = s.byteCount+int64(len(s.record)), max(s.maxRecordSize, len(s.record))
-	if s.byteCount > s.disk.byteCount {
+	if s.byteCount > s.disk.Size() {
 		if err := s.reserveRun(ctx); err != nil {
 			return err
 		}
@@ -62,34 +60,14 @@ func (s *externalSort) add(ctx *expression.Context, key []byte, row expression.R
 	return s.sorter.Set(s.record[:len(key)+sequenceSize], s.record[len(key)+sequenceSize:])
 }
 
-// diskReservation is the disk space that one operator has charged to the pool. The spills of a node stop at the size of the remaining
-// free space, so they never take more than half of it from the database.
-type diskReservation struct{ byteCount int64 }
-
-func (d *diskReservation) growTo(pool *expression.MemoryPool, byteCount int64) error {
-	usage, err := vfs.Default.GetDiskUsage(pool.SpillDirectory)
-	if err != nil {
-		return err
-	}
-	total := pool.AddSpilledBytes(byteCount - d.byteCount)
-	if d.byteCount = byteCount; uint64(total) > usage.AvailBytes {
-		return sqlerror.New(sqlerror.TableFull, "The temporary table is full: cursors, sorting and grouping may use half of the free disk space, and %d bytes remain", usage.AvailBytes)
-	}
-	return nil
-}
-
-func (d *diskReservation) release(pool *expression.MemoryPool) {
-	pool.AddSpilledBytes(-d.byteCount)
-	d.byteCount = 0
-}
-
 // reserveRun charges the disk space of the next run, and the memory with which the runs will be merged.
 func (s *externalSort) reserveRun(ctx *expression.Context) error {
-	if err := s.disk.growTo(ctx.Memory.Pool, s.byteCount+int64(s.bufferSize)); err != nil {
-		return err
+	pool := ctx.Memory.Pool
+	if err := s.disk.GrowTo(&pool.SpillQuota, pool.SpillDirectory, s.byteCount+int64(s.bufferSize)); err != nil {
+		return convertQuotaError(err)
 	}
 	s.mergeMemory.Release(ctx)
-	runCount := int(min(s.disk.byteCount/int64(max(s.bufferSize, s.maxRecordSize))+1, maxMergedRuns))
+	runCount := int(min(s.disk.Size()/int64(max(s.bufferSize, s.maxRecordSize))+1, maxMergedRuns))
 	return s.mergeMemory.Grow(ctx, runCount*(mergeBlockSize+s.maxRecordSize))
 }
 
@@ -136,7 +114,7 @@ func (s *externalSort) close(ctx *expression.Context) {
 		s.memory.Release(ctx)
 		s.mergeMemory.Release(ctx)
 		s.codec.memory.Release(ctx)
-		s.disk.release(ctx.Memory.Pool)
+		s.disk.Release(&ctx.Memory.Pool.SpillQuota)
 		_ = s.sorter.Close() // The node removes leftover files when it starts.
 	}
 }

@@ -36,12 +36,12 @@ func TestSpillStopsAtTheFreeDiskSpaceAndRemovesItsFiles(t *testing.T) {
 		}
 		require.NoError(t, emitRows())
 		require.NotEmpty(t, listFiles())
-		pool.AddSpilledBytes(otherSpillSize)
+		pool.SpillQuota.Add(otherSpillSize)
 		return emitRows()
 	})
 
 	err := RunBuffered(ctx, input, expression.ColumnSet{0}, func() error { return nil })
 	require.True(t, sqlerror.HasNumber(err, 1114), "actual error: %v", err)
 	require.Empty(t, listFiles())
-	require.EqualValues(t, otherSpillSize, pool.AddSpilledBytes(0))
+	require.EqualValues(t, otherSpillSize, pool.SpillQuota.Add(0))
 }

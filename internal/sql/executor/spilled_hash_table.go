@@ -36,9 +36,7 @@ func (t *spilledHashTable) AddRow(ctx *expression.Context, key []byte, row expre
 }
 
 func (t *spilledHashTable) FinishWriting(ctx *expression.Context) (err error) {
-	if t.file, err = createRowFile(ctx); err != nil {
-		return err
-	}
+	t.file = newRowFile(ctx)
 	if err := t.sorter.visitRecords(ctx, func(hash, encodedRow []byte) error {
 		return t.file.appendRecord(ctx, binary.BigEndian.Uint64(hash), encodedRow)
 	}); err != nil {

@@ -122,9 +122,7 @@ func (b *partitionBuffer) addRow(ctx *expression.Context, row *windowRow, size i
 			b.rows = append(b.rows, row)
 			return err
 		}
-		if b.file, err = createRowFile(ctx); err != nil {
-			return err
-		}
+		b.file = newRowFile(ctx)
 	}
 	b.flatRow = row.flatten(append(b.flatRow[:0], sqlvalue.ViewString(row.key)))
 	if b.buffer, err = b.codec.appendRow(ctx, b.buffer[:0], b.flatRow); err != nil {

@@ -3,11 +3,11 @@ package expression
 import (
 	"context"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/transload/transload/internal/base/memorybudget"
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/base/tempfile"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -33,9 +33,8 @@ type MemoryPool struct {
 	Limit int64
 	// SpillDirectory takes the temporary files of operators. If it is empty, nothing spills.
 	SpillDirectory string
+	SpillQuota     tempfile.Quota
 	Share          memorybudget.Share
-
-	spilled atomic.Int64
 }
 
 // MemoryAccount is one statement's share of a MemoryPool. granted is the peak of used, and returns to the pool at Reset.
@@ -193,9 +192,6 @@ func cloneContent(value sqlvalue.Datum) sqlvalue.Datum {
 
 // GetSpillThreshold returns the memory that an operator keeps if it can spill.
 func (p *MemoryPool) GetSpillThreshold() int64 { return p.Limit / spillDivisor }
-
-// AddSpilledBytes changes and returns the size of all temporary files.
-func (p *MemoryPool) AddSpilledBytes(byteCount int64) int64 { return p.spilled.Add(byteCount) }
 
 // Size returns the reserved bytes.
 func (r *Reservation) Size() int { return r.byteCount }

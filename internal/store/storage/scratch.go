@@ -3,11 +3,14 @@ package storage
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"os"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/transload/transload/internal/base/tempfile"
 )
 
 // memtableEntryOverhead bounds what a key costs in a memtable beyond its bytes.
@@ -28,7 +31,7 @@ func OpenScratch(directory string, memoryBudget int64) (*Scratch, error) {
 
 func openScratchOn(fs vfs.FS, directory string, memoryBudget int64) (*Scratch, error) {
 	db, err := Open(directory, Options{
-		FS: unsyncedFS{fs}, MemoryBudget: memoryBudget, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {},
+		FS: unsyncedFS{tempfile.LimitDescriptors(fs)}, MemoryBudget: memoryBudget, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {},
 		disableMemtableStall: true,
 	})
 	if err != nil {
@@ -107,7 +110,10 @@ type discardedFile struct{ vfs.File }
 
 func (discardedFile) Write(data []byte) (int, error) { return len(data), nil }
 
-func (fs unsyncedFS) OpenDir(name string) (vfs.File, error) { return disableSyncs(fs.FS.OpenDir(name)) }
+// OpenDir and Lock take no descriptor, because a directory is opened only for syncs, and only one Scratch uses it.
+func (unsyncedFS) OpenDir(string) (vfs.File, error) { return unsyncedFile{vfs.NewMemFile(nil)}, nil }
+
+func (unsyncedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 func disableSyncs(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/base/tempfile"
 )
 
 // The first byte of a value in a sorter. A merge of sstables would hide real tombstones.
@@ -177,7 +178,7 @@ func visitRuns(runs []sorterRun, lower, upper []byte, visit func(key, value []by
 	for i, run := range runs {
 		paths[i] = run.path
 	}
-	return visitStoredValues(vfs.Default, paths, lower, upper, visit)
+	return visitStoredValues(tempfile.LimitDescriptors(vfs.Default), paths, lower, upper, visit)
 }
 
 // VisitTables calls visit with the keys of [lower, upper) in the sstables at paths, in ascending order. Of equal keys
