@@ -48,8 +48,8 @@ func corruptBeforeChecksums(t *testing.T, directory string) {
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
 			content[len(content)/2] ^= 1
-			require.NoError(t, os.WriteFile(path, content, 0o600))
 			manifest.Files[index].SHA256 = fmt.Sprintf("%x", sha256.Sum256(content))
+			require.NoError(t, os.WriteFile(filepath.Join(directory, manifest.Files[index].GetObjectName()), content, 0o600))
 		}
 	}
 	manifest.SHA256 = ""
