@@ -24,7 +24,12 @@ func (n *node) newAdminServer(binlog *binlogserver.Server) (*admin.Server, error
 	admin.ResumeMigration.Handle(server, n.migration.Resume)
 	admin.ThrottleMigration.Handle(server, n.migration.SetThrottle)
 	admin.VerifyMigration.Handle(server, n.migration.Verify)
-	admin.CutOver.Handle(server, n.migration.Cutover)
+	admin.CutOver.Handle(server, func(ctx context.Context, request migration.CutoverRequest) (migration.CutoverResult, error) {
+		if err := n.archive.Load().PrepareCutover(ctx); err != nil {
+			return migration.CutoverResult{}, err
+		}
+		return n.migration.Cutover(ctx, request)
+	})
 	admin.AbortMigration.Handle(server, n.migration.Abort)
 	admin.RollBack.Handle(server, n.migration.Rollback)
 	admin.RecopyTables.Handle(server, n.migration.Recopy)
@@ -88,7 +93,10 @@ func (n *node) requestHash(ctx context.Context) (uint64, error) {
 }
 
 func (n *node) registerBackup(server *admin.Server) error {
-	exporter, err := backup.NewExporter(n.getPath(backupDirectory), n.machine.CreateBackupCheckpoint, n.requestScrub)
+	sealer := backup.NewPasswordSealer(n.Password)
+	exporter, err := backup.NewExporter(n.getPath(backupDirectory), func(directory string) (uint64, error) {
+		return n.machine.CreateBackupCheckpoint(directory, sealer.SealRecord)
+	}, n.requestScrub)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/base/secret"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration/source"
@@ -23,6 +24,7 @@ import (
 	"github.com/transload/transload/internal/mysql/binlog/binlogfile"
 	"github.com/transload/transload/internal/node/archive"
 	"github.com/transload/transload/internal/node/backup"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // RestoreRequest selects the state that Restore creates.
@@ -77,6 +79,9 @@ func Restore(ctx context.Context, config Config, request RestoreRequest) (restor
 		return restoration, fmt.Errorf("%w; repeat the command to continue the copy", err)
 	}
 	if err == nil {
+		err = n.unsealPasswords(&restoration)
+	}
+	if err == nil {
 		err = n.runWithStorage(func() (err error) {
 			if err = n.machine.Install(n.getPath(restoreDirectory)); err == nil {
 				err = n.advanceBackup(ctx, request, plan, &restoration)
@@ -99,6 +104,19 @@ func Restore(ctx context.Context, config Config, request RestoreRequest) (restor
 		}
 	}
 	return restoration, err
+}
+
+// unsealPasswords changes the checkpoint in restoreDirectory.
+func (n *node) unsealPasswords(restoration *Restoration) error {
+	sealer := backup.NewPasswordSealer(n.Password)
+	return statemachine.RewriteRecords(vfs.Default, n.getPath(restoreDirectory), func(name string, value []byte) ([]byte, error) {
+		value, isIncomplete, err := sealer.UnsealRecord(name, value)
+		if isIncomplete {
+			restoration.Warnings = append(restoration.Warnings, "The source's password is not restored, because that needs the --password-file or $"+
+				secret.PasswordVariable+" of the node that took the backup. If the migration still needs it, run `transload migrate resume --source URL`.")
+		}
+		return value, err
+	})
 }
 
 // lockEmptyDirectory excludes a concurrent restore. The data directory may only hold an interrupted copy.

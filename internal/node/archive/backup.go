@@ -26,7 +26,7 @@ const maxPruneInterval = 15 * time.Minute
 func (w *writer) maintainBackups(ctx context.Context) {
 	for backoff := (poll.Backoff{Minimum: settingCheckInterval, Maximum: 6 * w.setting.ShipInterval}); backoff.Wait(ctx) == nil; {
 		progress := decodeRecord[progressRecord](w.GetState(), progressRecordName)
-		hasSucceeded := !progress.isBackupDue(w.setting.Setting, time.Now()) || w.recordResult(ctx, "take a backup", w.takeBackup(ctx))
+		hasSucceeded := !w.isBackupDue(progress) || w.recordResult(ctx, "take a backup", w.takeBackup(ctx))
 		// Pruning follows a failed backup too, since the store may be full.
 		if time.Since(w.lastPruneTime) >= min(w.setting.Retention/4, maxPruneInterval) {
 			hasSucceeded = w.recordResult(ctx, "prune", w.pruneArchive(ctx)) && hasSucceeded
@@ -60,7 +60,7 @@ func (w *writer) pruneArchive(ctx context.Context) error {
 }
 
 func (w *writer) takeBackup(ctx context.Context) (err error) {
-	startTime := time.Now().UTC()
+	startTime := time.Now()
 	// The timeline is read before the checkpoint, so its segments start at or before that.
 	progress, err := w.prepareTask(ctx)
 	if err != nil {
@@ -79,7 +79,7 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if !progress.lastsUntil(state) || !progress.isBackupDue(w.setting.Setting, time.Now()) {
+	if !progress.lastsUntil(state) || !w.isBackupDue(progress) {
 		return nil // A new timeline is about to start, and the backup is then due again.
 	}
 	id := BackupID{
@@ -103,11 +103,14 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 		return damage
 	}
 	err = w.updateProgress(ctx, func(progress *progressRecord) {
-		if progress.addBackup(id, startTime, readSettings(state).computeDigest()); damage != nil {
+		if progress.addBackup(id, startTime.UTC(), readSettings(state).computeDigest()); damage != nil {
 			progress.setDamage(damage)
 		}
 	})
-	return errors.Join(damage, err)
+	if err = errors.Join(damage, err); err == nil {
+		w.lastBackup.Store(&backupPeriod{startTime, time.Now()})
+	}
+	return err
 }
 
 // lastsUntil reports whether the timeline of p lasts until the checkpoint with state.

@@ -41,6 +41,8 @@ type Manager struct {
 	config Config
 	// writer is nil unless one runs.
 	writer atomic.Pointer[writer]
+	// cutoverCount is the number of running calls of PrepareCutover.
+	cutoverCount atomic.Int32
 }
 
 // NewManager returns a Manager, which is idle until Run.
@@ -55,7 +57,10 @@ func (m *Manager) Run(ctx context.Context) {
 		}
 		state := m.config.GetState()
 		if setting := decodeRecord[settingRecord](state, settingRecordName); setting.isActive(state) {
-			m.runWriter(ctx, &writer{Config: m.config, epoch: epoch, setting: setting, encodedSetting: state.Record(settingRecordName), errorsByTask: map[string]string{}})
+			m.runWriter(ctx, &writer{
+				Config: m.config, epoch: epoch, setting: setting, encodedSetting: state.Record(settingRecordName),
+				cutoverCount: &m.cutoverCount, errorsByTask: map[string]string{},
+			})
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/base/objectstore"
+	migrationstate "github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/commit"
@@ -32,16 +33,18 @@ const (
 
 var errDroppedChange = errors.New("more settings were changed than the cluster keeps for the archive")
 
-// unloggedSettings is what clients can change outside the binlog.
+// unloggedSettings is what clients and operators can change outside the binlog.
 type unloggedSettings struct {
 	// Globals are by record name.
 	Globals          map[string][]byte     `json:"globals"`
 	ReservedAccounts []*accounts.Account   `json:"reserved_accounts"`
 	AccessPolicy     logentry.AccessPolicy `json:"access_policy"`
+	// FinishedMigration is the migration's record once that has no password.
+	FinishedMigration []byte `json:"finished_migration,omitempty"`
 }
 
 func readSettings(state *statemachine.State) unloggedSettings {
-	settings := unloggedSettings{Globals: map[string][]byte{}, AccessPolicy: state.AccessPolicy}
+	settings := unloggedSettings{Globals: map[string][]byte{}, AccessPolicy: state.AccessPolicy, FinishedMigration: readFinishedMigration(state)}
 	for name, value := range state.ScanRecords(sessionvar.RecordPrefix) {
 		settings.Globals[name] = value
 	}
@@ -49,6 +52,13 @@ func readSettings(state *statemachine.State) unloggedSettings {
 		settings.ReservedAccounts = slices.DeleteFunc(slices.Clone(set.List()), func(account *accounts.Account) bool { return !account.IsReserved() })
 	}
 	return settings
+}
+
+func readFinishedMigration(state *statemachine.State) []byte {
+	if record, err := migrationstate.Read(state); err != nil || !record.IsFinished || record.Source.Password != "" || record.Replica != nil || record.Reverse != nil {
+		return nil
+	}
+	return state.Record(migrationstate.RecordName)
 }
 
 func (s unloggedSettings) computeDigest() string {
@@ -65,6 +75,9 @@ func (s unloggedSettings) newTransaction(state *statemachine.State) (*logentry.T
 	}
 	for name, value := range s.Globals {
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name, Value: value})
+	}
+	if s.FinishedMigration != nil {
+		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: migrationstate.RecordName, Value: s.FinishedMigration})
 	}
 	record := state.Record(accounts.RecordName)
 	set, err := accounts.Decode(record)
@@ -91,10 +104,11 @@ func getChangeCount(state *statemachine.State) uint64 {
 
 // NewAnnotator returns the commit.Annotator that records each settingsChange while the archive is enabled.
 func NewAnnotator(pipeline *commit.Pipeline) commit.Annotator {
-	isSetting := func(record logentry.RecordWrite) bool {
-		return record.Name == accounts.RecordName || strings.HasPrefix(record.Name, sessionvar.RecordPrefix)
-	}
 	return func(t *logentry.Transaction, before, after *statemachine.State) []logentry.RecordWrite {
+		isSetting := func(record logentry.RecordWrite) bool {
+			return record.Name == accounts.RecordName || strings.HasPrefix(record.Name, sessionvar.RecordPrefix) ||
+				record.Name == migrationstate.RecordName && readFinishedMigration(after) != nil
+		}
 		if t.Origin == logentry.OriginClient || before.AccessPolicy.Mode.AcceptsSource() || t.AccessPolicy == nil && !slices.ContainsFunc(t.Records, isSetting) ||
 			!decodeRecord[settingRecord](after, settingRecordName).isActive(after) || !pipeline.SupportsFeature(logentry.FeatureArchivedSettings) {
 			return nil

@@ -33,6 +33,8 @@ type writer struct {
 	nextAuditTime time.Time
 
 	savedBytes, totalBytes atomic.Int64
+	cutoverCount           *atomic.Int32
+	lastBackup             atomic.Pointer[backupPeriod]
 	// progressMutex serializes updateProgress, and protects lastUpdateTime.
 	progressMutex  sync.Mutex
 	lastUpdateTime time.Time

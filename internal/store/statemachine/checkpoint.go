@@ -3,6 +3,7 @@ package statemachine
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -32,14 +33,29 @@ func (m *Machine) Checkpoint(directory string) (index, term uint64, configuratio
 }
 
 // CreateBackupCheckpoint is Checkpoint without the overwritten values of records, which may hold forgotten passwords.
-func (m *Machine) CreateBackupCheckpoint(directory string) (index uint64, err error) {
-	if index, _, _, err = m.Checkpoint(directory); err == nil {
-		err = storage.EraseOverwrittenMetadata(m.options.FS, directory)
-	}
-	if err != nil {
+// The current values pass through convertRecord.
+func (m *Machine) CreateBackupCheckpoint(directory string, convertRecord RecordConverter) (index uint64, err error) {
+	if index, _, _, err = m.Checkpoint(directory); err != nil {
 		return 0, err
 	}
-	return index, m.options.FS.Remove(m.options.FS.PathJoin(directory, lockName))
+	return index, RewriteRecords(m.options.FS, directory, convertRecord)
+}
+
+// RecordConverter returns the new value of a record.
+type RecordConverter func(name string, value []byte) ([]byte, error)
+
+// RewriteRecords leaves only the results of convertRecord in the files of the checkpoint in directory.
+func RewriteRecords(fs vfs.FS, directory string, convertRecord RecordConverter) error {
+	err := storage.RewriteMetadata(fs, directory, func(key, value []byte) ([]byte, error) {
+		if name, isRecord := strings.CutPrefix(string(key), recordPrefix); isRecord {
+			return convertRecord(name, value)
+		}
+		return value, nil
+	})
+	if err != nil {
+		return err
+	}
+	return fs.Remove(fs.PathJoin(directory, lockName))
 }
 
 // ReadCheckpoint returns the State of the checkpoint in directory, and leaves its files unchanged.

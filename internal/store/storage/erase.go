@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// EraseOverwrittenMetadata replaces the sstables with metadata in the closed checkpoint in directory by ones that have only
-// the current values. A compaction would not suffice, since it may move a file without rewriting it.
-func EraseOverwrittenMetadata(filesystem vfs.FS, directory string) (err error) {
+// RewriteMetadata replaces the sstables with metadata in the closed checkpoint in directory by ones that have only
+// the results of convert for the current values. A compaction would not suffice, since it may move a file without rewriting it.
+func RewriteMetadata(filesystem vfs.FS, directory string, convert func(key, value []byte) ([]byte, error)) (err error) {
 	checkpoint, err := openForOneChange(filesystem, directory)
 	if err != nil {
 		return err
@@ -34,7 +34,7 @@ func EraseOverwrittenMetadata(filesystem vfs.FS, directory string) (err error) {
 	var paths []string
 	for i, span := range []pebble.KeyRange{metadata, rows} {
 		paths = append(paths, filesystem.PathJoin(directory, fmt.Sprintf("replacement-%d.tmp", i)))
-		if err := copySpan(checkpoint, span, filesystem, paths[i]); err != nil {
+		if err := copySpan(checkpoint, span, filesystem, paths[i], convert); err != nil {
 			return err
 		}
 	}
@@ -42,8 +42,8 @@ func EraseOverwrittenMetadata(filesystem vfs.FS, directory string) (err error) {
 	return err
 }
 
-// copySpan writes the current values of span to a new sstable at path.
-func copySpan(reader Reader, span pebble.KeyRange, filesystem vfs.FS, path string) error {
+// copySpan writes the current values of span to a new sstable at path. Those of metadata pass through convert.
+func copySpan(reader Reader, span pebble.KeyRange, filesystem vfs.FS, path string, convert func(key, value []byte) ([]byte, error)) error {
 	writer, err := NewTableWriterOn(filesystem, path)
 	if err != nil {
 		return err
@@ -54,7 +54,13 @@ func copySpan(reader Reader, span pebble.KeyRange, filesystem vfs.FS, path strin
 		return err
 	}
 	for err == nil && iterator.Next() {
-		err = writer.Set(iterator.Key(), iterator.Value())
+		key, value := iterator.Key(), iterator.Value()
+		if key[0] < FirstDataByte {
+			value, err = convert(key, value)
+		}
+		if err == nil {
+			err = writer.Set(key, value)
+		}
 	}
 	return errors.Join(err, iterator.Close(), writer.Close())
 }

@@ -39,7 +39,7 @@ func TestOverwrittenMetadataIsErasedFromACheckpoint(t *testing.T) {
 		return concatenated
 	}
 	require.Contains(t, readAllFiles(), password)
-	require.NoError(t, storage.EraseOverwrittenMetadata(vfs.Default, directory))
+	require.NoError(t, storage.RewriteMetadata(vfs.Default, directory, func(_, value []byte) ([]byte, error) { return value, nil }))
 	require.NotContains(t, readAllFiles(), password)
 	db, err = openDatabaseIn(directory)
 	require.NoError(t, err)
