@@ -39,6 +39,8 @@ type Config struct {
 	// ReadFreeBytes and Members are those of verify.Options.
 	ReadFreeBytes func() (uint64, error)
 	Members       verify.Members
+	// WaitForArchive, unless nil, returns once the archive could restore the writes after a cutover within a minute.
+	WaitForArchive func(context.Context) error
 	// MemoryBudget is the node's, in bytes.
 	MemoryBudget int64
 	// SQLAddress is where the old source reaches this node for the reverse stream.

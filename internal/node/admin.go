@@ -24,12 +24,7 @@ func (n *node) newAdminServer(binlog *binlogserver.Server) (*admin.Server, error
 	admin.ResumeMigration.Handle(server, n.migration.Resume)
 	admin.ThrottleMigration.Handle(server, n.migration.SetThrottle)
 	admin.VerifyMigration.Handle(server, n.migration.Verify)
-	admin.CutOver.Handle(server, func(ctx context.Context, request migration.CutoverRequest) (migration.CutoverResult, error) {
-		if err := n.archive.Load().PrepareCutover(ctx); err != nil {
-			return migration.CutoverResult{}, err
-		}
-		return n.migration.Cutover(ctx, request)
-	})
+	admin.CutOver.Handle(server, n.migration.Cutover)
 	admin.AbortMigration.Handle(server, n.migration.Abort)
 	admin.RollBack.Handle(server, n.migration.Rollback)
 	admin.RecopyTables.Handle(server, n.migration.Recopy)

@@ -3,6 +3,7 @@ package archive
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,4 +68,27 @@ func TestRestoreHasTheSettingsOfItsTarget(t *testing.T) {
 	require.NoError(t, os.Remove(paths[len(paths)-1]))
 	require.Contains(t, runFailingRestore(t, location, "--backup=1"), filepath.Base(paths[len(paths)-1]))
 	require.Contains(t, runFailingCLI(t, "archive", "verify", "--input", location), filepath.Base(paths[len(paths)-1]))
+}
+
+func TestCutoverWaitsUntilBackupsAreShort(t *testing.T) {
+	t.Parallel()
+	source, cluster, location := clustertest.StartUpstream(t), clustertest.Start(t, 1), t.TempDir()
+	traffic := startApplication(t, source.Endpoint, cluster.Nodes[0].Endpoint)
+	enableArchive(cluster, location, "--backup-rate=1KiB")
+	waitUntilArchived(t, cluster)
+	cluster.RunCLI("migrate", "start", "--source", source.FormatURL())
+	cluster.RunCLI("migrate", "wait")
+	cluster.RunCLI("migrate", "verify")
+	waitUntilTrue(t, "the archive is the cause of the refusal", func() bool {
+		output, err := cluster.TryCLI("migrate", "cutover", "--timeout=3s")
+		require.Error(t, err, output)
+		return strings.Contains(output, "the archive is behind")
+	})
+	enableArchive(cluster, location, "--ship-interval=2s")
+	cluster.RunCLI("migrate", "cutover")
+	traffic.waitForCommits(t)
+	traffic.Stop()
+	status := waitUntilArchived(t, cluster)
+	restored, _ := restoreCluster(t, location)
+	traffic.requirePrefix(t, restored.Nodes[0], status.RecoveryTime)
 }
