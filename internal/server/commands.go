@@ -42,7 +42,7 @@ func (c *connection) runCommand(ctx context.Context, payload []byte) error {
 	case mysql.COM_STMT_FETCH:
 		return c.fetchPrepared(arguments)
 	case mysql.COM_PING:
-		return c.acknowledge(c.checkLocks())
+		return c.acknowledge(c.checkLocks(ctx))
 	case mysql.COM_INIT_DB:
 		return c.acknowledge(c.closeWithoutQuorum(nil, c.selectDatabase(ctx, string(arguments))))
 	case mysql.COM_RESET_CONNECTION:
@@ -132,7 +132,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	c.session.hasEndedTransaction = false
 	wasInTransaction := c.inTransaction()
 	result, forwarded, err := c.route(ctx, parsed)
-	c.releaseReservedID(parsed, wasInTransaction)
+	c.releaseReservedID(parsed, wasInTransaction, err)
 	c.session.engine.SetReadConfirmed(false)
 	if c.proxied != nil && !isFatal(err) && !engine.IsInterruption(err) && !sqlerror.HasNumber(err, sqlerror.OptionPrevents) {
 		err = cmp.Or(c.checkProxiedRead(ctx, parsed, forwarded), err)

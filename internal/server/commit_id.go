@@ -63,19 +63,24 @@ func (c *connection) assignCommitID(parsed *statement) {
 	case parsed.engine != nil && session.engine.IsAutocommitRead(parsed.engine), !c.server.config.Pipeline.SupportsFeature(logentry.FeatureCommitIDs):
 		parsed.commitID = logentry.CommitID{}
 	default:
-		session.lastID = c.server.newCommitID(session.lastID)
+		if session.lastID = c.server.newCommitID(session.lastID); session.lastID.IsReserved() {
+			session.lastID.Sequence++
+		}
 		parsed.commitID = session.lastID
 	}
 }
 
 // releaseReservedID follows each client statement. The reserved ID ends with its transaction.
-func (c *connection) releaseReservedID(parsed *statement, wasInTransaction bool) {
+func (c *connection) releaseReservedID(parsed *statement, wasInTransaction bool, err error) {
 	session := c.session
 	if session.reservedID.IsZero() {
 		return
 	}
-	isWrite, isEnd := session.resolveEffects(parsed).Kind == effects.KindWrite, parsed.getEffects().IsTransactionEnd()
-	if session.hasCommitted || session.hasEndedTransaction || isEnd || !c.inTransaction() && (wasInTransaction || isWrite) {
+	// Without autocommit, a refused write starts no transaction, so the ID still belongs to the next one.
+	kind := session.resolveEffects(parsed).Kind
+	isOwnTransaction := kind == effects.KindWrite && session.engine.Autocommit() || kind == effects.KindDDL || kind == effects.KindAccount
+	if session.hasCommitted || session.hasEndedTransaction || parsed.getEffects().IsTransactionEnd() || engine.PromisesRollback(err) ||
+		!c.inTransaction() && (wasInTransaction || isOwnTransaction) {
 		session.reservedID = logentry.CommitID{}
 	}
 }
@@ -149,7 +154,11 @@ func appendCompletion(buffer []byte, completion *engine.Completion) []byte {
 	result := &completion.Result
 	buffer = wire.AppendLength(wire.AppendLength(append(buffer, responseCompletion), result.AffectedRows), result.LastInsertID)
 	buffer = appendCounters(wire.AppendString(buffer, result.Info), completion.Counters)
-	return wire.AppendString(wire.AppendString(buffer, completion.Diagnostics), completion.State)
+	buffer = wire.AppendString(wire.AppendString(buffer, completion.Diagnostics), completion.State)
+	if completion.HoldsLocks { // A release without this byte ignores it.
+		buffer = append(buffer, 1)
+	}
+	return buffer
 }
 
 func decodeCompletion(response []byte) (engine.Completion, error) {
@@ -158,5 +167,6 @@ func decodeCompletion(response []byte) (engine.Completion, error) {
 		Result:   engine.Result{AffectedRows: decoder.ReadLength(), LastInsertID: decoder.ReadLength(), Info: string(decoder.ReadString())},
 		Counters: readCounters(&decoder), Diagnostics: decoder.ReadString(), State: decoder.ReadString(),
 	}
+	completion.HoldsLocks = len(decoder.ReadRemaining()) > 0
 	return completion, decoder.Err()
 }

@@ -106,7 +106,7 @@ func (c *connection) resolveOutcome(ctx context.Context, parsed *statement, caus
 	if result, err = c.completeStatement(ctx, parsed, receipt.Response); err != nil {
 		return result, cause
 	}
-	c.session.hasCommitted, c.session.hasLostRemoteLocks = true, isFatal(cause)
+	c.session.hasCommitted, c.session.hasLostRemoteLocks = true, c.session.hasLostRemoteLocks || isFatal(cause)
 	state := c.server.config.Pipeline.Machine().State()
 	var own gtid.Set
 	if receipt.GTIDCount > 0 {
@@ -138,6 +138,7 @@ func (c *connection) completeStatement(ctx context.Context, parsed *statement, r
 	if err != nil {
 		return engine.Result{}, err
 	}
+	c.session.hasLostRemoteLocks = c.session.hasLostRemoteLocks || completion.HoldsLocks
 	return completion.Result, c.session.engine.ApplyCompletion(completion)
 }
 
@@ -149,7 +150,7 @@ func (s *session) parseCommitStatus(cursor *lexer.Cursor) (localStatement, error
 	}
 	clusterTag, text, _ := strings.Cut(token.Unquote(lexer.Mode{}), "-")
 	id, isValid := logentry.ParseCommitID(text)
-	if !isValid {
+	if !isValid || !id.IsReserved() {
 		return nil, sqlerror.New(sqlerror.WrongArguments, "Incorrect commit ID %.80s; expected a result of TRANSLOAD COMMIT ID", token.Text)
 	}
 	return func(ctx context.Context, writer engine.ResultWriter) error {

@@ -17,6 +17,8 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/transport/eventloop"
 )
 
@@ -195,10 +197,29 @@ func (c *connection) reply(err error) bool {
 	if err != nil && (c.ctx.Err() != nil || c.server.ctx.Err() != nil) {
 		return false
 	}
-	if err != nil && wire.WriteError(c.writer, toSQLError(err)) != nil {
+	if err = c.enforceRollback(err); err != nil && wire.WriteError(c.writer, toSQLError(err)) != nil {
 		return false
 	}
 	return c.writer.Flush() == nil && (err == nil || !isFatal(err))
+}
+
+// enforceRollback ends the client's transaction on every node if err says that it is undone, wherever err arose. It returns the error to send.
+func (c *connection) enforceRollback(err error) error {
+	if !engine.PromisesRollback(err) || isFatal(err) || c.session == nil || !c.inTransaction() {
+		return err
+	}
+	if c.isBeginDeferred {
+		c.isBeginDeferred, c.isAtChainBoundary = false, false
+		c.session.engine.AbandonDeferredBegin()
+	}
+	c.session.engine.Rollback()
+	c.session.endStatement(c.ctx)
+	c.session.reservedID = logentry.CommitID{}
+	rollbackErr := c.endRemoteTransaction(c.ctx, err)
+	if c.inTransaction() {
+		return fatalError{err}
+	}
+	return rollbackErr
 }
 
 func (c *connection) writeOK() error {

@@ -45,10 +45,7 @@ func newRolledBackError() *sqlerror.Error {
 }
 
 func newOutcomeUnknownError() *sqlerror.Error {
-	return &sqlerror.Error{
-		Number: sqlerror.ErrorDuringCommit, SQLState: "40003",
-		Message: "The session on the leader was lost during the commit; the transaction may or may not have been committed",
-	}
+	return sqlerror.New(sqlerror.ErrorDuringCommit, "The session on the leader was lost during the commit; the transaction may or may not have been committed")
 }
 
 // newLocksLostError closes the connection, because that is the only way in which MySQL takes locks from a session,

@@ -117,7 +117,7 @@ func (c *connection) looksLikeRead(payload []byte) bool {
 }
 
 func (c *connection) isAutocommitRead(parsed *statement) bool {
-	return parsed.engine != nil && c.session.engine.IsAutocommitRead(parsed.engine) && !c.isPinnedToLeader()
+	return parsed.engine != nil && c.session.engine.IsAutocommitRead(parsed.engine) && !c.isPinnedToLeader() && !c.session.engine.HoldsLocks()
 }
 
 // serveRead is the task that follows RequestRead.
@@ -148,7 +148,7 @@ func (c *connection) serveCommandOnLoop() bool {
 
 // releaseWorker precedes a statement that looksLikeRead mistook, and that can wait for a lock or for another node.
 func (c *connection) releaseWorker(parsed *statement) {
-	if c.holdsWorker && (c.session.needsLeader(parsed) || c.isPinnedToLeader()) {
+	if c.holdsWorker && (c.session.needsLeader(parsed) || c.isPinnedToLeader() || c.session.engine.HoldsLocks()) {
 		c.holdsWorker = false
 		c.server.loop.ReplaceWorkers()
 	}

@@ -7,8 +7,11 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/server/routing"
 	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -184,6 +187,8 @@ func (c *connection) forward(ctx context.Context, parsed *statement) (engine.Res
 		return reply.result, errNoLeader
 	case reply.isFatal:
 		return c.resolveReportedError(ctx, parsed, fatalError{new(reply.failure)})
+	case reply.failure.Number == sqlerror.Deadlock && reply.inTransaction: // The leader would have rolled back for any other cause.
+		return reply.result, program.NewSignalError(new(reply.failure))
 	case reply.failure.Number != 0:
 		return c.resolveReportedError(ctx, parsed, new(reply.failure))
 	}
@@ -218,9 +223,13 @@ func (c *connection) mayCommit(parsed *statement, inTransaction bool) bool {
 }
 
 // checkLocks fails if the session's named or table locks were lost, so that a ping tells their holder.
-func (c *connection) checkLocks() error {
-	if c.session.hasLostLocks() || c.remote != nil && c.remote.holdsLocks && c.remote.link.ctx.Err() != nil {
-		return newLocksLostError()
+func (c *connection) checkLocks(ctx context.Context) error {
+	if c.remote != nil && c.remote.holdsLocks {
+		c.encoder = wire.ResultEncoder{}
+		return c.forwardText(ctx, "DO 0")
 	}
-	return nil
+	if err := c.session.engine.ConfirmLocks(ctx); !c.session.hasLostLocks() {
+		return err
+	}
+	return newLocksLostError()
 }

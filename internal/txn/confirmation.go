@@ -22,6 +22,18 @@ func (t *Transaction) confirmReads(ctx context.Context) error {
 	return t.waitForPredecessor(ctx)
 }
 
+// confirmHeldLocks precedes a commit without changes, whose success says that no other transaction has had the locks meanwhile.
+func (t *Transaction) confirmHeldLocks(ctx context.Context) error {
+	if t.hasUnconfirmedResponse || len(t.tables) > 0 && !t.options.Autocommit {
+		return t.scope.table.epoch.ConfirmLeadership(ctx)
+	}
+	if t.remoteLocks != nil && !t.options.Autocommit {
+		_, err := t.readRemotely(ctx, RemoteRead{})
+		return err
+	}
+	return nil
+}
+
 // confirmLeadership returns nil if no other leader had committed anything at mark. If the transaction must wait for a commit
 // under its locks anyway, then either that commit is the confirmation, or the confirmation overlaps it.
 func (t *Transaction) confirmLeadership(ctx context.Context, mark commit.ProposalMark) error {

@@ -106,6 +106,25 @@ func (s *Session) Err() error {
 	return nil
 }
 
+// ConfirmLocks returns nil if the session's named, table and global locks, if any, were valid at some time during the call.
+// A deposed leader may not know of its successor yet, so Err alone does not show that. Locks that no quorum confirms are lost.
+func (s *Session) ConfirmLocks(ctx context.Context) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	scope := cmp.Or(s.named, s.tables, s.global)
+	if scope == nil {
+		return nil
+	}
+	if err := scope.table.epoch.ConfirmLeadership(ctx); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if err != nil {
+		s.Close()
+		s.hasLostLocks = true
+	}
+	return s.Err()
+}
+
 func (s *Session) hasMovedTable() bool {
 	period := s.tables.period.Load()
 	return period != s.tables.table.epoch.AccessPeriod() &&

@@ -280,10 +280,8 @@ func (t *Transaction) Commit(ctx context.Context) error {
 		return err
 	}
 	if t.changes.count == 0 {
-		if t.hasUnconfirmedResponse {
-			if err := t.scope.table.epoch.ConfirmLeadership(ctx); err != nil {
-				return t.handleError(err)
-			}
+		if err := t.confirmHeldLocks(ctx); err != nil {
+			return t.handleError(err)
 		}
 		t.commitTemporaryChanges()
 		return nil

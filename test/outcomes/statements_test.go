@@ -108,3 +108,32 @@ func TestCommitStatusIsFinal(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitIDEndsWithItsTransaction(t *testing.T) {
+	cluster := startCluster(t)
+	connect(t, cluster.Leader().Endpoint, "CREATE PROCEDURE read_only() SELECT COUNT(*) INTO @count FROM t", "CREATE PROCEDURE fail() INSERT INTO missing VALUES (1)",
+		"CREATE PROCEDURE roll_back() BEGIN START TRANSACTION; INSERT INTO t (token) VALUES (1); ROLLBACK; END")
+	for _, node := range cluster.Nodes {
+		for statements, expected := range map[string]string{
+			"CALL roll_back()": "rolled back", "CALL fail()": "rolled back", "CREATE TABLE t (id INT)": "rolled back", "INSERT INTO t VALUES (x)": "rolled back",
+			"CALL read_only()": "committed", "SET autocommit = 0; INSERT INTO t VALUES ('": "committed",
+		} {
+			connection := connect(t, node.Endpoint, "DELETE FROM t")
+			commitID := queryValues(t, connection, "TRANSLOAD COMMIT ID")
+			for statement := range strings.SplitSeq(statements, "; ") {
+				_, _ = connection.ExecContext(t.Context(), statement)
+			}
+			clustertest.Execute(t, connection, "INSERT INTO t (token) VALUES (2)", "COMMIT")
+			require.Equal(t, expected, queryValues(t, connection, "TRANSLOAD COMMIT STATUS '"+commitID+"'"), statements)
+		}
+	}
+}
+
+func TestSignalOfDeadlockKeepsTransaction(t *testing.T) {
+	for _, node := range startCluster(t).Nodes {
+		connection := connect(t, node.Endpoint, "BEGIN", "INSERT INTO t (token) VALUES (1)")
+		requireErrorNumber(t, sqlerror.Deadlock, connection, "SIGNAL SQLSTATE '40001' SET MYSQL_ERRNO = 1213")
+		require.Equal(t, "1", queryValues(t, connection, "SELECT token FROM t"))
+		clustertest.Execute(t, connection, "ROLLBACK")
+	}
+}

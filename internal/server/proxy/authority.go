@@ -46,6 +46,5 @@ func convertFenceError(err error, found *analyzedCommand, wasOpen, isOpen bool) 
 	if !hasNumber || rejection.Number != sqlerror.OptionPrevents || !strings.Contains(rejection.Message, "read-only") || !mayHaveCommitted {
 		return err
 	}
-	return &sqlerror.Error{Number: sqlerror.ErrorDuringCommit, SQLState: "40003",
-		Message: "The source became read-only during the statement, which may have committed changes before; check before retrying"}
+	return sqlerror.New(sqlerror.ErrorDuringCommit, "The source became read-only during the statement, which may have committed changes before; check before retrying")
 }

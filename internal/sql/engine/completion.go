@@ -12,6 +12,8 @@ type Completion struct {
 	Counters Counters
 	// Diagnostics is set if the statement has changed only the warnings, and State if it has changed more of the exported state.
 	Diagnostics, State []byte
+	// HoldsLocks is Session.HoldsLocks after the write. Another node cannot restore those locks.
+	HoldsLocks bool
 }
 
 // reportCompletion follows a successful write, before its commit. startVersion is stateVersion before the write.
@@ -19,7 +21,7 @@ func (s *Session) reportCompletion(query *ast.Query, result Result, startVersion
 	if s.options.RecordCompletion == nil || len(s.running) > 0 || !s.current.Autocommit || !s.transaction.HasChanges() {
 		return nil
 	}
-	completion := Completion{Result: result, Counters: s.counters}
+	completion := Completion{Result: result, Counters: s.counters, HoldsLocks: s.HoldsLocks()}
 	completion.Counters.RowCount = int64(result.AffectedRows)
 	switch s.stateVersion - startVersion {
 	case 0:

@@ -84,7 +84,10 @@ func newSessionFunctions() map[string]*expression.FunctionDefinition {
 	define("load_file", 1, 1, expression.GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityLiteral), func(*expression.Context, *Session, []string) (any, error) { return nil, nil })
 	define("get_lock", 2, 2, sqlvalue.TypeSigned, acquireNamedLock)
 	define("release_lock", 1, 1, sqlvalue.TypeSigned, releaseNamedLock)
-	define("release_all_locks", 0, 0, sqlvalue.TypeSigned, func(_ *expression.Context, s *Session, _ []string) (any, error) {
+	define("release_all_locks", 0, 0, sqlvalue.TypeSigned, func(ctx *expression.Context, s *Session, _ []string) (any, error) {
+		if err := s.locks.ConfirmLocks(ctx); err != nil {
+			return nil, err
+		}
 		if _, err := s.engine.config.Pipeline.Epoch(); err != nil {
 			return nil, err
 		}
@@ -167,7 +170,7 @@ func findNamedLockOwner(ctx *expression.Context, s *Session, arguments []string)
 
 // releaseNamedLock returns 1 if the session held the lock, 0 if another one does, and NULL if none does.
 func releaseNamedLock(ctx *expression.Context, s *Session, arguments []string) (any, error) {
-	if err := s.locks.Err(); err != nil {
+	if err := s.locks.ConfirmLocks(ctx); err != nil {
 		return nil, err
 	}
 	if s.locks.ReleaseNamedLock(strings.ToLower(arguments[0])) {

@@ -21,6 +21,14 @@ func IsInterruption(err error) bool {
 	return txn.IsUnavailable(err) || sqlerror.HasNumber(err, sqlerror.Deadlock) || sqlerror.HasNumber(err, sqlerror.ErrorDuringCommit)
 }
 
+// PromisesRollback reports whether err tells a client that its whole transaction is undone. As in MySQL, the error of SIGNAL does not.
+func PromisesRollback(err error) bool {
+	if _, isSignal := errors.AsType[program.SignalError](err); isSignal || err == nil {
+		return false
+	}
+	return errors.Is(err, commit.ErrDiskFull) || sqlerror.HasNumber(txn.ConvertError(err), sqlerror.Deadlock)
+}
+
 // RunClientStatement calls execute, which runs one statement of a client. If the cluster interrupts it, the statement is undone,
 // or else its error becomes 1180.
 func (s *Session) RunClientStatement(execute func() error) error {
@@ -28,9 +36,11 @@ func (s *Session) RunClientStatement(execute func() error) error {
 	if transaction != nil {
 		transaction.BeginClientStatement()
 	}
-	s.hasCompletedEffects, s.hasCommitted = false, false
+	s.hasCompletedEffects, s.hasCommitted, s.hasEndedTransaction = false, false, false
 	err := execute()
 	switch {
+	case PromisesRollback(err):
+		s.rollback()
 	case !IsInterruption(err):
 	// No handler of a procedure has seen err, so none has rolled back.
 	case s.transaction != transaction && (transaction != nil || s.settings.Autocommit):
@@ -38,7 +48,8 @@ func (s *Session) RunClientStatement(execute func() error) error {
 	case s.transaction != nil:
 		s.transaction.UndoClientStatement()
 	}
-	s.hasEndedTransaction = transaction != nil && s.transaction != transaction
+	// A refused statement may be repeated, so a transaction that it has started and lost does not count.
+	s.hasEndedTransaction = transaction != nil && s.transaction != transaction || s.hasEndedTransaction && !txn.IsUnavailable(err)
 	switch {
 	case s.hasCommitted:
 		return ConvertErrorAfterCommit(err)
@@ -51,7 +62,8 @@ func (s *Session) RunClientStatement(execute func() error) error {
 // HasCommitted reports whether the last statement of RunClientStatement has committed a change, explicitly or implicitly.
 func (s *Session) HasCommitted() bool { return s.hasCommitted }
 
-// HasEndedTransaction reports whether the last statement of RunClientStatement has ended the transaction that was open before it.
+// HasEndedTransaction reports whether the last statement of RunClientStatement has ended a transaction or an autocommit write,
+// also one that it had started itself.
 func (s *Session) HasEndedTransaction() bool { return s.hasEndedTransaction }
 
 // ConvertErrorAfterCommit returns the error of a statement that has committed a change: 1180 if err would tell the client that nothing

@@ -155,6 +155,7 @@ func checkNestedTables(planned *queryPlan, outerTables []*catalog.Table) error {
 func (s *Session) executeQuery(ctx *expression.Context, f *frame, query *ast.Query) (result Result, err error) {
 	switch {
 	case query.Writes:
+		s.hasEndedTransaction = s.hasEndedTransaction || s.settings.Autocommit && !s.InTransaction()
 		startVersion := s.stateVersion
 		err = s.runPlan(ctx, f, query, func(planned *queryPlan) (err error) {
 			if result, err = s.runWrite(ctx, planned); err != nil {

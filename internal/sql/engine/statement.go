@@ -117,8 +117,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, parameters 
 	s.variableTypes.triggerTypes = nil
 	sqlContext := s.NewContext(ctx)
 	execute := func() (err error) {
-		if err := s.locks.Err(); err != nil {
-			s.lockedTables = nil
+		if err := s.checkSessionLocks(ctx, statement); err != nil {
 			return err
 		}
 		if len(parameters) != statement.ParameterCount {
@@ -296,6 +295,9 @@ func (s *Session) reportError(ctx context.Context, err error) error {
 	s.counters.RowCount = -1
 	if converted.Number == sqlerror.OptionPrevents && errors.Is(err, commit.ErrNoQuorum) { // The server may close the connection instead.
 		return txn.ConvertError(err)
+	}
+	if _, isSignal := errors.AsType[program.SignalError](err); isSignal && converted.Number == sqlerror.Deadlock || errors.Is(err, commit.ErrDiskFull) {
+		return fmt.Errorf("%w: %w", converted, err) // PromisesRollback needs the cause.
 	}
 	return converted
 }

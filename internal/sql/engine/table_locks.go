@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 
@@ -40,6 +41,20 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 	}
 	return err
 }
+
+// checkSessionLocks precedes a statement of the client, and fails if the session has lost a lock. The commit of a write confirms the leader.
+func (s *Session) checkSessionLocks(ctx context.Context, statement *Statement) (err error) {
+	if s.ResolveEffects(statement).Kind != effects.KindWrite {
+		err = s.ConfirmLocks(ctx)
+	}
+	if lossErr := s.locks.Err(); lossErr != nil {
+		s.lockedTables, err = nil, lossErr
+	}
+	return err
+}
+
+// ConfirmLocks is txn.Session.ConfirmLocks.
+func (s *Session) ConfirmLocks(ctx context.Context) error { return s.locks.ConfirmLocks(ctx) }
 
 func (s *Session) releaseTableLocks() {
 	s.locks.ReleaseTableLocks()

@@ -124,6 +124,7 @@ func (s *Session) commitTransaction(ctx context.Context) error {
 	if s.transaction = nil; transaction == nil {
 		return nil
 	}
+	s.hasEndedTransaction = s.hasEndedTransaction || !s.current.Autocommit
 	hasChanges := transaction.HasChanges()
 	err := transaction.Commit(ctx)
 	s.hasCommitted = s.hasCommitted || hasChanges && err == nil
@@ -133,7 +134,7 @@ func (s *Session) commitTransaction(ctx context.Context) error {
 func (s *Session) rollback() {
 	if s.transaction != nil {
 		s.transaction.Rollback()
-		s.transaction = nil
+		s.transaction, s.hasEndedTransaction = nil, s.hasEndedTransaction || !s.current.Autocommit
 	}
 }
 
@@ -252,12 +253,17 @@ func (s *Session) runWithoutTransaction(ctx *expression.Context, body func() err
 	return s.runInSeparateTransaction(ctx, characteristics{}, body)
 }
 
-func (s *Session) runInSeparateTransaction(ctx *expression.Context, overrides characteristics, body func() error) error {
+func (s *Session) runInSeparateTransaction(ctx *expression.Context, overrides characteristics, body func() error) (err error) {
 	if s.statement.isRunning {
 		return body()
 	}
 	saved := s.transactionState
-	defer func() { s.transactionState = saved }()
+	defer func() {
+		// A handler of a procedure may catch err, so this cannot be left to RunClientStatement.
+		if s.transactionState = saved; PromisesRollback(err) {
+			s.rollback()
+		}
+	}()
 	s.next, s.suspended = overrides, s.transaction
 	s.begin(true)
 	defer s.rollback()

@@ -29,8 +29,9 @@ func (s *Session) applyVariableHints(ctx *expression.Context, hints []ast.Settin
 	}
 	// A prepared statement has its own collation.
 	refresh := func() {
+		version := s.stateVersion // The hints leave no change in the session.
 		s.refreshSettings()
-		s.values.Collation = collation
+		s.values.Collation, s.stateVersion = collation, version
 	}
 	if refresh(); !s.settings.FixedTime.IsZero() {
 		s.values.Now = s.settings.FixedTime

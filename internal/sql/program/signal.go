@@ -22,6 +22,9 @@ type SignalHost interface {
 // SignalError marks an error of SIGNAL or RESIGNAL, which may have any number.
 type SignalError struct{ error }
 
+// NewSignalError marks raised.
+func NewSignalError(raised error) SignalError { return SignalError{raised} }
+
 func (e SignalError) Unwrap() error { return e.error }
 
 // ExecuteSignal executes SIGNAL or RESIGNAL. i is nil outside stored programs.

@@ -8,9 +8,6 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// maxFencedIDCount bounds the IDs that one epoch rejects.
-const maxFencedIDCount = 1 << 18
-
 // IdentifiedContext gives a receipt to each transaction that is submitted under it.
 type IdentifiedContext struct {
 	context.Context
@@ -45,7 +42,7 @@ func (e *Epoch) addReceipt(t *logentry.Transaction, identified *IdentifiedContex
 		return nil
 	}
 	id := identified.ID
-	if _, isFenced := e.fencedIDs[id]; isFenced || e.term > id.Term {
+	if e.fences.hasID(id) || e.term > id.Term {
 		return fmt.Errorf("%w: commit ID %s is no longer valid in term %d", ErrNotCommitted, id, e.term)
 	}
 	e.hasReceipts.Store(true)
@@ -62,21 +59,4 @@ func (e *Epoch) getEntryFormatVersion() byte {
 		return max(version, byte(logentry.FeatureCommitIDs))
 	}
 	return version
-}
-
-// FenceCommitID returns nil once every transaction of id that will ever commit is applied here.
-func (e *Epoch) FenceCommitID(ctx context.Context, id logentry.CommitID) error {
-	if id.Term != e.term {
-		return fmt.Errorf("fence commit ID %s: the leader's term is %d", id, e.term)
-	}
-	e.mutex.Lock()
-	if len(e.fencedIDs) < maxFencedIDCount {
-		e.fencedIDs[id] = struct{}{}
-	}
-	_, isFenced := e.fencedIDs[id]
-	e.mutex.Unlock()
-	if !isFenced {
-		return fmt.Errorf("fence commit ID %s: this term has reached the limit of %d", id, maxFencedIDCount)
-	}
-	return e.Barrier(ctx)
 }

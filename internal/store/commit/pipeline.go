@@ -110,12 +110,16 @@ func (p *Pipeline) Close() {
 
 func (p *Pipeline) runEpochs(ctx context.Context) {
 	defer close(p.stopped)
+	var fences *commitFences
 	for ctx.Err() == nil {
 		term, leadership, err := p.log.WaitForLeadership(ctx)
 		if err != nil {
 			return
 		}
-		epoch := newEpoch(p, term, leadership)
+		if fences == nil || fences.term != term {
+			fences = newCommitFences(term)
+		}
+		epoch := newEpoch(p, term, leadership, fences)
 		stopEnding := context.AfterFunc(ctx, epoch.end)
 		decided := make(chan bool)
 		go func() { decided <- epoch.run(ctx) }()

@@ -21,6 +21,9 @@ const commitIDFormat = "%x-%x-%x-%x"
 // IsZero reports whether id is no ID.
 func (id CommitID) IsZero() bool { return id.Sequence == 0 }
 
+// IsReserved reports whether a client may know id. Such an ID is alone in its series, and the other series start at 2.
+func (id CommitID) IsReserved() bool { return id.Sequence == 1 }
+
 // String returns the form that clients see.
 func (id CommitID) String() string {
 	return fmt.Sprintf(commitIDFormat, id.Term, id.StartIndex, id.Series, id.Sequence)
