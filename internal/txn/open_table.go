@@ -1,10 +1,55 @@
 package txn
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 )
+
+// LockDefinitions excludes DDL and LOCK TABLES ... WRITE on tables until the transaction ends. It returns ErrSchemaChanged if one is
+// outdated. It sorts tables in the order of sortTableLocks.
+func (t *Transaction) LockDefinitions(ctx context.Context, tables []*catalog.Table) error {
+	if tables = slices.DeleteFunc(tables, (*catalog.Table).IsTemporary); len(tables) == 0 {
+		return nil
+	}
+	if err := t.openScope(); err != nil {
+		return t.handleError(err)
+	}
+	t.DiscardUnreadSnapshot()
+	slices.SortFunc(tables, func(a, b *catalog.Table) int {
+		return cmp.Or(strings.Compare(a.Database, b.Database), strings.Compare(a.Name, b.Name))
+	})
+	tables = slices.Compact(tables)
+	// A rollback may lock a table during its freeze.
+	for _, table := range tables {
+		if epoch := t.scope.table.epoch; epoch.State().AccessPolicy.GetMode(table.Database) == logentry.AccessFrozen {
+			mode, err := WaitWhileFrozen(ctx, epoch, table.Database, t.options.LockWaitTimeout)
+			if err == nil && mode == logentry.AccessFrozen {
+				err = statemachine.AccessPolicyError{Mode: mode}
+			}
+			if err != nil {
+				return t.handleError(err)
+			}
+		}
+	}
+	for _, table := range tables {
+		granted, err := t.lockTable(ctx, table, modeIntentShared, t.options.MetadataLockTimeout)
+		if err == nil {
+			if err = t.checkDefinition(ctx, table); err != nil {
+				t.scope.revert(granted, 0)
+			}
+		}
+		if err != nil {
+			return t.handleError(err)
+		}
+	}
+	return nil
+}
 
 // OpenTableForWrite takes the locks and makes the checks that the first write of table would.
 func (t *Transaction) OpenTableForWrite(ctx context.Context, table *catalog.Table) error {

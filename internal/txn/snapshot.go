@@ -186,7 +186,7 @@ func (t *Transaction) checkView(view *statemachine.View, isFresh bool, table *ca
 		return nil
 	case stored != nil && stored.Version > table.Version, stored == nil && view.Catalog.LastID >= table.ID && isFresh:
 		return ErrSchemaChanged
-	case stored == nil || stored.Primary.ID != table.Primary.ID || hasReassignedName(view.Catalog, table) ||
+	case stored == nil || stored.Primary.ID != table.Primary.ID || hasReassignedName(view.Catalog, table) || hasNewNotNull(stored, table) ||
 		index != table.Primary && !slices.ContainsFunc(stored.Indexes, func(other *catalog.Index) bool { return other.ID == index.ID }):
 		return ErrSnapshotTooOld
 	}
@@ -203,6 +203,18 @@ func hasReassignedName(earlier *catalog.Catalog, table *catalog.Table) bool {
 	for columnIndex := range table.Columns {
 		if other := named.FindColumn(table.Columns[columnIndex].Name); other >= 0 && findCell(named, other) != findCell(table, columnIndex) {
 			return true
+		}
+	}
+	return false
+}
+
+// hasNewNotNull reports whether the rows of earlier may have NULL in a column for which a plan of table assumes none.
+func hasNewNotNull(earlier, table *catalog.Table) bool {
+	for columnIndex := range table.Columns {
+		for earlierIndex := 0; earlierIndex < len(earlier.Columns) && !table.Columns[columnIndex].Nullable; earlierIndex++ {
+			if earlier.Columns[earlierIndex].Nullable && findCell(earlier, earlierIndex) == findCell(table, columnIndex) {
+				return true
+			}
 		}
 	}
 	return false
@@ -229,7 +241,7 @@ func (t *Transaction) ExposeRow(ctx context.Context, table *catalog.Table, prima
 	write, err := t.lockExistingRow(ctx, table, primaryKey)
 	if err == nil && !bytes.Equal(visible, write.encodedBefore) {
 		write.after, write.newKey = write.before, write.oldKey
-		err = write.execute(ctx)
+		err = write.execute(ctx, nil)
 	}
 	return t.handleError(err)
 }

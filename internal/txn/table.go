@@ -46,8 +46,11 @@ func (t *Transaction) AddCreatedTable(table *catalog.Table, submit commit.Submit
 
 // LocksPlainReads reports whether reads without a locking clause take shared locks.
 func (t *Transaction) LocksPlainReads() bool {
-	return t.options.Isolation == Serializable && !t.options.Autocommit && !t.options.ReadOnly
+	return t.options.Isolation == Serializable && (!t.options.Autocommit || t.statement.mayWrite) && !t.options.ReadOnly
 }
+
+// AnnounceWrite precedes the reads of a statement whose programs may both read and write. One snapshot is not serializable for it.
+func (t *Transaction) AnnounceWrite() { t.statement.mayWrite = true }
 
 // openScope binds the transaction to the current epoch, for a current read.
 func (t *Transaction) openScope() (err error) {

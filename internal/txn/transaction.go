@@ -30,7 +30,7 @@ const (
 	// ReadCommitted has a snapshot for each statement. Locking reads lock only rows.
 	ReadCommitted
 	// Serializable is RepeatableRead with shared locks for plain reads, unless the transaction is
-	// ReadOnly or Autocommit, for which one snapshot is serializable.
+	// ReadOnly, or Autocommit without a write, for which one snapshot is serializable.
 	Serializable
 )
 
@@ -121,6 +121,8 @@ type statementState struct {
 	hasFreshSnapshot bool
 	// hasUnreadSnapshot is true while the snapshot has served only to look up names.
 	hasUnreadSnapshot bool
+	// mayWrite is set by AnnounceWrite.
+	mayWrite bool
 	// hasStreamedView is true once openStreamedView has run.
 	hasStreamedView bool
 	// requiresConfirmation is set by RequireConfirmation.

@@ -23,13 +23,22 @@ const typicalKeyPartSize = 9
 // Insert adds row, or returns a *DuplicateKeyError. duplicateLock is the lock that it then keeps on
 // the existing row: LockExclusive for REPLACE and ON DUPLICATE KEY UPDATE, else LockShared.
 func (t *Transaction) Insert(ctx context.Context, table *catalog.Table, row rowcodec.Row, duplicateLock LockMode) (primaryKey []byte, err error) {
-	return t.InsertAndCheck(ctx, table, row, duplicateLock, func() error { return nil })
+	return t.InsertAndCheck(ctx, table, row, duplicateLock, ForeignKeyChecks{})
 }
 
-// InsertAndCheck is Insert that calls checkForeignKeys after it has written the row of a table that is not temporary. As in InnoDB,
-// a row that fails the check does not advance the AUTO_INCREMENT counter. The caller undoes that row.
+// ForeignKeyChecks are the caller's parts of a write to a table that is not temporary. Either may be nil. As in InnoDB, a row that fails
+// one does not advance the AUTO_INCREMENT counter.
+type ForeignKeyChecks struct {
+	// BeforeEntries precedes the row's new index entries, so that its wait for a parent does not block that parent's holder. It may run
+	// more than once.
+	BeforeEntries func() error
+	// AfterWrite sees the row. If it fails, the caller undoes that row.
+	AfterWrite func() error
+}
+
+// InsertAndCheck is Insert with checks.
 func (t *Transaction) InsertAndCheck(ctx context.Context, table *catalog.Table, row rowcodec.Row, duplicateLock LockMode,
-	checkForeignKeys func() error) (primaryKey []byte, err error) {
+	checks ForeignKeyChecks) (primaryKey []byte, err error) {
 	if table.IsTemporary() {
 		return t.writeTemporaryRow(table, nil, row)
 	}
@@ -47,13 +56,20 @@ func (t *Transaction) InsertAndCheck(ctx context.Context, table *catalog.Table, 
 	} else {
 		write.newKey = rowcodec.AppendPrimaryKey(make([]byte, 0, rowcodec.IndexPrefixSize+typicalKeyPartSize*len(table.Primary.Parts)), table, row)
 	}
-	if err := write.execute(ctx); err != nil {
-		return write.newKey, t.handleError(err)
+	return write.newKey, write.executeAndCheck(ctx, checks)
+}
+
+// executeAndCheck returns the error for the client.
+func (w *rowWrite) executeAndCheck(ctx context.Context, checks ForeignKeyChecks) error {
+	if err := w.execute(ctx, checks.BeforeEntries); err != nil {
+		return w.transaction.handleError(err)
 	}
-	if err := checkForeignKeys(); err != nil {
-		return write.newKey, err
+	if checks.AfterWrite != nil {
+		if err := checks.AfterWrite(); err != nil {
+			return err
+		}
 	}
-	return write.newKey, t.handleError(write.advanceAutoIncrement())
+	return w.transaction.handleError(w.advanceAutoIncrement())
 }
 
 // RestoreLastRead spares the next Update or Delete of primaryKey its lock request and read. encoded is what a read of the running
@@ -68,12 +84,20 @@ func (t *Transaction) RestoreLastRead(table *catalog.Table, primaryKey, encoded 
 // *DuplicateKeyError. The caller has read the row with LockExclusive. If no byte differs, it
 // changes nothing.
 func (t *Transaction) Update(ctx context.Context, table *catalog.Table, primaryKey []byte, after rowcodec.Row) error {
+	return t.UpdateAndCheck(ctx, table, primaryKey, after, ForeignKeyChecks{})
+}
+
+// UpdateAndCheck is Update with checks. A dry run calls only checks.AfterWrite.
+func (t *Transaction) UpdateAndCheck(ctx context.Context, table *catalog.Table, primaryKey []byte, after rowcodec.Row, checks ForeignKeyChecks) error {
 	if table.IsTemporary() {
 		_, err := t.writeTemporaryRow(table, primaryKey, after)
 		return err
 	}
 	if t.dryRun != nil {
-		return t.dryRun.checkUpdate(table, primaryKey, after)
+		if err := t.dryRun.checkUpdate(table, primaryKey, after); err != nil || checks.AfterWrite == nil {
+			return err
+		}
+		return checks.AfterWrite()
 	}
 	write, err := t.lockExistingRow(ctx, table, primaryKey)
 	if err != nil {
@@ -90,7 +114,7 @@ func (t *Transaction) Update(ctx context.Context, table *catalog.Table, primaryK
 	if !table.HasRowID() && !rowcodec.EqualParts(table.Primary, write.before, after) {
 		write.newKey = rowcodec.AppendPrimaryKey(nil, table, after)
 	}
-	return t.handleError(write.execute(ctx))
+	return write.executeAndCheck(ctx, checks)
 }
 
 // Delete removes the row at primaryKey. The caller has read the row with LockExclusive.
@@ -105,7 +129,7 @@ func (t *Transaction) Delete(ctx context.Context, table *catalog.Table, primaryK
 	}
 	write, err := t.lockExistingRow(ctx, table, primaryKey)
 	if err == nil {
-		err = write.execute(ctx)
+		err = write.execute(ctx, nil)
 	}
 	return t.handleError(err)
 }
@@ -157,7 +181,8 @@ func (t *Transaction) CheckCreatedTable(table *catalog.Table) error {
 	return nil
 }
 
-func (w *rowWrite) execute(ctx context.Context) error {
+// execute accepts a nil beforeEntries.
+func (w *rowWrite) execute(ctx context.Context, beforeEntries func() error) error {
 	t, table := w.transaction, w.state.table
 	if err := t.CheckCreatedTable(table); err != nil {
 		return err
@@ -177,6 +202,9 @@ func (w *rowWrite) execute(ctx context.Context) error {
 	for gapTimeout := t.options.LockWaitTimeout; len(newEntries) > 0; {
 		var completion *lock
 		err := w.checkUniqueness(ctx)
+		if err == nil && beforeEntries != nil {
+			err = beforeEntries()
+		}
 		if err == nil {
 			if completion, err = t.scope.addIntents(w.state, newEntries, w.newKey); completion == nil && err == nil {
 				break
@@ -200,13 +228,6 @@ func (w *rowWrite) execute(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// As in InnoDB, a duplicate does not raise the counter. InsertAndCheck raises it for a new row.
-	if w.before != nil {
-		if err := w.advanceAutoIncrement(); err != nil {
-			return err
-		}
-	}
-
 	change := logentry.RowChange{TableID: table.ID, SettingsNumber: t.addRowSettings(logging.After), Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}
 	if w.after != nil && (!bytes.Equal(w.oldKey, w.newKey) || logging.SplitsUpdate) {
 		if w.before != nil {

@@ -4,6 +4,7 @@ package ddlexec
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -96,8 +97,24 @@ func Classify(session ddl.Session, text string) (ddl.Classification, error) {
 	return classification, err
 }
 
+// ErrSelectChanged is the error of Host.InsertSelectedRows if DDL has changed a table, view or function of the query since
+// Host.DefineSelectColumns.
+var ErrSelectChanged = sqlerror.New(sqlerror.TableDefinitionStale, "Table definition has changed, please retry the statement")
+
+// maxSelectAttemptCount bounds the attempts of CREATE TABLE ... SELECT.
+const maxSelectAttemptCount = 10
+
 // Execute runs statement under the settings of session.
 func (e *Executor) Execute(ctx *expression.Context, session ddl.Session, statement *ast.DDL) (affectedRows uint64, err error) {
+	for range maxSelectAttemptCount {
+		if affectedRows, err = e.runAttempt(ctx, session, statement); !errors.Is(err, ErrSelectChanged) {
+			break
+		}
+	}
+	return affectedRows, err
+}
+
+func (e *Executor) runAttempt(ctx *expression.Context, session ddl.Session, statement *ast.DDL) (affectedRows uint64, err error) {
 	classification, err := Classify(session, statement.Text)
 	switch {
 	case err != nil:

@@ -157,15 +157,18 @@ func (r *insertion) storeRow(ctx *expression.Context, row rowcodec.Row, hasGener
 	if r.Replaces || r.upsert != nil {
 		duplicateLock = txn.LockExclusive
 	}
-	checkParents := func() error {
-		if !w.ForeignKeyChecks {
-			return nil
-		}
-		return w.checkParents(ctx, r.Table, nil, row)
+	var checks txn.ForeignKeyChecks
+	checkParents := func() error { return w.checkParents(ctx, r.Table, nil, row) }
+	switch {
+	case !w.ForeignKeyChecks:
+	case hasSelfReference(r.Table): // The row may be its own parent.
+		checks.BeforeEntries, checks.AfterWrite = func() error { return w.lockOtherParents(ctx, r.Table, nil, row) }, checkParents
+	default:
+		checks.BeforeEntries = checkParents
 	}
 	for isStored := false; !isStored; {
 		mark := w.Transaction.Mark()
-		_, err := w.Transaction.InsertAndCheck(ctx, r.Table, row, duplicateLock, checkParents)
+		_, err := w.Transaction.InsertAndCheck(ctx, r.Table, row, duplicateLock, checks)
 		if err == nil {
 			break
 		}

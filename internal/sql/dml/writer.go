@@ -196,17 +196,23 @@ func (w *Writer) undoOnError(mark txn.Mark, err error) error {
 
 // updateRow applies a changed row and its referential actions.
 func (w *Writer) updateRow(ctx *expression.Context, table *catalog.Table, primaryKey []byte, before, after rowcodec.Row, chain []cascadeStep) error {
-	if err := w.Transaction.Update(ctx, table, primaryKey, after); err != nil || !w.ForeignKeyChecks {
-		return err
-	}
-	if err := w.applyToChildren(ctx, table, before, after, chain); err != nil {
-		return err
+	if !w.ForeignKeyChecks {
+		return w.Transaction.Update(ctx, table, primaryKey, after)
 	}
 	// For a new primary key, InnoDB inserts the entry of each index again, and so checks the unchanged foreign keys too.
+	checked := before
 	if chain == nil && !table.HasRowID() && !rowcodec.EqualParts(table.Primary, before, after) {
-		before = nil
+		checked = nil
 	}
-	return w.checkParents(ctx, table, before, after)
+	return w.Transaction.UpdateAndCheck(ctx, table, primaryKey, after, txn.ForeignKeyChecks{
+		BeforeEntries: func() error { return w.lockOtherParents(ctx, table, checked, after) },
+		AfterWrite: func() error {
+			if err := w.applyToChildren(ctx, table, before, after, chain); err != nil {
+				return err
+			}
+			return w.checkParents(ctx, table, checked, after)
+		},
+	})
 }
 
 // modifyRow completes and writes a row that UPDATE or ON DUPLICATE KEY UPDATE has assigned, and reports whether it changed.

@@ -20,6 +20,8 @@ import (
 // compiledObjects caches the table expressions and stored programs of one catalog version. Expressions keep state while they
 // are evaluated, so sessions do not share them.
 type compiledObjects struct {
+	// writtenTables has the results of listExclusiveTables. It may be nil.
+	writtenTables  map[*catalog.Object][]*catalog.Table
 	catalogVersion uint64
 	tables         map[compiledTableKey]*compiledTable
 	// lastTable is tables[lastKey]. It saves the hashing for each row of a scan.

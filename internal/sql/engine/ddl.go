@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -58,21 +60,43 @@ func (s *Session) ExcludeGlobalReadLock(ctx context.Context) (release func(), er
 }
 
 // bindDefinitionQuery binds a query that a DDL statement contains. program may be nil.
-func (s *Session) bindDefinitionQuery(ctx *expression.Context, call *program.Invocation, text string) (bound *binder.Statement, err error) {
+func (s *Session) bindDefinitionQuery(ctx *expression.Context, call *program.Invocation, text string) (bound *binder.Statement, sources querySources, err error) {
 	query, err := parser.ParseQuery(text, s.getSyntaxMode())
 	if err != nil {
-		return nil, err
+		return nil, sources, err
 	}
 	if query.ParameterCount > 0 {
-		return nil, sqlerror.NewUnsupported("placeholders in DDL")
+		return nil, sources, sqlerror.NewUnsupported("placeholders in DDL")
 	}
 	err = s.runWithoutTransaction(ctx, func() error {
-		if bound, err = s.bindQuery(ctx, call, &queryPlan{query: query}, query.Tree); err != nil {
+		target := &queryPlan{query: query}
+		if bound, err = s.bindQuery(ctx, call, target, query.Tree); err != nil {
 			return err
 		}
+		sources = querySources{references: bound.References, objects: target.objects}
 		return s.checkQueryPrivileges(bound)
 	})
-	return bound, err
+	return bound, sources, err
+}
+
+// querySources are the definitions from which the columns of a bound query derive.
+type querySources struct {
+	references []*binder.Reference
+	objects    []*catalog.Object
+}
+
+// areOutdatedIn reports whether schema has another definition for one of the names.
+func (q *querySources) areOutdatedIn(schema *catalog.Catalog) bool {
+	return slices.ContainsFunc(q.references, func(reference *binder.Reference) bool {
+		table := reference.Table
+		if table == nil || table.IsTemporary() {
+			return false
+		}
+		current := schema.Table(table.Database, table.Name)
+		return current == nil || current.ID != table.ID || current.Version != table.Version
+	}) || slices.ContainsFunc(q.objects, func(object *catalog.Object) bool {
+		return !reflect.DeepEqual(object, schema.Object(object.Kind, object.Database, object.Name))
+	})
 }
 
 // validateViews binds each new view with the privileges of the session.
@@ -84,7 +108,7 @@ func (s *Session) validateViews(ctx *expression.Context, change *catalog.Change)
 		}); err != nil {
 			return err
 		}
-		bound, err := s.bindDefinitionQuery(ctx, nil, view.Body)
+		bound, _, err := s.bindDefinitionQuery(ctx, nil, view.Body)
 		if err != nil {
 			return err
 		}
@@ -109,12 +133,13 @@ func newTemporaryTableInViewError(name string) error {
 	return sqlerror.New(sqlerror.ViewSelectTemporaryTable, "View's SELECT refers to a temporary table '%s'", name)
 }
 
-// defineSelectColumns returns the columns that a table gets from a query.
+// defineSelectColumns returns the columns that a table gets from a query, and sets f.selectSources.
 func (s *Session) defineSelectColumns(ctx *expression.Context, f *frame, statement *ddl.Classification) ([]catalog.Column, error) {
-	bound, err := s.bindDefinitionQuery(ctx, f.program, statement.Select)
+	bound, sources, err := s.bindDefinitionQuery(ctx, f.program, statement.Select)
 	if err != nil {
 		return nil, err
 	}
+	f.selectSources = &sources
 	if err := cmp.Or(bound.DeferredError, binder.CheckColumnNames(bound.Columns)); err != nil {
 		return nil, err
 	}
@@ -131,16 +156,16 @@ func (s *Session) insertSelectedRows(ctx *expression.Context, f *frame, table *c
 	}
 	defer func(original int64) { s.counters.FoundRows = original }(s.counters.FoundRows)
 	text := fmt.Sprintf("INSERT INTO %s (%s) %s", table.QualifiedName(), catalog.JoinIdentifiers(names, ", "), query)
-	return s.executeTextInProgram(ctx, f.program, f.writer, text)
+	return s.executeTextInFrame(ctx, &frame{writer: f.writer, program: f.program, selectSources: f.selectSources}, text)
 }
 
 // executeText runs a statement that the engine has composed.
 func (s *Session) executeText(ctx *expression.Context, f *frame, text string) (Result, error) {
-	return s.executeTextInProgram(ctx, nil, f.writer, text)
+	return s.executeTextInFrame(ctx, &frame{writer: f.writer}, text)
 }
 
-// executeTextInProgram is executeText for a statement that sees the variables of program, which may be nil.
-func (s *Session) executeTextInProgram(ctx *expression.Context, call *program.Invocation, writer ResultWriter, text string) (Result, error) {
+// executeTextInFrame is executeText for a statement that runs in f itself.
+func (s *Session) executeTextInFrame(ctx *expression.Context, f *frame, text string) (Result, error) {
 	statement, remainder, err := s.parse(text)
 	if err == nil && (remainder != "" || statement.ParameterCount > 0) {
 		err = sqlerror.NewUnsupported("placeholders in this statement")
@@ -148,5 +173,5 @@ func (s *Session) executeTextInProgram(ctx *expression.Context, call *program.In
 	if err != nil {
 		return Result{}, err
 	}
-	return s.executeCommand(ctx, &frame{writer: writer, program: call}, statement.command)
+	return s.executeCommand(ctx, f, statement.command)
 }

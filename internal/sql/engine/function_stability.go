@@ -68,11 +68,9 @@ func (s *Session) analyzeRoutineUses(routine *catalog.Object) (uses expression.R
 		MatchTarget: isUserVariable,
 		MatchOther:  func(ast.Command) bool { return false },
 	}
-	for programIndex, lockIndex := 0, 0; programIndex < len(expansion.programs); programIndex++ {
-		for expansion.visitProgram(expansion.programs[programIndex]); lockIndex < len(expansion.locks); lockIndex++ {
-			expansion.visitLock(expansion.locks[lockIndex])
-		}
-		if parsed, err := s.getProgram(expansion.schema, expansion.programs[programIndex]); err == nil && search.MatchCommand(parsed.Body) {
+	expansion.visitQueues()
+	for _, object := range expansion.programs {
+		if parsed, err := s.getProgram(expansion.schema, object); err == nil && search.MatchCommand(parsed.Body) {
 			uses.AssignsUserVariable = true
 		}
 	}

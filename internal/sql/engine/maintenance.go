@@ -88,7 +88,7 @@ func (s *Session) checkTable(ctx *expression.Context, name ast.Name) (fault stri
 		}
 		table := s.findTable(schema, name)
 		if table == nil {
-			_, err := s.bindDefinitionQuery(ctx, nil, "SELECT * FROM "+catalog.QuoteQualifiedName(name.Database, name.Name))
+			_, _, err := s.bindDefinitionQuery(ctx, nil, "SELECT * FROM "+catalog.QuoteQualifiedName(name.Database, name.Name))
 			return err
 		}
 		rowCount, err := s.countEntries(ctx, table, table.Primary)

@@ -51,6 +51,8 @@ type queryPlan struct {
 	objects []*catalog.Object
 	// lockedTables lists those that a query reads FOR UPDATE.
 	lockedTables []*catalog.Table
+	// programUses is what the triggers and stored functions of the query may use.
+	programUses programUses
 
 	// A write has write and targets. A read has root and columns.
 	write   dml.Statement
@@ -105,7 +107,10 @@ func (s *Session) buildPlan(ctx *expression.Context, f *frame, query *ast.Query,
 	}
 	built := &queryPlan{query: query, settings: s.getPlanSettings(), hasPlaceholders: !f.hasLiteralParameters && f.program == nil, isExplained: f.isExplained}
 	if load, isLoad := tree.(*ast.Load); isLoad {
-		return built, s.planLoad(ctx, built, load)
+		if err = s.planLoad(ctx, built, load); err == nil {
+			built.programUses = s.findProgramUses(built, tree)
+		}
+		return built, err
 	}
 	for _, parameter := range parameters {
 		built.parameterTypes = append(built.parameterTypes, parameter.Type)
@@ -124,7 +129,10 @@ func (s *Session) buildPlan(ctx *expression.Context, f *frame, query *ast.Query,
 		}
 	}
 	built.isStored, built.size = markStoredParameters(tree, len(parameters)), planOverhead+len(query.Text)+estimatePlanSize(query, bound)
-	return built, s.optimizePlan(ctx, built, bound)
+	if err = s.optimizePlan(ctx, built, bound); err == nil {
+		built.programUses = s.findProgramUses(built, tree)
+	}
+	return built, err
 }
 
 // bindAndAuthorize also records in built what the result depends on.

@@ -105,7 +105,7 @@ func (s *Session) prepareDDL(ctx *expression.Context, statement *ast.DDL) error 
 	if err != nil || classification.Select == "" {
 		return err
 	}
-	bound, err := s.bindDefinitionQuery(ctx, nil, classification.Select)
+	bound, _, err := s.bindDefinitionQuery(ctx, nil, classification.Select)
 	if err != nil {
 		return err
 	}

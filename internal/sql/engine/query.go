@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
+	"github.com/transload/transload/internal/sql/ddlexec"
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/executor"
@@ -36,20 +37,24 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 	}
 	// The statements of a trigger or stored function run in the middle of another one, whose state must survive them.
 	parameters, lock, writes, directRow := s.values.Parameters, s.scans.DefaultLock, s.scans.Writes, s.scans.DirectRow
-	strict := s.strict
+	strict, exclusiveTables := s.strict, s.scans.ExclusiveTables
 	defer func() {
+		s.scans.ExclusiveTables = exclusiveTables
 		s.values.Parameters, s.scans.DefaultLock, s.scans.Writes, s.scans.DirectRow = parameters, lock, writes, directRow
 		s.setStrictState(strict)
 	}()
 	defer s.scans.RestoreBudget(s.scans.SuspendBudget())
 	locksSubqueries, isNested := s.locksSubqueries(query), s.statement.isRunning
 	return s.runAtomically(ctx, query.Writes || query.Locks || locksSubqueries && !s.isReadOnlyOnFollower(), func() error {
-		s.scans.DefaultLock, s.scans.Writes, s.values.IsStrict = txn.LockNone, writes || query.Writes, false
+		s.scans.DefaultLock, s.scans.ExclusiveTables, s.scans.Writes, s.values.IsStrict = txn.LockNone, nil, writes || query.Writes, false
 		defer s.values.EndExecution(s.values.BeginExecution())
 		s.variableTypes.plannedQuery, s.variableTypes.program = query, f.program
 		stateBeforePlan := s.engine.config.Pipeline.Machine().State()
 		planned, err := s.getPlan(ctx, f, query)
 		s.variableTypes.plannedQuery, s.variableTypes.program = nil, nil
+		if f.selectSources != nil && s.statement.catalog != nil && f.selectSources.areOutdatedIn(s.statement.catalog) {
+			return ddlexec.ErrSelectChanged
+		}
 		if query.Writes && errors.Is(err, commit.ErrNotLeader) && s.isReadOnlyHere() {
 			return txn.ErrReadOnly
 		}
@@ -87,6 +92,13 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if err := s.waitForComputedKeys(ctx, planned, stateBeforePlan); err != nil {
 			return err
 		}
+		if s.isInvokedByStatement() {
+			s.scans.ExclusiveTables = s.listExclusiveTables(f, query)
+		} else if s.statement.locksSubqueries = locksSubqueries; !f.isExplained {
+			if err := s.lockDefinitions(ctx, planned); err != nil {
+				return err
+			}
+		}
 		if err := s.lockForRead(ctx, planned); err != nil {
 			return err
 		}
@@ -111,7 +123,7 @@ func (s *Session) locksSubqueries(query *ast.Query) bool {
 	case !isLockingExpression(query):
 		return false
 	case s.statement.isRunning:
-		return s.scans.Writes || s.scans.DefaultLock == txn.LockShared
+		return s.scans.Writes || s.scans.DefaultLock == txn.LockShared || s.statement.locksSubqueries && s.isInvokedByStatement()
 	case s.transaction == nil:
 		return !s.settings.Autocommit && (!s.isNextTransactionReadOnly() || !s.settings.ReadsLocally)
 	}

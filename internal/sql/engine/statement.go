@@ -93,6 +93,8 @@ type frame struct {
 	writer      ResultWriter
 	// parameterSources are the variables of EXECUTE ... USING.
 	parameterSources []ast.Variable
+	// selectSources is nil except in CREATE TABLE ... SELECT.
+	selectSources *querySources
 	// program is nil outside stored programs.
 	program *program.Invocation
 }

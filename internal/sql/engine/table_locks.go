@@ -106,12 +106,20 @@ func (s *Session) expandTableLocks(explicit []txn.TableLock) []txn.TableLock {
 	for _, lock := range explicit {
 		e.addLock(lock)
 	}
-	for lockIndex, programIndex := 0, 0; lockIndex < len(e.locks); lockIndex++ {
-		for e.visitLock(e.locks[lockIndex]); programIndex < len(e.programs); programIndex++ {
+	e.visitQueues()
+	return e.locks
+}
+
+func (e *lockExpansion) visitQueues() {
+	for lockIndex, programIndex := 0, 0; lockIndex < len(e.locks) || programIndex < len(e.programs); {
+		if programIndex < len(e.programs) {
 			e.visitProgram(e.programs[programIndex])
+			programIndex++
+		} else {
+			e.visitLock(e.locks[lockIndex])
+			lockIndex++
 		}
 	}
-	return e.locks
 }
 
 func (e *lockExpansion) addLock(lock txn.TableLock) {
@@ -198,6 +206,9 @@ func (s *Session) lockForRead(ctx *expression.Context, planned *queryPlan) error
 		if !table.IsTemporary() && !slices.Contains(planned.targets, table) && !slices.Contains(planned.lockedTables, table) {
 			names = append(names, txn.TableLock{Database: table.Database, Name: table.Name, Exclusive: true})
 		}
+	}
+	for _, table := range s.listProgramTables(planned) {
+		names = append(names, txn.TableLock{Database: table.Database, Name: table.Name, Exclusive: true})
 	}
 	for _, object := range planned.objects {
 		names = append(names, txn.NewObjectLock(object.Kind, object.Database, object.Name))

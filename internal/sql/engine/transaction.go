@@ -43,6 +43,10 @@ type statementState struct {
 	isRunning bool
 	// needsLocks selects the leader's catalog instead of the snapshot's.
 	needsLocks bool
+	// programDepth is the number of stored programs that were running when the statement began.
+	programDepth int
+	// locksSubqueries is the result of Session.locksSubqueries for the statement itself.
+	locksSubqueries bool
 	// hasBegun is true once the transaction knows of the statement.
 	hasBegun bool
 	catalog  *catalog.Catalog
@@ -193,7 +197,7 @@ func (s *Session) runAtomically(ctx *expression.Context, needsLocks bool, body f
 		}
 	}()
 	for attempt, usesSnapshotCatalog := 1, false; ; attempt++ {
-		s.statement = statementState{isRunning: true, needsLocks: needsLocks, usesSnapshotCatalog: usesSnapshotCatalog}
+		s.statement = statementState{isRunning: true, needsLocks: needsLocks, programDepth: len(s.running), usesSnapshotCatalog: usesSnapshotCatalog}
 		s.beginUndo()
 		err = s.runRecovering(body)
 		hasOutput := s.statement.hasOutput

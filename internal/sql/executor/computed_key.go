@@ -35,7 +35,7 @@ type OrderedKeyScan struct {
 // Run implements Operator.
 func (o *OrderedKeyScan) Run(ctx *expression.Context, emit func() error) error {
 	state, source, index := getState(ctx), o.Input.Source, o.Input.Passes[0].Index
-	options := txn.ScanOptions{ReadOptions: state.getReadOptions(&source.Options)}
+	options := txn.ScanOptions{ReadOptions: state.getReadOptions(source)}
 	options.Lower, options.Upper = rowcodec.GetUnknownBounds(index.ID)
 	cursor, err := state.Transaction.Scan(ctx, source.Table, index, options)
 	if err != nil {

@@ -79,7 +79,7 @@ func (s *Scan) Run(ctx *expression.Context, emit func() error) (err error) {
 	} else {
 		run = new(scanRun)
 	}
-	run.Scan, run.state, run.options, run.emit = s, state, state.getReadOptions(&s.Source.Options), emit
+	run.Scan, run.state, run.options, run.emit = s, state, state.getReadOptions(s.Source), emit
 	defer run.release(ctx)
 	if options := &s.Source.Options; options.SelectsPartitions && !options.TakesLocks() {
 		if err := state.Transaction.CheckSnapshotPartitions(s.Source.Table); err != nil {

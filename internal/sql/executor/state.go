@@ -6,6 +6,8 @@
 package executor
 
 import (
+	"slices"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -21,6 +23,8 @@ type State struct {
 	Transaction *txn.Transaction
 	// DefaultLock applies to tables without a locking clause.
 	DefaultLock txn.LockMode
+	// ExclusiveTables replaces DefaultLock with txn.LockExclusive for some tables.
+	ExclusiveTables []*catalog.Table
 	// Writes is true if no row reaches the client before the statement ends.
 	Writes bool
 	// DirectRow is the current row of the scan of Query.Direct.
@@ -46,13 +50,16 @@ func LocksPlainReads(ctx *expression.Context) bool {
 	return transaction != nil && transaction.LocksPlainReads()
 }
 
-func (s *State) getReadOptions(table *plan.TableOptions) txn.ReadOptions {
+func (s *State) getReadOptions(source *plan.Scan) txn.ReadOptions {
+	table := &source.Options
 	options := txn.ReadOptions{Lock: s.DefaultLock, ForWrite: s.Writes}
 	switch {
 	case table.Exclusive:
 		options.Lock = txn.LockExclusive
 	case table.Shared:
 		options.Lock = txn.LockShared
+	case slices.Contains(s.ExclusiveTables, source.Table):
+		options.Lock = txn.LockExclusive
 	}
 	switch {
 	case table.NoWait:

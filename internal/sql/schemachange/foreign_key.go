@@ -1,12 +1,14 @@
 package schemachange
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -14,14 +16,12 @@ import (
 // A new foreign key to another table is checked in the view in which a row gets its entries. The change log also has the parents'
 // rows, so a parent that disappears later finds those entries. A key to the table itself is checked after the build, without writers.
 
-// reference is a new foreign key with the indexes that serve it. It serves one goroutine.
+// reference is a new foreign key with the indexes that serve it.
 type reference struct {
 	*catalog.ForeignKey
 	child, parent           *catalog.Table
 	childIndex, parentIndex *catalog.Index
 	parentColumns           []int
-	values                  rowcodec.Row
-	prefix                  []byte
 }
 
 func newReference(foreignKey *catalog.ForeignKey, child, parent *catalog.Table) (*reference, error) {
@@ -67,18 +67,40 @@ func (p plan) listReferences() (references []*reference, _ error) {
 	return references, nil
 }
 
-// lacksParent sets r.values to the columns of row, and reports whether they need a parent that view does not have.
-func (r *reference) lacksParent(view *statemachine.View, row rowcodec.Row, columnIndexes []int) (bool, error) {
-	r.values = r.values[:0]
-	for _, columnIndex := range columnIndexes {
-		if row[columnIndex] == nil {
-			return false, nil
-		}
-		r.values = append(r.values, row[columnIndex])
+// lacksParent reports whether columnIndexes of row, which belongs to origin, need a parent that view does not have.
+func (r *reference) lacksParent(view *statemachine.View, origin *catalog.Table, row rowcodec.Row, columnIndexes []int) (_ bool, err error) {
+	if slices.ContainsFunc(columnIndexes, func(columnIndex int) bool { return row[columnIndex] == nil }) {
+		return false, nil
 	}
-	r.prefix = rowcodec.AppendIndexPrefix(r.prefix[:0], r.parent, r.parentIndex, r.values...)
-	hasParent, err := hasPrefix(view, r.prefix)
+	search, hasParent := rowcodec.NewKeySearch(r.parent, r.parentIndex, origin, columnIndexes, row), false
+	for index := 0; index < len(search.Prefixes) && !hasParent && err == nil; index++ {
+		if search.IsExact() {
+			hasParent, err = hasPrefix(view, search.Prefixes[index])
+		} else {
+			hasParent, err = r.hasMatchingParent(view, search, search.Prefixes[index])
+		}
+	}
 	return !hasParent && err == nil, err
+}
+
+func (r *reference) hasMatchingParent(view *statemachine.View, search rowcodec.KeySearch, prefix []byte) (isFound bool, _ error) {
+	span := logentry.Span{Start: prefix, End: rowcodec.AppendPrefixEnd(nil, prefix)}
+	err := visitSpan(context.Background(), view, span, func(key, encoded []byte) (err error) {
+		if r.parentIndex != r.parent.Primary {
+			if key, err = rowcodec.PrimaryKeyFromIndexEntry(nil, r.parent, key, encoded); err == nil {
+				encoded, _, err = view.Get(nil, key)
+			}
+		}
+		var row rowcodec.Row
+		if err == nil {
+			row, err = rowcodec.DecodeRow(nil, r.parent, encoded)
+		}
+		if isFound = err == nil && search.Matches(row); isFound {
+			return errLimitReached
+		}
+		return err
+	})
+	return isFound, err
 }
 
 func (r *reference) newViolationError() error {
@@ -89,7 +111,7 @@ func (r *reference) newViolationError() error {
 // checkParents fails unless view has the parents that references require for row.
 func checkParents(view *statemachine.View, references []*reference, row rowcodec.Row) error {
 	for _, r := range references {
-		if isOrphan, err := r.lacksParent(view, row, r.Columns); err != nil {
+		if isOrphan, err := r.lacksParent(view, r.child, row, r.Columns); err != nil {
 			return err
 		} else if isOrphan {
 			return r.newViolationError()
@@ -108,9 +130,11 @@ func (r rowReader) checkChildren(indexID uint32, before []byte) error {
 		if err != nil {
 			return err
 		}
-		isRemoved, err := reference.lacksParent(r.view, row, reference.parentColumns)
+		isRemoved, err := reference.lacksParent(r.view, reference.parent, row, reference.parentColumns)
 		if isRemoved {
-			err = r.rejectChildren(reference)
+			for _, prefix := range rowcodec.NewKeySearch(reference.child, reference.childIndex, reference.parent, reference.parentColumns, row).Prefixes {
+				err = cmp.Or(err, r.rejectChildren(reference, prefix))
+			}
 		}
 		if err != nil {
 			return err
@@ -119,9 +143,8 @@ func (r rowReader) checkChildren(indexID uint32, before []byte) error {
 	return nil
 }
 
-// rejectChildren fails if a row with an entry in reference.childIndex has reference.values.
-func (r rowReader) rejectChildren(reference *reference) error {
-	prefix := rowcodec.AppendIndexPrefix(nil, reference.child, reference.childIndex, reference.values...)
+// rejectChildren fails if a row has an entry with prefix in reference.childIndex.
+func (r rowReader) rejectChildren(reference *reference, prefix []byte) error {
 	if slices.ContainsFunc(r.plan.Work.Indexes, func(index *catalog.Index) bool { return index.ID == reference.childIndex.ID }) {
 		return r.visitOwners(prefix, func([]byte, []rowEntry, rowEntry) error { return reference.newViolationError() })
 	}

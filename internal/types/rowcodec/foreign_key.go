@@ -65,6 +65,9 @@ func NewKeySearch(table *catalog.Table, index *catalog.Index, origin *catalog.Ta
 	return search
 }
 
+// IsExact reports whether Matches is true for every row.
+func (s KeySearch) IsExact() bool { return s.paddedSortKeys == nil }
+
 // Matches reports whether a row with one of the Prefixes is related.
 func (s KeySearch) Matches(row Row) bool {
 	for columnIndex, expected := range s.paddedSortKeys {
