@@ -124,6 +124,9 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 		c.encoder.Status |= mysql.SERVER_MORE_RESULTS_EXISTS
 	}
 	isRead, isCall := c.isAutocommitRead(parsed), c.session.resolveEffects(parsed).Kind == effects.KindCall
+	if isCall || hasMore {
+		c.hasSeveralSteps.Store(true)
+	}
 	if !isRead {
 		c.releaseWorker(parsed)
 	}

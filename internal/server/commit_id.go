@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -83,6 +84,11 @@ func (c *connection) releaseReservedID(parsed *statement, wasInTransaction bool,
 		!c.inTransaction() && (wasInTransaction || isOwnTransaction) {
 		session.reservedID = logentry.CommitID{}
 	}
+}
+
+func (s *statement) isCommitIDRequest() bool {
+	cursor := lexer.NewCursor(s.text, s.mode)
+	return cursor.Accept(adminKeyword, "COMMIT", "ID")
 }
 
 // showCommitID is TRANSLOAD COMMIT ID.

@@ -22,7 +22,7 @@ import (
 	"github.com/transload/transload/internal/transport/eventloop"
 )
 
-// connection is one client. Other goroutines use only close, cancelCommand, ctx, socket, activity and the timeouts.
+// connection is one client. Other goroutines use only close, cancelCommand, ctx, socket, activity, hasSeveralSteps and the timeouts.
 type connection struct {
 	server  *Server
 	id      uint32
@@ -43,6 +43,8 @@ type connection struct {
 
 	idleTimeout, readTimeout, writeTimeout atomic.Int64
 	activity                               activity
+	// hasSeveralSteps is true during a CALL or a request of several statements. As in MySQL, a disconnect does not end those halfway.
+	hasSeveralSteps atomic.Bool
 
 	login wire.Login
 	// unconfirmedAccount is the account of a login that was checked against accounts that may be stale, or nil.
@@ -88,7 +90,7 @@ func (s *Server) rejectConnection() *sqlerror.Error {
 }
 
 func (s *Server) serveClient(socket net.Conn) {
-	c := &connection{server: s, id: s.processes.allocateID(), nonce: wire.NewNonce(), socket: &watchedSocket{Socket: eventloop.NewSocket(socket)}}
+	c := &connection{server: s, id: s.allocateConnectionID(), nonce: wire.NewNonce(), socket: &watchedSocket{Socket: eventloop.NewSocket(socket)}}
 	c.reader, c.writer = wire.NewReader(c.socket), wire.NewWriter(c.socket)
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 		c.address = address.AddrPort().Addr().Unmap()
@@ -242,6 +244,7 @@ func (c *connection) serveCommand() bool {
 	}
 	defer c.socket.setWait(c.socket.setWait(waitForNothing))
 	defer c.releasePacketMemory()
+	c.hasSeveralSteps.Store(false)
 	payload, err := c.readReservedPacket(c.maxPacketSize, c.reserveFrame)
 	if err != nil {
 		return c.reply(err)

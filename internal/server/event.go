@@ -24,12 +24,12 @@ type EventExecutor struct {
 func (s *Server) GetEventExecutor() EventExecutor { return EventExecutor{s.config.Engine, s} }
 
 // RunEvent implements events.Executor.
-func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook txn.CommitHook) error {
+func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook txn.CommitHook, endsWithCommit bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	processes, definer := e.server.processes, accounts.Name{User: event.DefinerUser, Host: event.DefinerHost}
 	p := &process{
-		identity:    identity{ConnectionID: processes.allocateID(), Account: definer, User: definer.User, Host: definer.Host},
+		identity:    identity{ConnectionID: e.server.allocateConnectionID(), Account: definer, User: definer.User, Host: definer.Host},
 		cancelEvent: cancel, database: event.Database, command: systemtable.ProcessQuery, text: "EVENT " + catalog.QuoteIdentifier(event.Name),
 	}
 	processes.add(p)
@@ -49,7 +49,7 @@ func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook
 			return nil, txn.ErrLeaderChanged
 		}
 		return hook.Run(epoch)
-	})
+	}, endsWithCommit)
 }
 
 // eventDrainTimeout bounds the wait of a planned leader change or a rollback for the events that it would cut short.

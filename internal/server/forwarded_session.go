@@ -114,6 +114,9 @@ func (f *forwardedSession) serveRequest() error {
 	if received.reportsUsedObjects {
 		engine.ReportSharedReads(received.usedObjects)
 	}
+	if engine.InTransaction() {
+		engine.GetLockSession().AdoptReadLocks(received.readLocks)
+	}
 	readOnlyTransaction := engine.GetReadOnlyTransaction()
 	f.session.hasCommitted, f.session.trackedGTIDs = false, ""
 	f.session.hasEndedTransaction = false

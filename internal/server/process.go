@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/transload/transload/internal/consensus/membership"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/engine"
@@ -114,7 +115,7 @@ type processList struct {
 	processes map[*process]struct{}
 	// clients holds the processes of this node's own connections.
 	clients map[uint32]*process
-	// lastID starts at a random value, so that an id almost never names connections on two nodes.
+	// lastID starts at a random value, so that ids almost never repeat after a restart or a change of ranks.
 	lastID        uint32
 	accountCounts map[accounts.Name]int
 	// closedCounters sums the counters of the connections that have ended.
@@ -144,11 +145,24 @@ func (l *processList) runUnlessClosed(action func()) bool {
 	return !l.closed
 }
 
-func (l *processList) allocateID() uint32 {
+// allocateConnectionID returns an ID whose remainder is the rank of this node's address among the members, so that no other node assigns it.
+func (s *Server) allocateConnectionID() uint32 {
+	var rank uint32
+	ownAddress := s.config.Cluster.Self().PeerAddress
+	for _, member := range s.config.Cluster.Members() {
+		if member.PeerAddress < ownAddress {
+			rank++
+		}
+	}
+	return s.processes.allocateID(rank)
+}
+
+func (l *processList) allocateID(rank uint32) uint32 {
+	const step = membership.MaximumMemberCount
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for {
-		if l.lastID = l.lastID%maxConnectionID + 1; l.clients[l.lastID] == nil {
+		if l.lastID = ((l.lastID/step+1)*step + rank) & maxConnectionID; l.lastID != 0 && l.clients[l.lastID] == nil {
 			return l.lastID
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/server/routing"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/store/logentry"
@@ -50,6 +51,10 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result engin
 	}
 	switch routing.SelectRoute(c.getPlacement(), parsed.getEffects(), c.session.needsLeader(parsed)) {
 	case routing.Local:
+		// A commit ID binds the transaction to a term, so a planned leader change must know of that transaction.
+		if c.isBeginDeferred && parsed.isCommitIDRequest() {
+			return c.routeAfterSeparateBegin(ctx, parsed)
+		}
 		result, err = c.executeLocally(ctx, parsed)
 		return result, false, err
 	case routing.LeaderAfterBegin:
@@ -175,6 +180,12 @@ func (c *connection) connectToLeader(ctx context.Context, deadline time.Time) er
 
 // forward runs a statement in the remote session.
 func (c *connection) forward(ctx context.Context, parsed *statement) (engine.Result, error) {
+	// A procedure may commit, so this node releases its metadata locks before the CALL. The leader must have them by then.
+	if c.remote.readLocks != nil && c.session.resolveEffects(parsed).Kind == effects.KindCall {
+		if err := c.forwardText(context.WithoutCancel(ctx), "DO 0"); err != nil {
+			return engine.Result{}, err
+		}
+	}
 	before := c.remote.remoteState
 	c.assignCommitID(parsed)
 	reply, err := c.exchangeRequest(ctx, parsed)

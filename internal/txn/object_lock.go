@@ -11,10 +11,13 @@ import (
 	"github.com/transload/transload/internal/catalog"
 )
 
+// functionLockSuffix ends with a space, which no name of a table does.
+const functionLockSuffix = "() "
+
 // NewObjectLock returns the exclusive lock on the name of a table, view or stored function.
 func NewObjectLock(kind catalog.ObjectKind, database, name string) TableLock {
 	if kind == catalog.ObjectFunction {
-		name = strings.ToLower(name) + "() " // No name of a table ends with a space.
+		name = strings.ToLower(name) + functionLockSuffix
 	}
 	return TableLock{Database: database, Name: name, Exclusive: true}
 }

@@ -120,6 +120,17 @@ func (s *Session) countReadLocks() int {
 // ReleaseReadLocks releases the locks of the reads under UseSnapshot, which outlive their statement's transaction on this node.
 func (s *Session) ReleaseReadLocks() { s.truncateReadLocks(0) }
 
+// ListReadLocks returns a copy of the retained locks of LockForRead.
+func (s *Session) ListReadLocks() []TableLock { return slices.Clone(s.readNames) }
+
+// AdoptReadLocks adds the result of ListReadLocks on the node that has run reads of the open transaction. The locks then last even if
+// that node stalls, and end at the right savepoint. It modifies names.
+func (s *Session) AdoptReadLocks(names []TableLock) {
+	if names = slices.DeleteFunc(names, func(name TableLock) bool { return slices.Contains(s.readNames, name) }); len(names) > 0 {
+		s.addReadLocks(names)
+	}
+}
+
 // LockForRead precedes the reads of a statement, and waits while another session has one of names under LOCK TABLES ... WRITE. If
 // isRetained, that statement and DDL on names then wait for the end of the transaction. It modifies names, and requires Options.Session.
 func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isRetained bool) error {

@@ -195,7 +195,8 @@ func (s *lockScope) listOtherReaders(ctx context.Context, query ReaderQuery) []R
 	}
 	readers := s.session.manager.ListReaders(query)
 	if peers := s.session.manager.peers.Load(); peers != nil {
-		readers = append(readers, (*peers).ListReaders(ctx, query)...)
+		// AdoptReadLocks may move a lock to this node meanwhile.
+		readers = slices.Concat((*peers).ListReaders(ctx, query), s.session.manager.ListReaders(query))
 	}
 	return slices.DeleteFunc(readers, func(reader Reader) bool { return reader.belongsTo(s.session) })
 }

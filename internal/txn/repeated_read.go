@@ -4,6 +4,7 @@ import (
 	"context"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/commit"
@@ -48,6 +49,26 @@ func (t *Transaction) CheckRepeatedRead(ctx context.Context, tables []*catalog.T
 		}
 	}
 	return nil
+}
+
+// MayBePassedByDDL reports whether the statement's catalog may have another definition for a name that an earlier statement has read.
+func (t *Transaction) MayBePassedByDDL() bool {
+	if t.snapshot == nil || t.statement.catalog == nil || t.snapshot.Catalog == t.statement.catalog {
+		return false
+	}
+	session, earlier, current := t.options.Session, t.snapshot.Catalog, t.statement.catalog
+	return session.shared != nil || slices.ContainsFunc(session.readNames[:min(t.statement.readLockCount, len(session.readNames))], func(name TableLock) bool {
+		if table := earlier.Table(name.Database, name.Name); table != nil {
+			other := current.Table(name.Database, name.Name)
+			return other == nil || other.ID != table.ID || other.Version != table.Version
+		}
+		kind := catalog.ObjectView
+		if functionName, isFunction := strings.CutSuffix(name.Name, functionLockSuffix); isFunction {
+			kind, name.Name = catalog.ObjectFunction, functionName
+		}
+		object := earlier.Object(kind, name.Database, name.Name)
+		return object != nil && !reflect.DeepEqual(object, current.Object(kind, name.Database, name.Name))
+	})
 }
 
 // hasReadEarlierKind reports whether the transaction may have read a name before DDL turned it from a table into a view, or the reverse.

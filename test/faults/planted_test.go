@@ -230,13 +230,13 @@ func TestPlantedCorruptionIsNotRepaired(t *testing.T) {
 }
 
 func TestPlantedEventRunIsRecordedApartFromItsCommit(t *testing.T) {
-	const original = "err := s.executor.RunEvent(ctx, event, deleteRecord)"
+	const original = "err := s.executor.RunEvent(ctx, event, deleteRecord, endsWithCommit)"
 	crashDuringRuns := func(i injection, ctx context.Context, victims []int) error {
 		const firstCommitDelay = 3 * time.Second // A new leader needs it to bring a run past its commit.
 		return errors.Join(poll.Sleep(ctx, firstCommitDelay), i.crash(ctx, victims))
 	}
 	for name, planted := range map[string]struct{ replacement, expectedPattern string }{
-		"after":  {"err := s.executor.RunEvent(ctx, event, nil)", `event \d+ repeated a run`},
+		"after":  {"err := s.executor.RunEvent(ctx, event, nil, endsWithCommit)", `event \d+ repeated a run`},
 		"before": {"_ = s.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: name}}})\n" + original, `event \d+ lacks \d+ runs`},
 	} {
 		t.Run(name, func(t *testing.T) {

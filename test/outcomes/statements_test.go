@@ -137,3 +137,14 @@ func TestSignalOfDeadlockKeepsTransaction(t *testing.T) {
 		clustertest.Execute(t, connection, "ROLLBACK")
 	}
 }
+
+func TestNodesAssignDisjointConnectionIDs(t *testing.T) {
+	cluster, remainders := startCluster(t), map[string]bool{}
+	for _, node := range cluster.Nodes {
+		connect(t, node.Endpoint, "TABLE t") // The node then knows all members.
+		for range 20 {
+			remainders[queryValues(t, connect(t, node.Endpoint), "SELECT CONNECTION_ID() % 16")] = true
+		}
+	}
+	require.Len(t, remainders, len(cluster.Nodes))
+}

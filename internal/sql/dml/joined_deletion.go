@@ -158,6 +158,15 @@ func (j *joinedTables) takeLeadingScans(order *joinOrder) []*plan.Scan {
 	}); next != nil {
 		return append(constants, next)
 	}
+	// Reading the join first has the rows of a plan whose first table cascades to no other. Without such a plan, one of the others must run.
+	cascades := func(operand *joinOperand) bool {
+		return operand.scan != nil && operand.scan.StoredRow != nil && slices.ContainsFunc(j.scans, func(other *plan.Scan) bool {
+			return other != operand.scan && cascadesFrom(j.schema, other.Table, operand.scan.Table, map[*catalog.Table]bool{})
+		})
+	}
+	if constants == nil && len(candidates) > 1 && !order.hasSemiJoin && !slices.ContainsFunc(candidates, func(operand *joinOperand) bool { return !cascades(operand) }) {
+		return []*plan.Scan{order.takeScan(func(operand *joinOperand) bool { return operand == candidates[max(firstLookup, 0)] })}
+	}
 	if order.isOnlyCandidate(nil) && candidates[0].outerJoin != nil {
 		if nested := findFirstScan(candidates[0].outerJoin.Right); nested != nil && nested.StoredRow != nil {
 			return append(constants, nested)

@@ -38,7 +38,8 @@ func (discardedResults) WriteRow([]wire.Value) error     { return nil }
 func (discardedResults) IsBinary() bool                  { return false }
 
 // RunEvent executes the body of event in a new session of its definer, and calls hook before each commit.
-func (s *Session) RunEvent(ctx context.Context, event *catalog.Object, hook txn.CommitHook) error {
+// endsWithCommit commits a transaction that the body leaves open, also after an SQL error.
+func (s *Session) RunEvent(ctx context.Context, event *catalog.Object, hook txn.CommitHook, endsWithCommit bool) error {
 	if _, isValid := sqlvalue.ParseTimeZone(event.Schedule.TimeZone); !isValid {
 		return sqlerror.NewUnsupported("an event in the time zone %s", event.Schedule.TimeZone)
 	}
@@ -67,7 +68,11 @@ func (s *Session) RunEvent(ctx context.Context, event *catalog.Object, hook txn.
 		if err != nil {
 			return err
 		}
-		return s.runProgram(sqlContext, &program.Invocation{Program: body}, discardedResults{})
+		err = s.runProgram(sqlContext, &program.Invocation{Program: body}, discardedResults{})
+		if endsWithCommit && ctx.Err() == nil && !bypassesHandlers(err) && !PromisesRollback(err) {
+			return cmp.Or(s.ImplicitCommit(ctx), err)
+		}
+		return err
 	})
 }
 

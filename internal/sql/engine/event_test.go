@@ -26,7 +26,7 @@ func TestEveryKindOfCommitOfAnEventCarriesTheRecordsOfItsHook(t *testing.T) {
 		require.NoError(t, session.RunEvent(t.Context(), machine.State().Catalog.Object(catalog.ObjectEvent, "test", name),
 			func(*commit.Epoch) ([]logentry.RecordWrite, error) {
 				return []logentry.RecordWrite{{Name: name, Value: []byte{1}}}, nil
-			}))
+			}, false))
 		session.Close()
 		require.NotNil(t, machine.State().Record(name), name)
 	}

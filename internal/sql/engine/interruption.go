@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"maps"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/program"
@@ -19,6 +20,23 @@ func IsInterruption(err error) bool {
 	}
 	err = txn.ConvertError(err)
 	return txn.IsUnavailable(err) || sqlerror.HasNumber(err, sqlerror.Deadlock) || sqlerror.HasNumber(err, sqlerror.ErrorDuringCommit)
+}
+
+// bypassesHandlers reports whether err ends a procedure where MySQL would have continued, or run one of its handlers.
+func bypassesHandlers(err error) bool {
+	_, isSignal := errors.AsType[program.SignalError](err)
+	return IsInterruption(err) || !isSignal && sqlerror.HasNumber(err, sqlerror.NotSupportedYet)
+}
+
+// saveVariables precedes a client's CALL. A procedure that bypassesHandlers cannot reset the variables that it has set, such as
+// autocommit, so restore does that.
+func (s *Session) saveVariables() (restore func()) {
+	system, user := maps.Clone(s.variables.Values), s.userVariables.CloneValues()
+	return func() {
+		s.variables.Values = system
+		s.userVariables.ReplaceValues(user)
+		s.refreshSettings()
+	}
 }
 
 // PromisesRollback reports whether err tells a client that its whole transaction is undone. As in MySQL, the error of SIGNAL does not.

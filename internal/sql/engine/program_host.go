@@ -93,6 +93,10 @@ func (h *programHost) ConvertCatchableError(ctx *expression.Context, err error) 
 	if isWriterError || ctx.Err() != nil || s.statement.hasBegun && !s.transaction.IsActive() || s.requiresStatementRetry(err) || IsInterruption(err) {
 		return nil
 	}
+	// As in MySQL, a lock wait timeout ends the statement that has invoked a trigger or function.
+	if s.statement.isRunning && errors.Is(err, txn.ErrLockWaitTimeout) {
+		return nil
+	}
 	// MySQL would have run an unsupported statement, so a handler that caught its error would give another result.
 	if raised := convertError(ctx, err); raised.Number != sqlerror.NotSupportedYet {
 		return raised

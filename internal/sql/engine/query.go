@@ -55,6 +55,9 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if f.selectSources != nil && s.statement.catalog != nil && f.selectSources.areOutdatedIn(s.statement.catalog) {
 			return ddlexec.ErrSelectChanged
 		}
+		if isMissingDefinition(err) && !isNested && s.statement.hasBegun && !s.statement.needsLocks && !s.statement.usesSnapshotCatalog && s.transaction.MayBePassedByDDL() {
+			return s.requestSnapshotCatalog(ctx, &queryPlan{})
+		}
 		if query.Writes && errors.Is(err, commit.ErrNotLeader) && s.isReadOnlyHere() {
 			return txn.ErrReadOnly
 		}

@@ -203,6 +203,14 @@ func (s *Session) executeCommand(ctx *expression.Context, f *frame, command ast.
 	case *ast.Execute:
 		return s.executePrepared(ctx, f, command)
 	case *ast.ProcedureCall:
+		if len(s.running) == 0 {
+			restoreVariables := s.saveVariables()
+			defer func() {
+				if bypassesHandlers(err) {
+					restoreVariables()
+				}
+			}()
+		}
 		callerTransaction := s.transaction
 		s.hasResultSetFailed = false
 		if result, err = s.executeCall(ctx, f, command); err != nil && !s.hasResultSetFailed && len(s.running) == 0 {

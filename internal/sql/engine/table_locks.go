@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/go-mysql-org/go-mysql/mysql"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -216,7 +218,20 @@ func (s *Session) lockForRead(ctx *expression.Context, planned *queryPlan) error
 	return s.transaction.LockForRead(ctx, names, !planned.query.Writes && !planned.query.Locks && s.scans.DefaultLock == txn.LockNone)
 }
 
-// requestSnapshotCatalog follows txn.ErrSnapshotTooOld, and returns txn.ErrSchemaChanged if planned is a repeated read that has had no effect yet.
+// isMissingDefinition reports whether DDL that drops or renames something can be the cause of err, the error of a plan.
+func isMissingDefinition(err error) bool {
+	if err == nil {
+		return false
+	}
+	switch toSQLError(err).Number {
+	case mysql.ER_BAD_DB_ERROR, mysql.ER_NO_SUCH_TABLE, mysql.ER_BAD_FIELD_ERROR, mysql.ER_KEY_DOES_NOT_EXITS, mysql.ER_SP_DOES_NOT_EXIST,
+		mysql.ER_VIEW_INVALID, mysql.ER_UNKNOWN_PARTITION, mysql.ER_NON_UNIQ_ERROR:
+		return true
+	}
+	return false
+}
+
+// requestSnapshotCatalog follows txn.ErrSnapshotTooOld or isMissingDefinition, and returns txn.ErrSchemaChanged if planned is a repeated read that has had no effect yet.
 func (s *Session) requestSnapshotCatalog(ctx *expression.Context, planned *queryPlan) error {
 	if state := &s.statement; state.needsLocks || state.hasOutput || state.hasCalledFunction || state.usesSnapshotCatalog || len(s.undo.userVariables) > 0 {
 		return txn.ErrSnapshotTooOld

@@ -30,8 +30,8 @@ const maxConcurrentRuns = 64
 type Executor interface {
 	// IsEventSchedulerOn returns the variable event_scheduler in state.
 	IsEventSchedulerOn(state *statemachine.State) bool
-	// RunEvent executes the body of event, and calls hook before each of its commits.
-	RunEvent(ctx context.Context, event *catalog.Object, hook txn.CommitHook) error
+	// RunEvent executes the body of event, and calls hook before each of its commits. endsWithCommit commits a transaction that the body leaves open.
+	RunEvent(ctx context.Context, event *catalog.Object, hook txn.CommitHook, endsWithCommit bool) error
 	// CompleteEvent drops or disables event, as ON COMPLETION says. It does nothing if the event has been changed.
 	CompleteEvent(ctx context.Context, event *catalog.Object) error
 }
@@ -202,6 +202,7 @@ func (s *scheduler) startWork(ctx context.Context, state *statemachine.State, ev
 	progress, err := ReadProgress(state, event)
 	switch {
 	case err != nil:
+	case len(runs) > 0 && !s.executor.IsEventSchedulerOn(state): // The interrupted run of a one-time event waits.
 	case len(runs) > 0:
 		s.startWorker(ctx, event, runs, func(ctx context.Context) { s.executeRuns(ctx, event, runs) })
 	case len(workers) == 0 && event.Schedule.Status == catalog.EventEnabled && !HasRemainingRuns(state, event, progress):
@@ -243,7 +244,10 @@ func (s *scheduler) executeRun(ctx context.Context, event *catalog.Object, curre
 		}
 		return []logentry.RecordWrite{{Name: name}}, nil
 	}
-	err := s.executor.RunEvent(ctx, event, deleteRecord)
+	// MySQL 8 drops an event in the session of its last run, which commits implicitly.
+	_, hasLaterTime := findNextTime(event.Schedule, current.Time)
+	endsWithCommit := !hasLaterTime && !event.Schedule.IsPreserved
+	err := s.executor.RunEvent(ctx, event, deleteRecord, endsWithCommit)
 	if err != nil {
 		s.logger.Warn("event failed", "event", describeEvent(event), "scheduled_time", time.Unix(current.Time, 0).UTC(), "error", describeFailure(err))
 	}

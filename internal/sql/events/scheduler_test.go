@@ -91,7 +91,7 @@ type blockingExecutor struct {
 	released <-chan struct{}
 }
 
-func (e blockingExecutor) RunEvent(_ context.Context, _ *catalog.Object, hook txn.CommitHook) error {
+func (e blockingExecutor) RunEvent(_ context.Context, _ *catalog.Object, hook txn.CommitHook, _ bool) error {
 	select {
 	case e.hooks <- hook:
 	case <-e.released:

@@ -99,6 +99,15 @@ func (u *User) Restore(previous map[string]sqlvalue.Value) {
 	u.recountSize()
 }
 
+// CloneValues returns the argument for ReplaceValues.
+func (u *User) CloneValues() map[string]sqlvalue.Value { return maps.Clone(u.values) }
+
+// ReplaceValues undoes all assignments since CloneValues.
+func (u *User) ReplaceValues(values map[string]sqlvalue.Value) {
+	u.values = values
+	u.recountSize()
+}
+
 // ExportedValue moves a user variable between nodes, as JSON.
 type ExportedValue struct {
 	Type wire.Type
