@@ -125,7 +125,7 @@ func (c *connection) runStatement(ctx context.Context, parsed *statement, hasMor
 	}
 	isRead, isCall := c.isAutocommitRead(parsed), c.session.resolveEffects(parsed).Kind == effects.KindCall
 	if isCall || hasMore {
-		c.hasSeveralSteps.Store(true)
+		c.progress.expectSeveralCommits()
 	}
 	if !isRead {
 		c.releaseWorker(parsed)

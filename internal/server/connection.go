@@ -18,11 +18,12 @@ import (
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/engine"
+	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/transport/eventloop"
 )
 
-// connection is one client. Other goroutines use only close, cancelCommand, ctx, socket, activity, hasSeveralSteps and the timeouts.
+// connection is one client. Other goroutines use only close, cancelCommand, ctx, socket, activity, progress and the timeouts.
 type connection struct {
 	server  *Server
 	id      uint32
@@ -43,8 +44,7 @@ type connection struct {
 
 	idleTimeout, readTimeout, writeTimeout atomic.Int64
 	activity                               activity
-	// hasSeveralSteps is true during a CALL or a request of several statements. As in MySQL, a disconnect does not end those halfway.
-	hasSeveralSteps atomic.Bool
+	progress                               requestProgress
 
 	login wire.Login
 	// unconfirmedAccount is the account of a login that was checked against accounts that may be stale, or nil.
@@ -152,6 +152,7 @@ func (c *connection) beginCommand() context.Context {
 func (c *connection) openSession() {
 	c.session = c.server.newSession(c.process, c.openLocalFile)
 	c.session.holdsRemoteLocks = func() bool { return c.remote != nil && c.remote.holdsLocks }
+	c.session.engine.GetLockSession().CommitHook = func(*commit.Epoch) ([]logentry.RecordWrite, error) { return nil, c.progress.beginCommit() }
 	c.session.engine.SetNames(c.loginCollation)
 	c.maxPacketSize = c.server.config.Engine.GetMaxPacketSize()
 	c.refreshTimeouts()
@@ -244,7 +245,7 @@ func (c *connection) serveCommand() bool {
 	}
 	defer c.socket.setWait(c.socket.setWait(waitForNothing))
 	defer c.releasePacketMemory()
-	c.hasSeveralSteps.Store(false)
+	c.progress.reset()
 	payload, err := c.readReservedPacket(c.maxPacketSize, c.reserveFrame)
 	if err != nil {
 		return c.reply(err)

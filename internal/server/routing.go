@@ -187,6 +187,12 @@ func (c *connection) forward(ctx context.Context, parsed *statement) (engine.Res
 		}
 	}
 	before := c.remote.remoteState
+	// This node learns of a commit on the leader only from the response.
+	if c.mayCommit(parsed, c.inTransaction()) {
+		if err := c.progress.beginCommit(); err != nil {
+			return engine.Result{}, err
+		}
+	}
 	c.assignCommitID(parsed)
 	reply, err := c.exchangeRequest(ctx, parsed)
 	switch {

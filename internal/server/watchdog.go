@@ -98,7 +98,7 @@ func (s *Server) watchConnections() {
 }
 
 // isAbandoned reports whether the client exceeded wait_timeout, net_read_timeout or net_write_timeout, or disconnected during a statement
-// that is all or nothing.
+// that can still be cancelled.
 func (p *process) isAbandoned(now time.Time) bool {
 	client := p.client
 	switch wait, duration := client.socket.observeWait(now); wait {
@@ -114,5 +114,5 @@ func (p *process) isAbandoned(now time.Time) bool {
 	p.mutex.Lock()
 	isLongStatement := p.command != "" && now.Sub(p.changedAt) > watchInterval
 	p.mutex.Unlock()
-	return isLongStatement && !client.hasSeveralSteps.Load() && client.socket.isClosedByPeer()
+	return isLongStatement && client.socket.isClosedByPeer() && client.progress.tryAbandon()
 }

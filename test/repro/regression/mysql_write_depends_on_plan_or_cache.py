@@ -25,10 +25,10 @@ def execute_write(server: Server, statement: str) -> tuple:
     return server.query("BEGIN", statement, f"SELECT ROW_COUNT(), {ids}, COUNT(at) FROM notes", database="d")[0]
 
 
-def check_joined_write(mysql: Server, node: Server, statement: str, aliases: str, expected: tuple, is_result_of_mysql: bool) -> None:
+def check_joined_write(mysql: Server, node: Server, statement: str, aliases: str, expected: tuple) -> None:
     results = {execute_write(mysql, statement.format(f"/*+ JOIN_ORDER({', '.join(order)}) */")) for order in permutations(aliases)}
     expect(len({result[1:] for result in results}) > 1, f"{statement}: every plan of MySQL leaves the same rows: {results}")
-    expect((expected in results) == is_result_of_mysql, f"{statement}: the results of MySQL are {results}")
+    expect(expected in results, f"{statement}: the results of MySQL are {results}")
     actual = execute_write(node, statement.format(""))
     expect(actual == expected, f"{statement}: expected {expected}, actual {actual}")
 
@@ -92,11 +92,10 @@ def check_scenario() -> None:
     mysql, node = MySQL(), Cluster(1).nodes[0]
     for server in mysql, node:
         server.query(*SCHEMA)
-    check_joined_write(mysql, node, "DELETE {} o, n FROM orders o JOIN notes n ON order_id = o.id WHERE o.id < 3", "on", (6, "1,2", "3", "3,6", 0), True)
-    check_joined_write(mysql, node, "UPDATE {} orders o JOIN notes n ON order_id = o.id SET at = DEFAULT", "on", (6, "1,2", "1,2,3", "1,2,3,4,5,6", 6), True)
-    # Each plan of MySQL misses other rows of the join. The cluster deletes all of them.
+    check_joined_write(mysql, node, "DELETE {} o, n FROM orders o JOIN notes n ON order_id = o.id WHERE o.id < 3", "on", (6, "1,2", "3", "3,6", 0))
+    check_joined_write(mysql, node, "UPDATE {} orders o JOIN notes n ON order_id = o.id SET at = DEFAULT", "on", (6, "1,2", "1,2,3", "1,2,3,4,5,6", 6))
     check_joined_write(mysql, node, "DELETE {} o, n, c FROM orders o LEFT JOIN notes n ON order_id = o.id JOIN customers c ON c.id = customer_id", "onc",
-                       (11, None, None, None, 0), False)
+                       (8, None, None, "4,5,6", 0))
     check_grouped_calls(mysql, node)
     check_last_ids(mysql, node)
     check_dropped_default(mysql, node)
