@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/migration/comparison"
+	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/rehearsal"
 	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/state"
@@ -149,7 +150,9 @@ type Status struct {
 	// SourceOnlyGTIDSet has the transactions that the old source committed after the cutover. The cluster lacks them.
 	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
 	comparison.CheckStatus
-	InvalidTables []InvalidTable `json:"invalid_tables,omitempty"`
+	// Unconfirmed describes the rows that the stream has computed, and the source has yet to confirm.
+	Unconfirmed   *confirm.Backlog `json:"unconfirmed,omitempty"`
+	InvalidTables []InvalidTable   `json:"invalid_tables,omitempty"`
 	// IsRecopying is true while tables or programs are due to be copied again without an operator.
 	IsRecopying bool `json:"recopying,omitempty"`
 	// RecopyCommand repairs the tables that are blocked or differ.

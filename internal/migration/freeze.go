@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/reverse"
@@ -56,8 +57,18 @@ func (c *leaderController) drainStream(ctx context.Context, session fence.Sessio
 	if err := c.waitUntilApplied(ctx, final); err != nil {
 		return err
 	}
-	if err := c.waitForStream(ctx, func(applied *statemachine.State) bool { return !isRecopying(applied) }); err != nil {
-		return fmt.Errorf("tables are being copied again: %w", err)
+	if err := c.waitForStream(ctx, func(applied *statemachine.State) bool {
+		return !isRecopying(applied) && confirm.ReadBacklog(applied) == nil
+	}); err != nil {
+		if isRecopying(c.machine.State()) {
+			return fmt.Errorf("tables are being copied again: %w", err)
+		}
+		return fmt.Errorf("the source has not confirmed the rows that the stream has computed: %w", err)
+	}
+	if requests := stream.ListEarlyWriteComparisons(c.machine.State()); len(requests) > 0 {
+		if err := c.store.CommitEvent(&current, state.RecordKept{}, requests...); err != nil {
+			return err
+		}
 	}
 	if err := c.identifySource(ctx, session.Conn, current.Source.Address); err != nil {
 		return err

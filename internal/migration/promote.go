@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
@@ -81,7 +83,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 				promoted.LossError = errors.Join(promoted.LossError, c.validateNoKnownLoss(&current, promoted.LostGTIDSet))
 			}
 			if !request.AcceptsDifferences {
-				promoted.LossError = errors.Join(promoted.LossError, c.comparer.CheckTablesForPromotion(&current))
+				promoted.LossError = errors.Join(promoted.LossError, c.comparer.CheckTablesForPromotion(&current), rejectAmbiguousRows(applied))
 			}
 			if current.GetFenceGuarantee() == state.FencedContinuously {
 				return promoted, nil
@@ -89,6 +91,14 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			return promoted, unlogged.PromoteEvents(transaction, applied, &current)
 		})
 	})
+}
+
+func rejectAmbiguousRows(applied *statemachine.State) error {
+	if backlog := confirm.ReadBacklog(applied); backlog != nil && len(backlog.AmbiguousTables) > 0 {
+		return fmt.Errorf("cannot promote: the source has not confirmed the ambiguous rows of %s. Pass --accept-differences to promote the cluster as it is",
+			strings.Join(backlog.AmbiguousTables, ", "))
+	}
+	return nil
 }
 
 // checkSourceIsUnreachable cannot prove that the source has stopped, but it catches a wrong confirmation.

@@ -9,9 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/engine/enginetest"
 	"github.com/transload/transload/internal/store/logentry"
 )
@@ -54,7 +57,9 @@ func TestStreamOfRecordedBinlogGivesTheRowsOfMySQL(t *testing.T) {
 		Source: config, Until: &expected.GTIDSet, Evaluator: cluster.NewEvaluator(), Progress: &stream.Progress{}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}).Run(t.Context()))
 
-	client := cluster.Connect(t)
+	// No source confirms the cascades, so only root can read their tables.
+	assert.Contains(t, confirm.ReadBacklog(epoch.State()).AmbiguousTables, "`shop`.`orders`")
+	client := cluster.ConnectWithOptions(t, engine.SessionOptions{Account: accounts.Root})
 	client.MustExecute("USE shop")
 	for query, value := range expected.Values {
 		assert.Equal(t, value, client.MustExecute(query).String(), query)

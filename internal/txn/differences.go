@@ -33,12 +33,30 @@ func getDifferingTableRecordName(table *catalog.Table) string {
 	return DifferingTableRecordPrefix + strconv.FormatUint(uint64(table.ID), 10)
 }
 
-// rejectDifferingTable keeps clients from reading rows that are known not to be the source's. s may be nil.
+// AmbiguousRowsRecordPrefix is followed by the ID of a table, a slash and any text. Such a record exists from the commit of rows that
+// the source's binlog does not determine until the source has confirmed them.
+const AmbiguousRowsRecordPrefix = "migration/ambiguous/"
+
+// HasAmbiguousRows reports whether table has a record with AmbiguousRowsRecordPrefix.
+func HasAmbiguousRows(state *statemachine.State, table *catalog.Table) bool {
+	for range state.ScanRecords(AmbiguousRowsRecordPrefix + strconv.FormatUint(uint64(table.ID), 10) + "/") {
+		return true
+	}
+	return false
+}
+
+// rejectDifferingTable keeps clients from reading rows that are known not to be the source's, or that are a guess. s may be nil.
 func (s *Session) rejectDifferingTable(state *statemachine.State, table *catalog.Table) error {
-	if !state.AccessPolicy.Mode.AcceptsSource() || s == nil || s.ReadsDifferingTables || !IsDifferingTable(state, table) {
+	switch {
+	case !state.AccessPolicy.Mode.AcceptsSource() || s == nil || s.ReadsDifferingTables:
+		return nil
+	case IsDifferingTable(state, table):
+		return sqlerror.New(sqlerror.OptionPrevents, "Table %s differs from its source, so only root can read it; see `transload migrate status`", table.QualifiedName())
+	case HasAmbiguousRows(state, table):
+		return sqlerror.New(sqlerror.OptionPrevents, "Table %s has rows that its source has yet to confirm; try again", table.QualifiedName())
+	default:
 		return nil
 	}
-	return sqlerror.New(sqlerror.OptionPrevents, "Table %s differs from its source, so only root can read it; see `transload migrate status`", table.QualifiedName())
 }
 
 // differingObjectRecordPrefix is followed by the kind and name of a view or stored program that differs from its source's.

@@ -104,7 +104,7 @@ func TestMyISAMParentDoesNotCascade(t *testing.T) {
 	k.requireCaughtUp()
 }
 
-func TestDetachedCascadeRefusesTheCutover(t *testing.T) {
+func TestDetachedCascadeIsRepaired(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	k.execute("CREATE TABLE orders (id INT PRIMARY KEY, total INT)", "CREATE TABLE items (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES orders (id) ON DELETE CASCADE)",
 		"INSERT INTO orders (id) VALUES (1), (2), (3), (4), (5)", "INSERT INTO items SELECT id FROM orders",
@@ -119,10 +119,7 @@ func TestDetachedCascadeRefusesTheCutover(t *testing.T) {
 	}
 	// These leave no orphan.
 	for _, statement := range []string{"REPLACE INTO sales VALUES (1, 1)", "REPLACE INTO sales VALUES (2, 2)"} {
-		k.RunCLI("migrate", "verify")
-		k.execute(statement)
-		k.requireRejection("differ", "migrate", "cutover")
-		k.runRecopyCommand(database + ".items")
+		require.Equal(t, []string{"items"}, k.listRecopiedTables(func() { k.execute(statement) }))
 	}
 	k.execute("ALTER TABLE items FORCE", "DELETE FROM sales WHERE id = 3")
 	k.RunCLI("migrate", "cutover")
@@ -199,15 +196,15 @@ func TestUnmigratedProgramTogglesKeyChecks(t *testing.T) {
 	k.RunCLI("migrate", "resume")
 	k.requireRecopied()
 
-	// Only a comparison finds the effect of a program that is gone when the stream starts.
+	// Only the source can show the effect of a program that is gone when the stream starts.
 	k.execute("INSERT INTO orders VALUES (1), (2), (3)", "INSERT INTO orders_items VALUES (3)", "DELETE FROM orders WHERE id = 3")
 	k.waitUntilApplied()
 	k.RunCLI("migrate", "verify")
 	k.RunCLI("migrate", "pause")
 	k.execute("DO other.remove_orders()", "DROP DATABASE other")
 	k.RunCLI("migrate", "resume")
-	k.waitUntilApplied()
-	k.requireRejection("differ", "migrate", "cutover")
+	k.RunCLI("migrate", "cutover")
+	k.requireSameData()
 }
 
 func TestHiddenTriggerTogglesKeyChecks(t *testing.T) {
@@ -249,8 +246,8 @@ func TestDroppedProgramIsRecordedBeforeCrash(t *testing.T) {
 	creation := getLastGTID(t, k.source)
 	k.execute("DO other.remove_orders()", "DROP DATABASE other")
 	k.resumeAndCrashAfter(creation)
-	k.waitUntilApplied()
-	k.requireRejection("differ", "migrate", "cutover")
+	k.RunCLI("migrate", "cutover")
+	k.requireSameData()
 }
 
 func TestParentWithSubstitutedEngineCascades(t *testing.T) {

@@ -153,11 +153,12 @@ func (k *takeover) followDivergedParent() {
 	k.executeUnlogged("UPDATE parent SET id = id + 1 ORDER BY id DESC")
 }
 
-func TestCutoverComparesTheChildrenOfAnAlteredTable(t *testing.T) {
+func TestCascadeFromADivergedParentIsRepaired(t *testing.T) {
 	k := newMySQLTakeover(t, 1, "--binlog-row-image=MINIMAL")
 	k.followDivergedParent()
 	k.execute("ALTER TABLE parent ADD note INT", "DELETE FROM parent WHERE id = 2")
-	k.requireRejection("`shop`.`child`: row", "migrate", "cutover")
+	k.requireRejection("`shop`.`parent`: row", "migrate", "cutover")
+	require.Equal(t, queryValue(t, k.source, "TABLE child"), queryValue(t, k.connect(k.Leader()), "TABLE child"))
 }
 
 func TestRollbackComparesAlteredTables(t *testing.T) {

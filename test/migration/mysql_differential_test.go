@@ -133,7 +133,8 @@ func runDifferentialMigration(t *testing.T, seed uint64, mysqldOptions, startArg
 	}
 	waitForTransactions(500)
 	stopTraffic()
-	k.requireCaughtUp()
+	// An unchecked write during a cascade makes the leader copy the child again.
+	k.requireRecopied()
 	k.RunCLI("migrate", "verify")
 	t.Logf("%d transactions", readExecutedSet(t, k.source).Count())
 }

@@ -50,13 +50,19 @@ func countChunksWithin(chunks []*chunk, limit int64) int {
 	return len(chunks)
 }
 
+// waitWhileBlocked lets a test keep a load from committing chunks, and from ending.
+func waitWhileBlocked(ctx context.Context) (err error) {
+	for err == nil && failpoint.IsArmed("load-block-chunks") {
+		err = poll.Sleep(ctx, time.Millisecond)
+	}
+	return err
+}
+
 // commitChunks commits finished chunks together with the progress that they make, and with one sorted run for each index.
 // Apply refuses them unless the load position is position.
 func (l *loader) commitChunks(ctx context.Context, chunks []*chunk, gtidSet *gtid.Set) error {
-	for failpoint.IsArmed("load-block-chunks") {
-		if err := poll.Sleep(ctx, time.Millisecond); err != nil {
-			return err
-		}
+	if err := waitWhileBlocked(ctx); err != nil {
+		return err
 	}
 	startTime := time.Now()
 	var futures []*commit.Future

@@ -332,6 +332,9 @@ func (l *loader) publishIfComplete(ctx context.Context, gtidSet gtid.Set) error 
 	if jobs, err := planJobs(state); err != nil || len(jobs) > 0 || needsDefinitions(state) || state.AccessPolicy.Mode != logentry.AccessLoading {
 		return err
 	}
+	if err := waitWhileBlocked(ctx); err != nil {
+		return err
+	}
 	failpoint.Trigger("load-before-publish")
 	transaction := &logentry.Transaction{
 		Conditions:   logentry.Conditions{SourceGTIDs: &gtidSet},

@@ -65,9 +65,9 @@ func (b *batch) addTransaction(transaction *binlog.Transaction, records []logent
 // newCommand returns the command that records the batch's transactions. Its condition makes it
 // fail if its predecessor did, so the committed transactions are always a prefix of the stream.
 func (r *resolver) newCommand(committed *batch) *logentry.Transaction {
-	records := committed.records
+	records := slices.Concat(committed.records, r.rows.unconfirmed.TakeRecords(r.epoch.Machine().State()))
 	if r.options.replay == nil {
-		records = append(slices.Clip(records), r.server.newBinlogEnd(committed.lastEvent, committed.lastDigest).encode())
+		records = append(records, r.server.newBinlogEnd(committed.lastEvent, committed.lastDigest).encode())
 	}
 	return &logentry.Transaction{
 		Origin:     logentry.OriginSource,

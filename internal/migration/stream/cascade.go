@@ -83,14 +83,7 @@ func (r *rowResolver) cascade(parent *catalog.Table, before, after rowcodec.Row,
 	if depth > maxCascadeDepth {
 		return newDivergence(parent, fmt.Sprintf("a cascade into table %s is more than %d levels deep", parent.QualifiedName(), maxCascadeDepth))
 	}
-	var changed columnSet
-	if after != nil {
-		// InnoDB compares bytes, so a change of case cascades too.
-		changed = func(columnIndex int) bool { return !isIdentical(before[columnIndex], after[columnIndex]) }
-	}
-	actions := slices.DeleteFunc(r.listActions(parent, changed), func(action referentialAction) bool {
-		return slices.ContainsFunc(action.parentColumns, func(columnIndex int) bool { return before[columnIndex] == nil })
-	})
+	actions := r.listDueActions(parent, before, after)
 	if err := r.checkActionOrder(parent, after == nil, actions); err != nil {
 		return err
 	}
@@ -100,6 +93,29 @@ func (r *rowResolver) cascade(parent *catalog.Table, before, after rowcodec.Row,
 		}
 	}
 	return nil
+}
+
+// listDueActions returns the actions for a parent row that was updated, or deleted if after is nil.
+func (r *rowResolver) listDueActions(parent *catalog.Table, before, after rowcodec.Row) []referentialAction {
+	var changed columnSet
+	if after != nil {
+		// InnoDB compares bytes, so a change of case cascades too.
+		changed = func(columnIndex int) bool { return !isIdentical(before[columnIndex], after[columnIndex]) }
+	}
+	return slices.DeleteFunc(r.listActions(parent, changed), func(action referentialAction) bool {
+		return slices.ContainsFunc(action.parentColumns, func(columnIndex int) bool { return before[columnIndex] == nil })
+	})
+}
+
+// hasOtherCollation reports whether a column of the foreign key has another collation than its parent's. InnoDB then searches
+// the child's index under the parent's collation, with a result that depends on its pages.
+func (a referentialAction) hasOtherCollation() bool {
+	for i, columnIndex := range a.ForeignKey.Columns {
+		if t := &a.Child.Columns[columnIndex].Type; t.Kind.IsText() && t.Collation != a.parent.Columns[a.parentColumns[i]].Type.Collation {
+			return true
+		}
+	}
+	return false
 }
 
 func isIdentical(a, b rowcodec.Value) bool { return (a == nil) == (b == nil) && bytes.Equal(a, b) }
@@ -124,8 +140,12 @@ func (r *rowResolver) executeAction(action referentialAction, before, after rowc
 	if index == nil {
 		return fmt.Errorf("foreign key %s of table %s has no index", catalog.QuoteIdentifier(action.ForeignKey.Name), child.QualifiedName())
 	}
-	search := rowcodec.NewKeySearch(child, index, action.parent, action.parentColumns, before)
-	isFirstChild := true
+	if r.unconfirmed != nil && action.hasOtherCollation() {
+		return newReplayFailure(child, fmt.Errorf("foreign key %s has another collation than its parent; give both the same on the source",
+			catalog.QuoteIdentifier(action.ForeignKey.Name)))
+	}
+	r.recordAction(action, before, after)
+	search := rowcodec.NewCascadeSearch(child, index, action.parent, action.parentColumns, before)
 	for _, prefix := range search.Prefixes {
 		err := r.visitCandidateRows(&indexRange{table: child, index: index, prefix: prefix, start: prefix}, func(key, stored []byte) error {
 			row, err := rowcodec.DecodeRow(nil, child, stored)
@@ -141,12 +161,7 @@ func (r *rowResolver) executeAction(action referentialAction, before, after rowc
 				updatedImage = encodeImage(child, updated)
 			}
 			r.cascadedTables[child.ID] = r.cascadedTables[child.ID] || updated != nil
-			if isFirstChild {
-				if err := r.recordFirstCascade(action, before, row); err != nil {
-					return err
-				}
-				isFirstChild = false
-			}
+			r.recordCascadedRow(action, row, updated)
 			if err := r.replaceRow(child, key, stored, updatedImage); err != nil {
 				return err
 			}

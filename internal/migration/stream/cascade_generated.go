@@ -30,21 +30,30 @@ type dependentExpressions struct {
 }
 
 func (r *rowResolver) compileDependentExpressions(action referentialAction) (*dependentExpressions, error) {
-	zones := scan.ListCandidateZones(action.Child, action.dependentColumns)
-	compiled := &dependentExpressions{dependsOnSettings: zones != nil}
+	compiled, err := r.compileExpressions(action.Child, action.dependentColumns)
+	if err != nil {
+		return nil, err
+	}
 	compiled.needsWritersValue = slices.ContainsFunc(action.dependentColumns, func(columnIndex int) bool {
 		return !action.Child.IsComputedOnRead(columnIndex) ||
 			slices.ContainsFunc(action.Child.Indexes, func(index *catalog.Index) bool { return index.Unique && index.HasColumn(columnIndex) })
 	})
+	return compiled, nil
+}
+
+// compileExpressions compiles the generated columns of table at columnIndexes, which are in the order of evaluation.
+func (r *rowResolver) compileExpressions(table *catalog.Table, columnIndexes []int) (*dependentExpressions, error) {
+	zones := scan.ListCandidateZones(table, columnIndexes)
+	compiled := &dependentExpressions{dependsOnSettings: zones != nil}
 	if zones == nil {
 		zones = []*time.Location{time.UTC}
 	}
 	for _, zone := range zones {
-		session := ddl.Session{Origin: ddl.OriginStream, Database: action.Child.Database, TimeZone: zone}
+		session := ddl.Session{Origin: ddl.OriginStream, Database: table.Database, TimeZone: zone}
 		var expressions []expression
-		for _, columnIndex := range action.dependentColumns {
-			column := &action.Child.Columns[columnIndex]
-			evaluate, err := r.options.Evaluator.Compile(r.ctx, session, action.Child, column.Generated.Expression, column)
+		for _, columnIndex := range columnIndexes {
+			column := &table.Columns[columnIndex]
+			evaluate, err := r.options.Evaluator.Compile(r.ctx, session, table, column.Generated.Expression, column)
 			if err != nil {
 				return nil, err
 			}
@@ -70,11 +79,11 @@ func (r *rowResolver) computeDependentColumns(action referentialAction, before, 
 	}
 	for _, expressions := range compiled.candidates {
 		if compiled.dependsOnSettings {
-			if reproduced, err := action.computeRow(expressions, before); err != nil || !action.hasEqualDependents(reproduced, before) {
+			if reproduced, err := computeColumns(action.Child, action.dependentColumns, expressions, before); err != nil || !action.hasEqualDependents(reproduced, before) {
 				continue
 			}
 		}
-		computed, err := action.computeRow(expressions, after)
+		computed, err := computeColumns(action.Child, action.dependentColumns, expressions, after)
 		if err != nil {
 			return nil, newReplayFailure(action.Child, err)
 		}
@@ -92,13 +101,13 @@ func (r *rowResolver) computeDependentColumns(action referentialAction, before, 
 	return result, nil
 }
 
-// computeRow returns a copy of row whose a.dependentColumns have the results of expressions.
-func (a referentialAction) computeRow(expressions []expression, row rowcodec.Row) (rowcodec.Row, error) {
+// computeColumns returns a copy of row whose columnIndexes have the results of expressions.
+func computeColumns(table *catalog.Table, columnIndexes []int, expressions []expression, row rowcodec.Row) (rowcodec.Row, error) {
 	row = slices.Clone(row)
-	for i, columnIndex := range a.dependentColumns {
+	for i, columnIndex := range columnIndexes {
 		value, err := expressions[i](row)
 		if err != nil {
-			return nil, fmt.Errorf("compute column %s: %w", catalog.QuoteIdentifier(a.Child.Columns[columnIndex].Name), err)
+			return nil, fmt.Errorf("compute column %s: %w", catalog.QuoteIdentifier(table.Columns[columnIndex].Name), err)
 		}
 		row[columnIndex] = bytes.Clone(value)
 	}

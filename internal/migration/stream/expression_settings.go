@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
@@ -31,4 +32,12 @@ func setExpressionSettings(session *ddl.Session, values []string) error {
 	weekFormat, weekFormatErr := strconv.Atoi(values[1])
 	session.DivisionScaleIncrement, session.DefaultWeekFormat, session.BlockEncryptionMode = &increment, weekFormat, values[2]
 	return errors.Join(incrementErr, weekFormatErr)
+}
+
+// rejectUnloggedSettings has a table copied again if MySQL has filled it under settings that the statement's session may have changed.
+func (r *resolver) rejectUnloggedSettings(plan *ddl.Result) error {
+	if r.rows.unconfirmed != nil && plan.Work != nil && plan.Work.StoresSettingDependentValues() {
+		return sqlerror.NewUnsupported("DDL that stores values under div_precision_increment, default_week_format or block_encryption_mode")
+	}
+	return nil
 }

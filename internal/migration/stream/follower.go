@@ -7,6 +7,8 @@
 //	resolve  checks before images, executes cascades and coalesces the changes into batches, in order
 //	commit   replicates a few batches at a time; each is one atomic change of rows and GTID set
 //
+// What the stream computes or infers commits with records that package confirm checks on the source.
+//
 // A connection starts from the committed GTID set and keeps nothing from an earlier one.
 package stream
 
@@ -18,6 +20,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog/binlogfile"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -77,15 +80,18 @@ type Follower struct {
 	epoch        *commit.Epoch
 	options      Options
 	viewRequests chan *viewRequest
-	stopped      chan struct{}
-	timeZones    map[string]*time.Location
+	// invalidationRequests come from package confirm.
+	invalidationRequests chan invalidationRequest
+	stopped              chan struct{}
+	timeZones            map[string]*time.Location
+	unlockedWrites       unlockedWrites
 }
 
 // New returns a Follower. At most one may run at a time.
 func New(epoch *commit.Epoch, options Options) *Follower {
 	return &Follower{
 		epoch: epoch, options: options, viewRequests: make(chan *viewRequest), stopped: make(chan struct{}),
-		timeZones: map[string]*time.Location{},
+		invalidationRequests: make(chan invalidationRequest), timeZones: map[string]*time.Location{},
 	}
 }
 
@@ -93,6 +99,7 @@ func New(epoch *commit.Epoch, options Options) *Follower {
 // the error then has the cause and the remedy, and every earlier transaction is committed.
 // It reconnects after other failures.
 func (f *Follower) Run(ctx context.Context) error {
+	defer f.startConfirmations(ctx)()
 	defer close(f.stopped)
 	backoff, rejectionCount := poll.Backoff{Minimum: minimumRetryDelay, Maximum: maximumRetryDelay}, 0
 	for {
@@ -238,8 +245,11 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	resolver := newResolver(f, gtidSet)
 	resolver.serverVersion, resolver.connectionContext = stream.ServerVersion(), streamContext
 	resolver.server, resolver.monitoredUUID = server, monitoredUUID
-	resolver.rows.cascadeChecks = newCascadeChecks(server.startTime)
-	defer resolver.rows.cascadeChecks.closeConnection()
+	if server.isMySQL && f.options.replay == nil {
+		resolver.rows.serverStartTime = server.startTime
+		resolver.rows.unconfirmed, resolver.rows.unlockedWrites = confirm.NewRecorder(f.epoch.State()), &f.unlockedWrites
+		resolver.rows.spool.requireConfirmations()
+	}
 	reader := startGroupReader(streamContext, stream, f, &resolver.prefetchVersion)
 	defer func() {
 		cancel()

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/catalog"
@@ -38,7 +39,8 @@ func (r *resolver) commitInvalidation(ctx context.Context, id gtid.GTID, invalid
 		return err
 	}
 	// A dump may lack rows, and the defaults that its databases had. No client has read such a table yet.
-	if invalid.IsDivergence && r.options.Filter != nil && r.options.Filter.IsFollowingDump() {
+	// Unconfirmed rows may be the stream's own error.
+	if invalid.IsDivergence && (r.options.Filter != nil && r.options.Filter.IsFollowingDump() || slices.ContainsFunc(invalid.Tables, r.hasUnconfirmedRows)) {
 		invalid.IsBlocked = false
 	}
 	if id != (gtid.GTID{}) {

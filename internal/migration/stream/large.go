@@ -94,6 +94,7 @@ func (r *resolver) commitLargeTransaction(ctx context.Context, last *binlog.Tran
 	}
 	defer release()
 	r.rows.spool.commitTransaction(last.GTID)
+	r.rows.unconfirmed.CommitTransaction()
 	return r.commitAlone(ctx, last, append(records, r.rows.cascadeRecords...), func(transaction *logentry.Transaction) error {
 		transaction.Catalog, transaction.Files = r.large.change, files
 		transaction.Counters = append(transaction.Counters, r.large.rows.indexes.Counters()...)

@@ -41,6 +41,8 @@ type resolver struct {
 	// hasStatementWrite and statementRecordNames are the results of skipStatementWrites for the parts of the current transaction.
 	hasStatementWrite    bool
 	statementRecordNames []string
+	// earlyWrite is the last statement for which isEarlyWrite was true.
+	earlyWrite *binlog.Statement
 	// programs caches readPrograms until the next DDL.
 	programs programTexts
 	// conn is nil until connectToSource.
@@ -123,6 +125,10 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 		if r.large == nil && r.viewRequest == nil {
 			viewRequests = r.viewRequests
 		}
+		var invalidationRequests <-chan invalidationRequest
+		if r.large == nil {
+			invalidationRequests = r.invalidationRequests
+		}
 		var err error
 		select {
 		case next, isOpen := <-reader.groups:
@@ -132,12 +138,13 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 			err = r.resolveGroup(ctx, reader, next)
 			reader.release(next, r.rows.unloggedSize)
 		case <-gapTicks:
-			r.rows.cascadeChecks.closeConnection()
 			err = cmp.Or(r.checkServerChange(), r.completeBinlogStart(ctx), r.checkForGap(ctx, reader))
 		case <-oldestDone:
 			err = r.retireOldestBatch()
 		case request := <-viewRequests:
 			err = r.startViewRequest(ctx, request)
+		case request := <-invalidationRequests:
+			err = r.serveInvalidationRequest(ctx, request)
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		}
@@ -221,7 +228,7 @@ func (r *resolver) finishTransaction(ctx context.Context, id gtid.GTID) (err err
 		return r.serveViewRequest(ctx)
 	case len(r.pending.batches) > maxRetainedBatchCount:
 		return r.resetPending(ctx)
-	case r.pending.open.size >= r.getBatchSize() || r.pending.open.transactionCount >= maxBatchTransactionCount:
+	case r.pending.open.size >= r.getBatchSize() || r.pending.open.transactionCount >= maxBatchTransactionCount || r.rows.unconfirmed.IsFull():
 		r.fullBatchCount++
 		return r.submitOpenBatch(ctx)
 	default:
@@ -268,7 +275,7 @@ func (r *resolver) resolveTransaction(ctx context.Context, transaction *decodedT
 
 func (r *resolver) dispatchTransaction(ctx context.Context, transaction *decodedTransaction) error {
 	r.serverVersion = cmp.Or(transaction.ServerVersion, r.serverVersion)
-	r.rows.isMySQL57, r.rows.cascadeChecks.commitTime = ddl.IsMySQL57(r.serverVersion), transaction.CommitTime
+	r.rows.isMySQL57, r.rows.commitTime = ddl.IsMySQL57(r.serverVersion), transaction.CommitTime
 	if err := r.convertStatement(ctx, transaction); err != nil {
 		return err
 	}
@@ -316,6 +323,7 @@ func (r *resolver) resolveIntoBatch(transaction *decodedTransaction, records []l
 		return err
 	}
 	r.rows.spool.commitTransaction(transaction.GTID)
+	r.rows.unconfirmed.CommitTransaction()
 	r.pending.open.addTransaction(transaction.Transaction, append(records, r.rows.cascadeRecords...))
 	return nil
 }

@@ -7,10 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/mysql/binlog"
-	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -54,14 +55,23 @@ type rowResolver struct {
 	// cascadeRecords commit with the current transaction, and recordedForeignKeys need no further one; see recordFirstCascade.
 	cascadeRecords      []logentry.RecordWrite
 	recordedForeignKeys map[recordedForeignKey]bool
-	// cascadeChecks is nil where the transactions have been resolved before.
-	cascadeChecks *cascadeChecks
+	// commitTime is that of the current transaction, or zero for a Spool. serverStartTime is that of serverProcess.
+	commitTime      time.Time
+	serverStartTime int64
+	// unconfirmed and unlockedWrites are nil unless the source is MySQL. A cluster logs every row that it changes.
+	unconfirmed    *confirm.Recorder
+	unlockedWrites *unlockedWrites
 	// unorderedForeignKeys caches, by parent and kind of change, the pairs that checkActionOrder refuses.
 	unorderedForeignKeys map[parentChange][][2]*catalog.ForeignKey
-	// mixedKeyCheckTables caches listMixedKeyCheckTables for catalog, or is nil.
-	mixedKeyCheckTables map[ddl.Name]bool
-	// currentEvent is that of the row being resolved.
+	// programEffects caches findProgramEffects for catalog, or is nil.
+	programEffects *programEffects
+	// currentEvent is that of the row being resolved, and doubts are those about that row.
 	currentEvent *binlog.RowsEvent
+	doubts       rowDoubts
+	// lockingForeignKeys caches referencesUniqueKey.
+	lockingForeignKeys map[*catalog.ForeignKey]bool
+	// virtualObjects caches the results of compileVirtualObjects.
+	virtualObjects map[*catalog.Table]*virtualObjects
 	// dependentExpressions caches the results of compileDependentExpressions.
 	dependentExpressions map[*catalog.ForeignKey]*dependentExpressions
 }
@@ -82,7 +92,8 @@ func newRowResolver(options Options) *rowResolver {
 func (r *rowResolver) startGeneration(changes writeSet) {
 	r.changes, r.catalog, r.lastRowIDs = changes, r.view.Catalog, map[uint32]uint64{}
 	r.autoIncrementValues = map[uint32]uint64{}
-	r.dependentExpressions, r.mixedKeyCheckTables = map[*catalog.ForeignKey]*dependentExpressions{}, nil
+	r.dependentExpressions, r.programEffects = map[*catalog.ForeignKey]*dependentExpressions{}, nil
+	r.lockingForeignKeys, r.virtualObjects = map[*catalog.ForeignKey]bool{}, map[*catalog.Table]*virtualObjects{}
 	r.recordedForeignKeys, r.unorderedForeignKeys = map[recordedForeignKey]bool{}, map[parentChange][][2]*catalog.ForeignKey{}
 }
 
@@ -90,6 +101,7 @@ func (r *rowResolver) startGeneration(changes writeSet) {
 func (r *rowResolver) beginTransaction() error {
 	clear(r.cascadedTables)
 	r.cascadeRecords = nil
+	r.unconfirmed.BeginTransaction()
 	return r.spool.beginTransaction()
 }
 
@@ -108,7 +120,7 @@ func (r *rowResolver) takeCounters() (counters []logentry.CounterAdvance) {
 func (r *rowResolver) resolveRows(rows []decodedRow) error {
 	for index := range rows {
 		row := &rows[index]
-		err := cmp.Or(r.checkKeyCheckFlag(row), r.spool.addRow(row))
+		err := cmp.Or(r.assessRow(row), r.spool.addRow(row))
 		switch {
 		case err != nil:
 		case !row.before.exists():
@@ -126,7 +138,7 @@ func (r *rowResolver) resolveRows(rows []decodedRow) error {
 			return err
 		}
 	}
-	return r.checkOrphans()
+	return nil
 }
 
 // isCopied reports whether the cluster holds the source's row at key. The key is nil for a row ID.
@@ -171,7 +183,7 @@ func (r *rowResolver) resolveInsert(row *decodedRow) error {
 			return err
 		}
 	}
-	return cmp.Or(r.insertRow(row.table, after, row), r.recordAutoIncrement(row.table, after))
+	return cmp.Or(r.recordLoggedChange(row.table, nil, after.encoded), r.insertRow(row.table, after, row), r.recordAutoIncrement(row.table, after))
 }
 
 // recordAutoIncrement keeps the value of a complete image even if the same batch deletes its row again.
@@ -250,6 +262,9 @@ func (r *rowResolver) insertRow(table *catalog.Table, after image, logged *decod
 	if existing != nil {
 		return newDivergenceError(table, after, "the inserted row already exists")
 	}
+	if after, err = r.correctVirtualObjects(table, after); err != nil {
+		return err
+	}
 	return r.changes.put(table, after.key, nil, after.encoded)
 }
 
@@ -309,8 +324,11 @@ func (r *rowResolver) resolveCopiedRow(row *decodedRow) error {
 			return err
 		}
 	}
-	if err := r.replaceRow(row.table, key, stored, after); err != nil || !row.needsCascade {
+	if err := cmp.Or(r.recordLoggedChange(row.table, stored, after.encoded), r.replaceRow(row.table, key, stored, after)); err != nil {
 		return err
+	}
+	if !row.needsCascade {
+		return r.recordSkippedActions(row, stored, after.encoded)
 	}
 	return r.cascadeEncoded(row.table, stored, after.encoded)
 }
@@ -348,6 +366,15 @@ func (r *rowResolver) findLoggedRow(row *decodedRow) (key, stored []byte, err er
 // affects copied rows if it changes the key, or through a cascade.
 func (r *rowResolver) resolveUncopiedRow(row *decodedRow) (err error) {
 	table, after := row.table, row.after
+	if r.doubts.hasUncertainKeyChecks {
+		var changed columnSet
+		if after.exists() {
+			changed = func(int) bool { return true }
+		}
+		if err := r.checkUnknownChange(table, changed, nil); err != nil {
+			return err
+		}
+	}
 	if after.partial != nil && row.before.partial != nil {
 		if err := r.checkKeyChange(row); err != nil || !row.needsCascade {
 			return err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/commit"
@@ -37,6 +38,8 @@ type Spool struct {
 	actions                          []referentialAction
 	// cascadedTables lasts across the calls of Apply, which may end within a transaction.
 	cascadedTables map[uint32]bool
+	// needsConfirmations means that the source is MySQL.
+	needsConfirmations bool
 }
 
 // spoolHeader precedes two fields. They are a rows event and nothing, or the parent's rows before and after a cascading change.
@@ -62,6 +65,12 @@ func OpenSpool(epoch *commit.Epoch, tables []*catalog.Table) (*Spool, error) {
 func (s *Spool) Close() {
 	_ = s.file.Close()
 	_ = os.Remove(s.file.Name())
+}
+
+func (s *Spool) requireConfirmations() {
+	if s != nil {
+		s.needsConfirmations = true
+	}
 }
 
 // Contains reports whether s gets the changes of table.
@@ -165,7 +174,9 @@ func (s *Spool) Apply(ctx context.Context, epoch *commit.Epoch, duration time.Du
 	rows.ctx, rows.filter, rows.spool, rows.view = ctx, spoolFilter{spool: s}, nil, epoch.Machine().View()
 	defer rows.view.Close()
 	rows.startGeneration(changes)
-	rows.cascadedTables = s.cascadedTables
+	if rows.cascadedTables = s.cascadedTables; s.needsConfirmations {
+		rows.unconfirmed, rows.unlockedWrites = confirm.NewRecorder(rows.view.State), &unlockedWrites{}
+	}
 	reader := bufio.NewReader(io.NewSectionReader(s.file, s.appliedSize, s.committedSize-s.appliedSize))
 	for deadline := time.Now().Add(duration); s.appliedSize < s.committedSize && time.Now().Before(deadline); {
 		if err := s.applyEntry(reader, rows); err != nil {
@@ -177,7 +188,10 @@ func (s *Spool) Apply(ctx context.Context, epoch *commit.Epoch, duration time.Du
 		return false, err
 	}
 	defer epoch.DiscardFiles(files...)
-	return s.appliedSize == s.committedSize, epoch.Commit(ctx, &logentry.Transaction{Files: files, Counters: append(rows.takeCounters(), changes.indexes.Counters()...)})
+	rows.unconfirmed.CommitTransaction()
+	return s.appliedSize == s.committedSize, epoch.Commit(ctx, &logentry.Transaction{
+		Files: files, Counters: append(rows.takeCounters(), changes.indexes.Counters()...), Records: rows.unconfirmed.TakeRecords(rows.view.State),
+	})
 }
 
 func (s *Spool) applyEntry(reader io.Reader, rows *rowResolver) error {

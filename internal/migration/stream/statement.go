@@ -32,7 +32,8 @@ func (r *resolver) convertStatement(ctx context.Context, transaction *decodedTra
 		return nil
 	}
 	r.programs = nil
-	logged, err := r.convertCharacterSets(ctx, transaction.Statement)
+	original := transaction.Statement
+	logged, err := r.convertCharacterSets(ctx, original)
 	if logged == nil {
 		return err
 	}
@@ -44,7 +45,10 @@ func (r *resolver) convertStatement(ctx context.Context, transaction *decodedTra
 		classified.Statement, logged.SQL = logged, classified.Session.CutSettingsComment(logged.SQL)
 		logged.TimeZone = cmp.Or(classified.Session.GetLoggedTimeZone(), logged.TimeZone)
 	}
-	classified.Mode = r.getLexerMode(logged)
+	if classified.Mode = r.getLexerMode(logged); isEarlyWrite(logged, classified.Mode) {
+		transaction.StatementWrites, r.earlyWrite = []*binlog.Statement{original}, original
+		return nil
+	}
 	classified.Classification, classified.ParseError = ddl.Classify(classified.Session, logged.SQL)
 	if classification := classified.Classification; classification.Object == ddl.ObjectTable && classification.Select != "" {
 		if classified.Session.IsFromCluster {
@@ -92,6 +96,12 @@ func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Tra
 	if err := r.invalidateEncryptedTablespace(ctx, statement); err != nil {
 		return err
 	}
+	if err := r.recordDDLBesidePrepared(ctx, statement); err != nil {
+		return err
+	}
+	if err := r.recordAlteredTable(ctx, statement); err != nil {
+		return err
+	}
 	cause := r.dispatchStatement(ctx, transaction, statement)
 	if cause == nil {
 		return nil
@@ -119,7 +129,7 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 		return err
 	}
 	if cursor := lexer.NewCursor(text, mode); cursor.Accept("OPTIMIZE") && cursor.AcceptAny("TABLE", "TABLES") != "" {
-		return r.resolveOptimize(ctx, transaction, &cursor)
+		return r.resolveOptimize(ctx, transaction, classified, &cursor)
 	}
 	accountSession := accounts.Session{
 		Account: accounts.Name{User: classified.InvokerUser, Host: classified.InvokerHost}, Database: classified.Database, Mode: mode,
@@ -147,27 +157,37 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 	return r.executeDDL(ctx, transaction, classified)
 }
 
-// resolveOptimize repeats the only lasting effect of OPTIMIZE TABLE, whose names follow the cursor.
-func (r *resolver) resolveOptimize(ctx context.Context, transaction *binlog.Transaction, cursor *lexer.Cursor) error {
+// resolveOptimize repeats the only effect of OPTIMIZE TABLE on definitions, whose names follow the cursor.
+func (r *resolver) resolveOptimize(ctx context.Context, transaction *binlog.Transaction, classified *statement.Classified, cursor *lexer.Cursor) error {
 	if err := r.drain(ctx); err != nil {
 		return err
 	}
+	var names []ddl.Name
+	for isMore := true; isMore; isMore = cursor.Accept(",") {
+		name := ddl.Name{Database: transaction.Statement.Database, Name: cursor.ExpectKind(lexer.Word, lexer.QuotedIdentifier)}
+		if cursor.Accept(".") {
+			name = ddl.Name{Database: name.Name, Name: cursor.ExpectKind(lexer.Word, lexer.QuotedIdentifier)}
+		}
+		names = append(names, name.FoldCase(r.getNameCase()))
+	}
+	if err := cursor.Err(); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := r.recordOptimizedTable(ctx, classified, name); err != nil {
+			if err := r.handleInvalidation(ctx, transaction.GTID, err); err != nil {
+				return err
+			}
+		}
+	}
 	schema := r.epoch.State().Catalog
 	change := &catalog.Change{BaseVersion: schema.Version}
-	for isMore := true; isMore; isMore = cursor.Accept(",") {
-		database, name := transaction.Statement.Database, cursor.ExpectKind(lexer.Word, lexer.QuotedIdentifier)
-		if cursor.Accept(".") {
-			database, name = name, cursor.ExpectKind(lexer.Word, lexer.QuotedIdentifier)
-		}
-		database, name = schema.NameCase.FoldName(database), schema.NameCase.FoldName(name)
-		if table := schema.Table(database, name); table != nil && r.options.IncludesDatabase(database) {
+	for _, name := range names {
+		if table := schema.Table(name.Database, name.Name); table != nil && r.options.IncludesDatabase(name.Database) {
 			if rounded := ddl.RoundFloatDefaults(table); rounded != nil {
 				change.PutTables = append(change.PutTables, rounded)
 			}
 		}
-	}
-	if err := cursor.Err(); err != nil {
-		return err
 	}
 	return r.commitAlone(ctx, transaction, nil, func(committed *logentry.Transaction) error {
 		committed.Catalog = change
@@ -279,7 +299,7 @@ func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, classified *statem
 		}
 	}
 	if err == nil {
-		err = cmp.Or(r.newPolicy().ValidatePlan(classified, result), r.rejectOmittedRows(classified, result))
+		err = cmp.Or(r.newPolicy().ValidatePlan(classified, result), r.rejectOmittedRows(classified, result), r.rejectUnloggedSettings(result))
 	}
 	if err == nil {
 		err = r.rejectUnloggedOptions(ctx, classified, result)

@@ -22,8 +22,8 @@ import (
 // changed, directly or through triggers, views, routines and cascades, and then skips it.
 //
 // The catalog has the migrated programs as they were at the statement. The others come from the source's current dictionary,
-// which omits dropped objects and those that the account may not see. If the statement may have used one of those,
-// the databases that it accessed are compared before a cutover.
+// which omits dropped objects and those that the account may not see. If the statement may have used any program of another database,
+// the databases that it accessed are compared before a cutover. If it names one that is missing, all their tables are invalidated.
 
 const (
 	// SkippedStatementRecordPrefix is followed by the name of a database that needs that comparison. The value is
@@ -53,7 +53,7 @@ func (r *resolver) skipStatementWrites(ctx context.Context, transaction *binlog.
 		if accessed := statement.AccessedDatabases; accessed != nil && !slices.ContainsFunc(accessed, r.options.IncludesDatabase) {
 			continue
 		}
-		names, err := r.skipStatementWrite(ctx, statement)
+		names, err := r.skipStatementWrite(ctx, statement, statement == r.earlyWrite)
 		if err != nil {
 			return nil, err
 		}
@@ -65,7 +65,7 @@ func (r *resolver) skipStatementWrites(ctx context.Context, transaction *binlog.
 	return records, nil
 }
 
-func (r *resolver) skipStatementWrite(ctx context.Context, logged *binlog.Statement) (recordNames []string, err error) {
+func (r *resolver) skipStatementWrite(ctx context.Context, logged *binlog.Statement, isEarly bool) (recordNames []string, err error) {
 	schema := r.rows.catalog
 	if r.programs == nil {
 		if r.programs, err = readPrograms(ctx, r.options.Source, schema); err != nil {
@@ -80,7 +80,17 @@ func (r *resolver) skipStatementWrite(ctx context.Context, logged *binlog.Statem
 		return nil, err
 	}
 	mode := r.getLexerMode(logged)
-	names, isComplete := r.programs.expandNames(effects.ParseNames(text, logged.Database, mode, schema.NameCase), schema.NameCase)
+	ownNames := effects.ParseNames(text, logged.Database, mode, schema.NameCase)
+	names, isComplete := r.programs.expandNames(ownNames, schema.NameCase)
+	if r.usesHiddenObject(logged, ownNames) {
+		// It may have written any table of those databases.
+		for _, table := range schema.AllTables() {
+			if slices.Contains(logged.AccessedDatabases, table.Database) {
+				names.Targets = append(names.Targets, ddl.GetTableName(table))
+			}
+		}
+		names.ChangesExistingRows = true
+	}
 	invalid := &statement.Invalidation{
 		Tables: r.newPolicy().SelectExistingTables(names.Targets), MayCascade: names.ChangesExistingRows,
 		Cause: fmt.Sprintf("statement %q was logged without its rows, by a session without binlog_format=ROW", lexer.Redact(text, mode, statement.MaxTextLength)),
@@ -96,20 +106,56 @@ func (r *resolver) skipStatementWrite(ctx context.Context, logged *binlog.Statem
 	if slices.ContainsFunc(names.All, r.options.ExcludedTables.Contains) {
 		recordNames = append(recordNames, excludedWriteRecordName)
 	}
+	if isEarly {
+		for _, name := range invalid.Tables {
+			recordNames = append(recordNames, getEarlyWriteRecordName(name))
+		}
+	}
 	return recordNames, r.requireInvalidation(invalid)
 }
 
 // mayUseUnknownProgram reports whether statement may have run a program of another database, or one that the catalog lacks for now.
 func (r *resolver) mayUseUnknownProgram(logged *binlog.Statement, names effects.Names) bool {
-	isUnknown := func(database string) bool { return database != "" && !r.options.IncludesDatabase(database) }
-	return r.rows.view.Record(statement.MissingProgramsRecordName) != nil || slices.ContainsFunc(logged.AccessedDatabases, isUnknown) ||
+	return r.rows.view.Record(statement.MissingProgramsRecordName) != nil || slices.ContainsFunc(logged.AccessedDatabases, r.isUnmigratedDatabase) ||
 		slices.ContainsFunc(names.All, func(name ddl.Name) bool {
 			if table := r.rows.catalog.Table(name.Database, name.Name); table != nil {
 				return statement.IsPlaceholder(table)
 			}
-			isTriggerRow := strings.EqualFold(name.Database, "NEW") || strings.EqualFold(name.Database, "OLD")
-			return logged.AccessedDatabases == nil && !isTriggerRow && isUnknown(name.Database)
+			// AccessedDatabases has only those of base tables.
+			return r.isUnmigratedDatabase(name.Database) && !(names.MayBeColumn(name) && r.hasColumn(names, name.Name))
 		})
+}
+
+func (r *resolver) isUnmigratedDatabase(database string) bool {
+	isTriggerRow := strings.EqualFold(database, "NEW") || strings.EqualFold(database, "OLD")
+	return database != "" && !isTriggerRow && !r.options.IncludesDatabase(database)
+}
+
+// hasColumn reports whether a table among names has a column with columnName.
+func (r *resolver) hasColumn(names effects.Names, columnName string) bool {
+	return slices.ContainsFunc(names.All, func(name ddl.Name) bool {
+		table := r.rows.catalog.Table(name.Database, name.Name)
+		if table == nil {
+			return false
+		}
+		_, isFound := table.FindColumns([]string{columnName})
+		return isFound
+	})
+}
+
+// usesHiddenObject reports whether the statement with names has certainly used a view or function whose text is not known,
+// because it has been dropped or the account cannot see it.
+func (r *resolver) usesHiddenObject(logged *binlog.Statement, names effects.Names) bool {
+	return logged.AccessedDatabases != nil && slices.ContainsFunc(names.All, func(name ddl.Name) bool {
+		if !r.isUnmigratedDatabase(name.Database) || name.Database == logged.Database || catalog.IsSystemDatabase(name.Database) ||
+			slices.Contains(logged.AccessedDatabases, name.Database) || names.MayBeColumn(name) {
+			return false
+		}
+		return !slices.ContainsFunc([]catalog.ObjectKind{catalog.ObjectView, catalog.ObjectFunction}, func(kind catalog.ObjectKind) bool {
+			texts := r.programs[statement.NewProgramKey(kind, name.Database, name.Name)]
+			return len(texts) > 0 && texts[0].Sql != ""
+		})
+	})
 }
 
 // requestComparisonAfterDDL commits the records that DDL needs if it may remove an excluded program that an earlier statement has used.

@@ -17,7 +17,7 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// keyCheckProgramsRecordName has the hashes of the unmigrated programs that use foreign_key_checks, if there are any.
+// keyCheckProgramsRecordName has the hashes of the unmigrated programs for which mayMisleadStream is true, if there are any.
 const keyCheckProgramsRecordName = "migration/key_check_programs"
 
 // UnmigratedPrograms has the views, triggers and routines that the catalog lacks because Options.Selection omits them.
@@ -29,18 +29,16 @@ type UnmigratedPrograms struct {
 	access *source.OwnAccess
 }
 
-// listObjects reads the source only if something is omitted and schema has a cascade. A nil p has no objects.
+// listObjects reads the source only if something is omitted. A nil p has no objects.
 func (p *UnmigratedPrograms) listObjects(ctx context.Context, options *Options, schema *catalog.Catalog) ([]*catalog.Object, error) {
 	if p == nil {
 		return nil, nil
 	}
-	if !p.isRead && len(options.Databases)+len(options.ExcludedTables) > 0 && slices.ContainsFunc(schema.AllTables(), func(table *catalog.Table) bool {
-		return slices.ContainsFunc(table.ForeignKeys, (*catalog.ForeignKey).ChangesChild)
-	}) {
+	if !p.isRead && len(options.Databases)+len(options.ExcludedTables) > 0 {
 		objects, err := readSourcePrograms(ctx, options.Source, triggersQuery, routinesQuery)
 		// MySQL 5.7 opens the definition of every table to list the views.
 		var views []*catalog.Object
-		if err == nil && slices.ContainsFunc(objects, programUsesKeyChecks) {
+		if err == nil && slices.ContainsFunc(objects, mayMisleadStream) {
 			views, err = readSourcePrograms(ctx, options.Source, viewsQuery)
 		}
 		if err != nil {
@@ -75,7 +73,7 @@ func (r *resolver) trackUnmigratedProgram(statement *statement.Classified, text 
 	if programs == nil || !slices.Contains([]catalog.ObjectKind{catalog.ObjectView, catalog.ObjectTrigger, catalog.ObjectFunction, catalog.ObjectProcedure}, classification.Object) {
 		return
 	}
-	r.rows.mixedKeyCheckTables = nil
+	r.rows.programEffects = nil
 	for _, name := range classification.Targets {
 		object := &catalog.Object{Kind: classification.Object, Database: name.Database, Name: name.Name, SQL: text, SQLMode: statement.Session.SQLMode}
 		if object.Kind == catalog.ObjectView {
@@ -102,7 +100,7 @@ func (r *resolver) recordKeyCheckPrograms(ctx context.Context, isStart bool) err
 	}
 	var hashes []string
 	for _, object := range objects {
-		if programUsesKeyChecks(object) {
+		if mayMisleadStream(object) {
 			hashes = append(hashes, fmt.Sprintf("%016x", xxhash.Sum64String(statement.GetProgramText(object).Sql)))
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -63,10 +64,13 @@ func (r *resolver) resolveXAPrepare(transaction *binlog.Transaction, events []bi
 	return nil
 }
 
-// needsStatementTables reports whether checkKeyCheckFlag depends on event.StatementTables, which a record does not store.
+// needsStatementTables reports whether assessRow depends on event.StatementTables, which a record does not store.
 func (r *resolver) needsStatementTables(event binlog.RowsEvent) bool {
-	return event.Operation != binlog.OperationInsert && r.options.UnmigratedPrograms.findHiddenTriggerTable(&event) != nil &&
-		len(statement.ListReferences(r.rows.catalog, getEventTableName(&event))) > 0
+	programs, err := r.rows.getProgramEffects()
+	return err != nil || r.options.UnmigratedPrograms.findHiddenTriggerTable(&event) != nil ||
+		slices.ContainsFunc(event.StatementTables, func(table *binlog.TableMap) bool {
+			return programs.temporaryTableUse.tables[ddl.Name{Database: table.Database, Name: table.Name}]
+		})
 }
 
 func (r *resolver) resolveXAEnd(ctx context.Context, transaction *binlog.Transaction) (err error) {
@@ -77,15 +81,21 @@ func (r *resolver) resolveXAEnd(ctx context.Context, transaction *binlog.Transac
 			delete(r.prepared, name)
 		}
 	}()
-	ended := *transaction
+	ended, deletions := *transaction, []logentry.RecordWrite{{Name: name}}
+	if ddlName := preparedDDLRecordPrefix + transaction.XID; r.epoch.State().Record(ddlName) != nil {
+		deletions = append(deletions, logentry.RecordWrite{Name: ddlName})
+	}
 	if transaction.Kind == binlog.KindXACommit {
 		if !found {
 			return fmt.Errorf("XA transaction %s was prepared before the load began, so its rows are in neither the snapshot nor the stream; %s",
 				transaction.XID, statement.RestartHint)
 		}
-		// The prepared transaction held its row and metadata locks, so its images and table maps are still current.
+		if err := r.invalidateChangedBesidePrepared(transaction.XID); err != nil {
+			return err
+		}
+		// The prepared transaction held its row locks, so its images are still current.
 		if reference, isReference := bytes.CutPrefix(encoded, []byte(referencePrefix)); isReference {
-			return r.resolveReferencedXACommit(ctx, transaction, string(reference), []logentry.RecordWrite{{Name: name}})
+			return r.resolveReferencedXACommit(ctx, transaction, string(reference), deletions)
 		}
 		if ended.RowsEvents, err = binlog.DecodeRowsEvents(encoded); err != nil {
 			return err
@@ -93,7 +103,7 @@ func (r *resolver) resolveXAEnd(ctx context.Context, transaction *binlog.Transac
 	}
 	decoded := &decodedTransaction{Transaction: &ended}
 	r.decodeAgain(decoded)
-	return r.resolveWholeTransaction(ctx, decoded, []logentry.RecordWrite{{Name: name}})
+	return r.resolveWholeTransaction(ctx, decoded, deletions)
 }
 
 // resolveReferencedXACommit reads the prepared transaction on a second stream, and commits it under the GTID of commit.

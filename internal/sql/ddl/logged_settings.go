@@ -2,7 +2,10 @@ package ddl
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+
+	"github.com/transload/transload/internal/catalog"
 )
 
 // settingsComment starts a logged statement with Result.UsesUnloggedSettings. A Query event has no fields for these settings.
@@ -25,4 +28,18 @@ func (s *Session) CutSettingsComment(sql string) string {
 	}
 	s.DivisionScaleIncrement, s.DefaultWeekFormat, s.BlockEncryptionMode = &increment, weekFormat, encryptionMode
 	return s.cutReplayComment(strings.TrimPrefix(sql, fmt.Sprintf(settingsComment, increment, weekFormat, encryptionMode)))
+}
+
+// StoresSettingDependentValues reports whether w evaluates, for a value that a copy can read, an expression that uses one of those settings.
+func (w *Work) StoresSettingDependentValues() bool {
+	var dependencies RowDependencies
+	for columnIndex, source := range w.Columns {
+		// SQL cannot read a virtual value from an index on its prefix.
+		if source.Expression != "" && (!w.New.Columns[columnIndex].IsVirtual() || slices.ContainsFunc(w.New.Indexes, func(index *catalog.Index) bool {
+			return slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool { return part.Column == columnIndex && part.PrefixLength == 0 })
+		})) {
+			dependencies.addExpressions([]string{source.Expression})
+		}
+	}
+	return dependencies.UsesUnloggedSettings()
 }

@@ -66,7 +66,7 @@ func (p *planner) planExchange(partitioned *catalog.Table) {
 		p.fail(sqlerror.PartitionExchangeForeignKey, "Table to exchange with partition has foreign key references: '%s'", other.Name)
 	case !haveSameStructure(partitioned, other):
 		p.fail(sqlerror.TablesDifferentMetadata, "Tables have different definitions")
-	case work == nil || work.Removal == nil || !p.session.includes(GetTableName(other)):
+	case work == nil || work.Removal == nil:
 		p.reject("EXCHANGE PARTITION of table %s", partitioned.QualifiedName())
 	default:
 		work.Removal.Exchanged, work.Removal.MismatchError = other, sqlerror.New(sqlerror.RowDoesNotMatchPartition, "Found a row that does not match the partition")

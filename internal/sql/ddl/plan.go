@@ -247,9 +247,11 @@ func (p *planner) findDatabase(name string) *catalog.Database {
 func (p *planner) findTable(name Name) *catalog.Table {
 	table := p.catalog.Table(name.Database, name.Name)
 	switch {
-	case table != nil:
 	case !p.session.includes(name):
+		// A table of that name is the cluster's own.
 		p.reject("a statement that takes table %s.%s from a database that is not migrated", name.Database, name.Name)
+		return nil
+	case table != nil:
 	case p.getView(name) != nil:
 		p.fail(sqlerror.WrongObject, "'%s.%s' is not BASE TABLE", name.Database, name.Name)
 	case p.findDatabase(name.Database) != nil:

@@ -1,6 +1,7 @@
 package effects
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -16,6 +17,11 @@ type Names struct {
 	ChangesExistingRows bool
 	// UsesKeyChecks is false if the text cannot set foreign_key_checks.
 	UsesKeyChecks bool
+}
+
+// MayBeColumn reports whether the qualifier of name, which is among n.All, may be a table or an alias instead of a database.
+func (n Names) MayBeColumn(name ddl.Name) bool {
+	return !slices.Contains(n.Routines, name) && slices.ContainsFunc(n.All, func(other ddl.Name) bool { return strings.EqualFold(other.Name, name.Database) })
 }
 
 // ParseNames scans a statement, the body of a stored program, or the query of a view.
@@ -37,9 +43,14 @@ func ParseNames(sql, defaultDatabase string, mode lexer.Mode, nameCase catalog.N
 			verb, depth = cursor.AcceptAny("INSERT", "REPLACE", "UPDATE", "DELETE", "LOAD"), 0
 		case hasOneTarget && cursor.AcceptAny("LOW_PRIORITY", "DELAYED", "HIGH_PRIORITY", "IGNORE", "INTO") != "":
 		default:
+			isKeyword := cursor.Token.IsReserved()
 			name, isName := AdvanceName(&cursor, defaultDatabase, mode)
 			if !isName {
 				continue
+			}
+			// MySQL 5.7 reads `JOIN .t` as a table of the default database.
+			if isKeyword && name.Database != defaultDatabase && verb != "" {
+				names.Targets = append(names.Targets, ddl.Name{Database: defaultDatabase, Name: name.Name}.FoldCase(nameCase))
 			}
 			name = name.FoldCase(nameCase)
 			if names.All = append(names.All, name); verb != "" {

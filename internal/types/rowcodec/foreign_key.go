@@ -31,6 +31,9 @@ type KeySearch struct {
 	table *catalog.Table
 	// paddedSortKeys has, by position, the sort key that a CHAR must have with its padding.
 	paddedSortKeys map[int][]byte
+	// sortKeys has, by position, the sort key that a value must have. It is without trailing spaces for those of trimmedColumns.
+	sortKeys       map[int][]byte
+	trimmedColumns []int
 }
 
 // NewKeySearch returns the search in index of table for the values that row has in originColumns of origin. None of them may be NULL.
@@ -58,6 +61,7 @@ func NewKeySearch(table *catalog.Table, index *catalog.Index, origin *catalog.Ta
 	search.Prefixes = [][]byte{AppendIndexPrefix(nil, table, index, values...)}
 	if len(paddedParts) > 0 {
 		for _, i := range paddedParts {
+			search.trimmedColumns = append(search.trimmedColumns, index.Parts[i].Column)
 			values[i] = PadChar(origin, originColumns[i], values[i])
 		}
 		search.Prefixes = slices.CompactFunc(append(search.Prefixes, AppendIndexPrefix(nil, table, index, values...)), bytes.Equal)
@@ -66,10 +70,48 @@ func NewKeySearch(table *catalog.Table, index *catalog.Index, origin *catalog.Ta
 }
 
 // IsExact reports whether Matches is true for every row.
-func (s KeySearch) IsExact() bool { return s.paddedSortKeys == nil }
+func (s KeySearch) IsExact() bool { return s.paddedSortKeys == nil && s.sortKeys == nil }
+
+// NewCascadeSearch is NewKeySearch that also covers every other number of trailing spaces, which a row can have after a write
+// without foreign key checks. Its prefix may then select all values that start with the origin's.
+func NewCascadeSearch(table *catalog.Table, index *catalog.Index, origin *catalog.Table, originColumns []int, row Row) KeySearch {
+	search := NewKeySearch(table, index, origin, originColumns, row)
+	if len(search.trimmedColumns) == 0 {
+		return search
+	}
+	search.sortKeys = map[int][]byte{}
+	shortest, longer := make([]Value, len(originColumns)), make([]Value, len(originColumns))
+	for i, originIndex := range originColumns {
+		columnIndex := index.Parts[i].Column
+		t := &table.Columns[columnIndex].Type
+		if shortest[i] = row[originIndex]; search.paddedSortKeys[columnIndex] != nil {
+			shortest[i] = TrimTrailingSpaces(t.Collation, shortest[i])
+		}
+		if longer[i] = shortest[i]; slices.Contains(search.trimmedColumns, columnIndex) {
+			space, _ := Transcode(nil, t.Collation, catalog.CollationDefault, []byte(" "))
+			longer[i] = slices.Concat(shortest[i], space)
+		}
+		search.sortKeys[columnIndex] = AppendSortKey(nil, t, shortest[i])
+	}
+	prefix, other := AppendIndexPrefix(nil, table, index, shortest...), AppendIndexPrefix(nil, table, index, longer...)
+	for !bytes.HasPrefix(other, prefix) {
+		prefix = prefix[:len(prefix)-1]
+	}
+	search.Prefixes = [][]byte{prefix}
+	return search
+}
 
 // Matches reports whether a row with one of the Prefixes is related.
 func (s KeySearch) Matches(row Row) bool {
+	for columnIndex, expected := range s.sortKeys {
+		t, value := &s.table.Columns[columnIndex].Type, row[columnIndex]
+		if value != nil && slices.Contains(s.trimmedColumns, columnIndex) {
+			value = TrimTrailingSpaces(t.Collation, value)
+		}
+		if !bytes.Equal(expected, AppendSortKey(nil, t, value)) {
+			return false
+		}
+	}
 	for columnIndex, expected := range s.paddedSortKeys {
 		if !bytes.Equal(expected, GetTextSortKey(s.table.Columns[columnIndex].Type.Collation, PadChar(s.table, columnIndex, row[columnIndex]))) {
 			return false

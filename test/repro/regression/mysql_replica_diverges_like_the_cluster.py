@@ -1,6 +1,6 @@
 """What the binlog does not carry reaches neither the cluster nor MySQL's own replica, and `verify` then finds the rows.
 
-The cases are a row that is changed with sql_log_bin=0, a cascade that the source skips, and a named lock.
+The cases are a row that is changed with sql_log_bin=0, and a named lock. A cascade that the source skips is wrong only on the replica.
 """
 import signal
 
@@ -27,19 +27,20 @@ def check_scenario() -> None:
     holder = source.connect()
     query(holder, "DO GET_LOCK('job', 0)", "SET sql_log_bin = 0", "UPDATE d.notes SET n = 2", "SET sql_log_bin = 1", "REPLACE INTO d.sales VALUES (1, 2)")
     state_query = "SELECT (SELECT n FROM d.notes), (SELECT COUNT(*) FROM d.items), GET_LOCK('job', 0)"
-    for server, expected in (source, [(2, 1, 0)]), (replica, [(1, 0, 1)]), (node, [(1, 0, 1)]):
+    for server, expected in (source, [(2, 1, 0)]), (replica, [(1, 0, 1)]), (node, [(1, 1, 1)]):
         wait_until(lambda: server.query("SELECT 1 FROM d.sales WHERE total = 2"), "the REPLACE")
+        if server is node:
+            cluster.run("migrate", "wait")
         actual = server.query(state_query)
         expect(actual == expected, f"{server.address}: expected {expected}, actual {actual}")
 
     expect(cluster.run("migrate", "verify", check=False).returncode == 1, "verify has succeeded")
-    for table in "d.notes", "d.items":
-        try:
-            rows = node.query(f"TABLE {table}", user="admin")
-        except pymysql.MySQLError as error:
-            expect(error.args[0] == 1290, f"{table}: expected error 1290, actual {error}")
-        else:
-            raise Violation(f"{table} differs, and the cluster serves {rows}")
+    try:
+        rows = node.query("TABLE d.notes", user="admin")
+    except pymysql.MySQLError as error:
+        expect(error.args[0] == 1290, f"d.notes: expected error 1290, actual {error}")
+    else:
+        raise Violation(f"d.notes differs, and the cluster serves {rows}")
 
 
 run_scenario(check_scenario)

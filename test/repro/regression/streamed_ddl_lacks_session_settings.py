@@ -1,9 +1,7 @@
-"""DDL under session settings that the binlog omits has the same result on the cluster as on MySQL's own replica.
+"""DDL under session settings that the binlog omits stores other values on MySQL's own replica. The cluster gets the source's, without a command.
 
-Unlike that replica, the cluster then finds the differing values without a command, and rejects reads until a recopy.
+The engine from default_storage_engine is the replica's.
 """
-import pymysql
-
 from harness import PASSWORD, Cluster, MySQL, expect, run_scenario, wait_until
 
 EXPRESSIONS = {"quotients": "id / 3", "weeks": "EXTRACT(WEEK FROM day)", "ciphers": "HEX(AES_ENCRYPT(id, 'key'))"}
@@ -21,25 +19,16 @@ def check_scenario() -> None:
                  *(f"ALTER TABLE d.{table} ADD computed VARCHAR(40) AS ({expression}) STORED" for table, expression in EXPRESSIONS.items()),
                  "SET default_storage_engine = MyISAM", "CREATE TABLE d.created (id INT)")
     wait_until(lambda: replica.query(ENGINE_QUERY) and node.query(ENGINE_QUERY), "the last statement")
-    for statement in ENGINE_QUERY, *(f"TABLE d.{table}" for table in EXPRESSIONS):
-        original, expected, actual = (server.query(statement) for server in (source, replica, node))
-        expect(original != expected == actual, f"{statement}: source {original}, replica {expected}, cluster {actual}")
-
-    def is_rejected(table: str) -> bool:
-        try:
-            node.query(f"TABLE d.{table}", user="admin")
-        except pymysql.MySQLError as error:
-            return error.args[0] == 1290
-        return False
-
-    wait_until(lambda: all(map(is_rejected, EXPRESSIONS)), "error 1290 for each differing table")
-    expect(cluster.run("migrate", "cutover", check=False).returncode == 1, "the cutover has succeeded with differing tables")
-    cluster.run("migrate", "recopy", "--tables", ",".join(f"d.{table}" for table in EXPRESSIONS))
     cluster.run("migrate", "wait")
+    original, expected, actual = (server.query(ENGINE_QUERY) for server in (source, replica, node))
+    expect(original != expected == actual, f"engine: source {original}, replica {expected}, cluster {actual}")
+    for table in EXPRESSIONS:
+        expected, replicated, actual = (server.query(f"TABLE d.{table}") for server in (source, replica, node))
+        expect(replicated != expected == actual, f"{table}: source {expected}, replica {replicated}, cluster {actual}")
     cluster.run("migrate", "cutover")
     for table in EXPRESSIONS:
         expected, actual = source.query(f"TABLE d.{table}"), node.query(f"TABLE d.{table}", user="admin")
-        expect(actual == expected, f"{table} after the recopy: expected {expected}, actual {actual}")
+        expect(actual == expected, f"{table} after the cutover: expected {expected}, actual {actual}")
 
 
 run_scenario(check_scenario)

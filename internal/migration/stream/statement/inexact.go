@@ -55,7 +55,7 @@ func (p Policy) ValidatePlan(statement *Classified, plan *ddl.Result) error {
 	}
 	for _, table := range plan.Change.PutTables {
 		// The binlog has the time zone only if the statement has used it, and does not show whether the source copied the table.
-		if old := p.Schema.TableByID(table.ID); statement.TimeZone != "" && old != nil && mayStoreLocalTimes(old) {
+		if old := p.Schema.TableByID(table.ID); statement.TimeZone != "" && old != nil && MayStoreLocalTimes(old) {
 			return sqlerror.NewUnsupported("DDL that may have computed stored columns again in its time zone")
 		}
 		if p.Selection.IncludesTable(ddl.GetTableName(table)) && slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool {
@@ -130,8 +130,8 @@ func (p Policy) SelectExistingTables(names []ddl.Name) []ddl.Name {
 	})
 }
 
-// mayStoreLocalTimes reports whether a stored generated column of table may depend on the time zone of its writer.
-func mayStoreLocalTimes(table *catalog.Table) bool {
+// MayStoreLocalTimes reports whether a stored generated column of table may depend on the time zone of its writer.
+func MayStoreLocalTimes(table *catalog.Table) bool {
 	zonedNames := []string{"from_unixtime", "unix_timestamp"}
 	for _, column := range table.Columns {
 		if column.Type.Kind == catalog.KindTimestamp {
