@@ -47,7 +47,7 @@ func (c *leaderController) runCompletedPhase(ctx context.Context, current state.
 	// Any failure ends the session after its round, because a new one restores the fence and restarts the channel.
 	for {
 		if err == nil {
-			c.switchTask.setRetryError(nil)
+			c.switchTask.setRetryError(reserver.Denial)
 		}
 		if err = errors.Join(err, upkeep.RunRound(ctx, duties, session.Ping)); err == nil {
 			err = c.reverse.ServeRequest(ctx, session)

@@ -55,13 +55,16 @@ SELECT 'table', t.PROCESSLIST_ID, '', '', '', ''
 // sessionInspector implements proxy.SessionInspector.
 type sessionInspector struct{ config source.Config }
 
-func (i sessionInspector) InspectSourceSessions(ctx context.Context) (map[uint32]proxy.Inventory, error) {
+func (i sessionInspector) InspectSourceSessions(ctx context.Context) (inventories map[uint32]proxy.Inventory, serverUUID string, err error) {
 	conn, err := source.Connect(ctx, i.config)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	defer conn.Close()
-	return inspectSessions(ctx, conn)
+	if serverUUID, err = conn.ReadVariable(ctx, "server_uuid"); err == nil {
+		inventories, err = inspectSessions(ctx, conn)
+	}
+	return inventories, serverUUID, err
 }
 
 func inspectSessions(ctx context.Context, conn *source.Conn) (map[uint32]proxy.Inventory, error) {
@@ -196,4 +199,26 @@ func checkSessionInspection(ctx context.Context, conn *source.Conn) error {
 		return errors.New("the source's performance_schema does not show user variables, prepared statements, metadata locks, files and memory; restore its default settings")
 	}
 	return err
+}
+
+// checkSessionRecognition rejects a source on which a cutover could not find the sessions of a node that does not answer.
+func checkSessionRecognition(ctx context.Context, conn *source.Conn) error {
+	// This holds proxy.NodeAttribute with the longest host name.
+	const minimumAttributesSize = 300
+	if conn.Dialect() == source.Transload {
+		return nil
+	}
+	row, err := conn.QueryRow(ctx, "SELECT @@global.performance_schema_session_connect_attrs_size, "+
+		"(SELECT VARIABLE_VALUE FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Performance_schema_thread_instances_lost')", 2)
+	if err != nil {
+		return err
+	}
+	if size, _ := strconv.Atoi(row[0]); size < minimumAttributesSize {
+		return fmt.Errorf("performance_schema_session_connect_attrs_size is %d on the source, and recognizing proxied sessions needs %d; restart it with the default",
+			size, minimumAttributesSize)
+	}
+	if row[1] != "0" {
+		return errors.New("the source's performance_schema omits sessions, so proxied ones cannot be recognized; restart it with the default performance_schema_max_thread_instances")
+	}
+	return nil
 }

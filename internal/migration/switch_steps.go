@@ -42,6 +42,13 @@ func (l *switchLeader) OpenSession(ctx context.Context, current state.Record) (s
 	if err != nil {
 		return nil, err
 	}
+	// The address may have moved since the checks. The comparisons and the proxied connections belong to one server.
+	if current.Phase == PhaseCuttingOver || current.Phase == PhaseRollingBack {
+		if err := l.controller.identifySource(ctx, conn, current.Source.Address); err != nil {
+			session.Close()
+			return nil, err
+		}
+	}
 	return &switchSession{Session: session, leader: l, current: current}, nil
 }
 

@@ -154,42 +154,6 @@ const (
 	errorSourceRejectedIOMySQL57 = "1236"
 )
 
-// listChannels returns, for each configured replication channel, whether its applier runs. It omits ProbeChannel, which receives nothing.
-func listChannels(ctx context.Context, conn *source.Conn) (isApplyingByName map[string]bool, err error) {
-	rows, err := conn.Query(ctx, "SELECT CHANNEL_NAME, SERVICE_STATE FROM performance_schema.replication_applier_status WHERE CHANNEL_NAME <> "+catalog.QuoteString(ProbeChannel))
-	if source.IsAccessDenied(err) {
-		return nil, fmt.Errorf("%w; grant SELECT ON performance_schema.* to the source account", err)
-	}
-	isApplyingByName = map[string]bool{}
-	for _, row := range rows {
-		isApplyingByName[row[0]] = row[1] == "ON"
-	}
-	return isApplyingByName, err
-}
-
-// rejectReplicationChannels also refuses a stopped channel, which MySQL starts at its next restart, unless the fence is the operator's.
-func rejectReplicationChannels(ctx context.Context, conn *source.Conn, isFenceExternal bool) error {
-	channels, err := listChannels(ctx, conn)
-	for name, isApplying := range channels {
-		if isApplying || (!isFenceExternal && name != ReverseChannel) {
-			return fmt.Errorf("the source has replication channel %q, whose writes bypass super_read_only, and which a restart would start; run %s and %s FOR CHANNEL %s on it first",
-				name, conn.Dialect().Translate("STOP REPLICA"), conn.Dialect().Translate("RESET REPLICA ALL"), catalog.QuoteString(name))
-		}
-	}
-	return err
-}
-
-// stopForeignChannels stops the appliers other than that of the reverse stream.
-func (s Session) stopForeignChannels(ctx context.Context) error {
-	channels, err := listChannels(ctx, s.Conn)
-	for name, isApplying := range channels {
-		if isApplying && name != ReverseChannel {
-			err = errors.Join(err, Channel{Conn: s.Conn, Name: name}.Execute(ctx, "STOP REPLICA"))
-		}
-	}
-	return err
-}
-
 // ReadChannelState reads the state of ReverseChannel on a new connection.
 func ReadChannelState(ctx context.Context, config source.Config) (ChannelState, error) {
 	conn, err := source.Connect(ctx, config)

@@ -51,7 +51,7 @@ func (s Session) EndUndrainedSessions(ctx context.Context, ownUser string, drain
 		return isDrained || !client.mayBeProxied || client.node == "" && areAllDrained
 	}))
 	if denied != nil {
-		return fmt.Errorf("node %s does not answer, and ending its sessions on the source needs CONNECTION_ADMIN", denied.node)
+		return fmt.Errorf("node %s does not answer, and has connection %d on the source; %w", denied.node, denied.connectionID, errKillDenied)
 	}
 	return err
 }

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/go-mysql-org/go-mysql/mysql"
+
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
@@ -30,7 +32,7 @@ func Read(ctx context.Context, conn *source.Conn) (state.Fence, error) {
 // The fence waits for running write statements, and blocks new ones. If a running one waits for a row
 // lock whose holder has been blocked, MySQL detects no deadlock, and all writes stall until the fence
 // times out. With hot rows that is the normal case. The interrupted transactions could not have
-// committed after the fence anyway. Without the privileges for this, the fence relies on retries.
+// committed after the fence anyway. An error with errKillDenied names a statement that keeps waiting.
 func interruptRowLockWaits(ctx context.Context, conn *source.Conn) error {
 	query := "SELECT DISTINCT t.PROCESSLIST_ID FROM performance_schema.data_lock_waits w " +
 		"JOIN performance_schema.threads t ON t.THREAD_ID = w.REQUESTING_THREAD_ID WHERE t.PROCESSLIST_ID IS NOT NULL"
@@ -39,12 +41,15 @@ func interruptRowLockWaits(ctx context.Context, conn *source.Conn) error {
 		defer func() { _ = poll.Sleep(ctx, TransactionCacheIdleTime) }()
 	}
 	rows, err := conn.Query(ctx, query)
+	var denial error
 	for _, row := range rows {
 		if id, err := strconv.ParseUint(row[0], 10, 64); err == nil {
-			_ = conn.Execute(ctx, fmt.Sprintf("KILL QUERY %d", id))
+			if killError := conn.Execute(ctx, fmt.Sprintf("KILL QUERY %d", id)); source.GetErrorNumber(killError) == mysql.ER_KILL_DENIED_ERROR || source.IsAccessDenied(killError) {
+				denial = fmt.Errorf("connection %d of the source waits for a row lock, which stalls the fence and all writes; %w", id, errKillDenied)
+			}
 		}
 	}
-	return err
+	return cmp.Or(err, denial)
 }
 
 // ensureSuperReadOnly follows setSchemaFence.

@@ -139,6 +139,8 @@ func (s Session) endVisibleNamedLockHolders(ctx context.Context, current state.R
 type LockReserver struct {
 	// ReleasedNames are the locks whose holders the freeze has ended.
 	ReleasedNames []string
+	// Denial names a holder that the last call of ReserveLocks could not end, or is nil.
+	Denial        error
 	reservedCount int
 }
 
@@ -147,11 +149,13 @@ func (r *LockReserver) ReserveLocks(ctx context.Context, session Session, curren
 	ctx, cancel := context.WithTimeout(ctx, StepTimeout)
 	defer cancel()
 	names, err := session.endVisibleNamedLockHolders(ctx, current)
-	if err != nil && !errors.Is(err, errNamedLocksHidden) && !errors.Is(err, errKillDenied) {
+	if r.Denial = nil; errors.Is(err, errKillDenied) {
+		r.Denial = err
+	} else if err != nil && !errors.Is(err, errNamedLocksHidden) {
 		return err
 	}
 	names, r.ReleasedNames = slices.Compact(slices.Sorted(slices.Values(append(names, r.ReleasedNames...)))), nil
-	if names = names[:min(len(names), maxReservedLockCount-r.reservedCount)]; len(names) == 0 || errors.Is(err, errKillDenied) {
+	if names = names[:min(len(names), maxReservedLockCount-r.reservedCount)]; len(names) == 0 || r.Denial != nil {
 		return nil
 	}
 	r.reservedCount += len(names)

@@ -2,11 +2,14 @@ package fence
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/server/proxy"
 )
 
@@ -32,12 +35,24 @@ func newSourceServer(conn *source.Conn) sourceServer {
 type mysqlServer struct{ conn *source.Conn }
 
 func (s mysqlServer) setSuperReadOnly(ctx context.Context, config source.Config) error {
-	stop, err := runInBackground(ctx, config, interruptRowLockWaits)
+	var denial atomic.Pointer[error]
+	stop, err := runInBackground(ctx, config, func(ctx context.Context, conn *source.Conn) error {
+		err := interruptRowLockWaits(ctx, conn)
+		if errors.Is(err, errKillDenied) {
+			denial.Store(&err)
+			return nil // That wait may end by itself.
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	defer stop()
-	return s.conn.Execute(ctx, "SET "+GetDurableScope(s.conn)+" super_read_only = ON")
+	err = s.conn.Execute(ctx, "SET "+GetDurableScope(s.conn)+" super_read_only = ON")
+	if cause := denial.Load(); cause != nil && source.GetErrorNumber(err) == sqlerror.LockWaitTimeout {
+		return *cause // Each retry would stall the writes again.
+	}
+	return err
 }
 
 // GetDurableScope returns the scope of SET whose effect on the source lasts longest.

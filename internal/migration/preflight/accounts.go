@@ -16,9 +16,6 @@ func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	canReadSchema := true
-	formatGrant := func(privileges, object string) string {
-		return "GRANT " + privileges + " ON " + object + " TO the account " + catalog.QuoteString(c.options.Source.User)
-	}
 	for _, required := range []struct {
 		privilege accounts.Privilege
 		purpose   string
@@ -28,14 +25,14 @@ func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
 		{accounts.Process, "to see the statements that wait for a snapshot's reads"},
 	} {
 		if !access.HasGlobal(required.privilege) {
-			c.addError(required.privilege.String(), "the account needs this privilege "+required.purpose, formatGrant(required.privilege.String(), "*.*"))
+			c.addError(required.privilege.String(), "the account needs this privilege "+required.purpose, c.formatGrant(required.privilege.String(), "*.*"))
 		}
 	}
 	if !access.HasGlobal(accounts.Select) && len(c.options.Databases) == 0 {
-		c.addError("SELECT", "without it on *.* the account may not see every database", formatGrant("SELECT", "*.*")+", or pass --databases")
+		c.addError("SELECT", "without it on *.* the account may not see every database", c.formatGrant("SELECT", "*.*")+", or pass --databases")
 	}
 	if !access.HasGlobal(accounts.Select, "SHOW_ROUTINE") {
-		c.addError("SHOW_ROUTINE", "without it MySQL hides stored routines", formatGrant("SHOW_ROUTINE", "*.*"))
+		c.addError("SHOW_ROUTINE", "without it MySQL hides stored routines", c.formatGrant("SHOW_ROUTINE", "*.*"))
 		canReadSchema = false
 	}
 	for _, database := range c.report.Databases {
@@ -47,17 +44,17 @@ func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
 		}
 		if !access.HasOnDatabase(required, database) {
 			c.addError("DATABASE "+quoted, "the account needs "+required.String()+" on it; MySQL hides the objects that an account may not use",
-				formatGrant(required.String(), quoted+".*"))
+				c.formatGrant(required.String(), quoted+".*"))
 			canReadSchema = false
 		}
 	}
 	if !access.HasGlobal(accounts.Super, "SYSTEM_VARIABLES_ADMIN") {
 		c.addWarning("SYSTEM_VARIABLES_ADMIN", "without it the cutover cannot fence the source",
-			formatGrant("SYSTEM_VARIABLES_ADMIN", "*.*")+", or stop all writes yourself and cut over with --external-fence")
+			c.formatGrant("SYSTEM_VARIABLES_ADMIN", "*.*")+", or stop all writes yourself and cut over with --external-fence")
 	}
 	if _, err := c.conn.CountPreparedXA(ctx); errors.Is(err, source.ErrXARecoverDenied) {
 		c.addWarning("XA_RECOVER_ADMIN", "without it the load cannot wait for prepared XA transactions, and the stream stops if one commits later",
-			formatGrant("XA_RECOVER_ADMIN", "*.*")+" if the application uses XA")
+			c.formatGrant("XA_RECOVER_ADMIN", "*.*")+" if the application uses XA")
 	} else if err != nil {
 		return false, err
 	}
@@ -68,4 +65,8 @@ func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
 func (c *checker) checkAccount(ctx context.Context) error {
 	_, err := c.checkPrivileges(ctx)
 	return err
+}
+
+func (c *checker) formatGrant(privileges, object string) string {
+	return "GRANT " + privileges + " ON " + object + " TO the account " + catalog.QuoteString(c.options.Source.User)
 }

@@ -38,9 +38,36 @@ func CheckSchemaFence(ctx context.Context, conn *source.Conn, databases []string
 	return nil, nil
 }
 
+// checkKillPrivileges names what the account lacks to end the statements and lock holders of applications.
+func (c *checker) checkKillPrivileges(ctx context.Context) error {
+	const consequence = "the cutover cannot interrupt row lock waits or end lock holders"
+	access, err := c.conn.ReadOwnAccess(ctx)
+	if err != nil {
+		return err
+	}
+	if !access.HasGlobal(accounts.Super, "CONNECTION_ADMIN") {
+		c.addWarning("CONNECTION_ADMIN", "without it "+consequence, c.formatGrant("CONNECTION_ADMIN", "*.*"))
+	}
+	// SUPER does not imply SYSTEM_USER.
+	rows, err := c.conn.Query(ctx, "SELECT USER, HOST FROM mysql.global_grants WHERE PRIV = 'SYSTEM_USER' AND USER <> 'root' AND USER NOT LIKE 'mysql.%' ORDER BY 1, 2 LIMIT 1")
+	if len(rows) > 0 && !access.HasGlobal(0, "SYSTEM_USER") {
+		c.addWarning("SYSTEM_USER", "without it "+consequence+" of accounts that have it, such as "+accounts.Name{User: rows[0][0], Host: rows[0][1]}.String(),
+			c.formatGrant("SYSTEM_USER", "*.*"))
+	}
+	if source.IsAccessDenied(err) {
+		return nil // checkAccounts reports that.
+	}
+	return err
+}
+
 func (c *checker) checkFence(ctx context.Context) error {
 	if c.conn.Dialect() == source.MySQL57 {
 		return nil // checkMySQL57 describes its fence.
+	}
+	if c.conn.Dialect() == source.MySQL8 {
+		if err := c.checkKillPrivileges(ctx); err != nil {
+			return err
+		}
 	}
 	if isPersistent, err := c.conn.ReadsOptionFile(ctx); err != nil || isPersistent {
 		return err

@@ -130,8 +130,8 @@ func (c *checker) checkReplication(ctx context.Context) error {
 		c.addError("log_replica_updates", "the source is a replica and does not log the changes that it receives",
 			"restart it with --log-replica-updates, or migrate from its primary")
 	}
-	c.addWarning("replication", "the source is a replica, and a running applier bypasses the fence, so the cutover refuses it",
-		"before the cutover, point the migration at the primary with `transload migrate resume --source URL`, or run STOP REPLICA")
+	c.addWarning("replication", "the source is a replica, and a running applier bypasses the fence, so the proxy and the cutover refuse it",
+		"before the proxy and the cutover, point the migration at the primary with `transload migrate resume --source URL`")
 	return nil
 }
 

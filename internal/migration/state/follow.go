@@ -102,6 +102,8 @@ type Resumed struct {
 	// CheckedAttemptNumber is the AttemptNumber from before the checks of Source.
 	CheckedAttemptNumber uint64
 	Source               source.Config
+	// IsCheckedForProxy says that those checks have found the proxy enabled.
+	IsCheckedForProxy bool
 	// Replica replaces that of the record if SetsReplica is true.
 	Replica     *source.Config
 	SetsReplica bool
@@ -111,7 +113,7 @@ type Resumed struct {
 
 func (e Resumed) apply(t *transition) error {
 	switch {
-	case t.AttemptNumber != e.CheckedAttemptNumber:
+	case t.AttemptNumber != e.CheckedAttemptNumber, t.Proxy != nil && !e.IsCheckedForProxy && e.Source.Address != t.Source.Address:
 		return ErrSuperseded
 	case t.Phase == PhaseAborted && e.RepeatedStart != nil:
 		// The load's task moves on at once if the tables are already published.
@@ -173,14 +175,18 @@ func (e SourceIdentified) apply(t *transition) error {
 }
 
 // ProxyChanged enables the proxy with Settings, or disables it if that is nil.
-type ProxyChanged struct{ Settings *ProxySettings }
+type ProxyChanged struct {
+	Settings *ProxySettings
+	// CheckedAddress is the address of the source on which the checks for Settings ran.
+	CheckedAddress string
+}
 
 func (e ProxyChanged) apply(t *transition) error {
 	switch {
 	case t.Attempt != nil:
 		// An attempt that did not drain the proxies would leave their sessions on the wrong side.
 		return NewPhaseError("change the proxy", t.Phase)
-	case e.Settings != nil && t.IsFinished:
+	case e.Settings != nil && (t.IsFinished || e.CheckedAddress != t.Source.Address):
 		return ErrSuperseded
 	case e.Settings == nil && t.Proxy == nil && !t.IsProxySuspended:
 		return ErrNoChange

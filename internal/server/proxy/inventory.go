@@ -17,6 +17,7 @@ const (
 	PinReasonNamedStatement  = "a PREPARE statement whose text or settings are unknown"
 	PinReasonUnknownState    = "state that the source does not report, because instruments or session tracking are disabled"
 	PinReasonVariableName    = "a user variable whose name the source does not report exactly"
+	pinReasonFormerSource    = "a connection to a server that is no longer the source"
 	pinReasonRandomSeed      = "a seed of RAND()"
 	pinReasonDroppedDatabase = "no database, which cannot be restored"
 	PinReasonTableLock       = "a table lock or HANDLER"
@@ -41,21 +42,28 @@ type inspector struct {
 	startTime   time.Time
 	failureTime time.Time
 	inventories map[uint32]Inventory
+	serverUUID  string
 	err         error
 }
 
-// getInventory returns the result of an inspection that began after minimumTime.
-func (i *inspector) getInventory(source SessionInspector, connectionID uint32, minimumTime time.Time) (Inventory, error) {
+// getInventory returns the result of an inspection that began after minimumTime, for a connection to the server serverUUID.
+func (p *Proxy) getInventory(source SessionInspector, serverUUID string, connectionID uint32, minimumTime time.Time) (Inventory, error) {
 	const retryDelay = 100 * time.Millisecond
+	i := &p.inspector
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.err == nil && !i.startTime.After(minimumTime) || i.err != nil && time.Since(i.failureTime) > retryDelay {
 		ctx, cancel := context.WithTimeout(context.Background(), inspectionTimeout)
 		defer cancel()
 		i.startTime = time.Now()
-		if i.inventories, i.err = source.InspectSourceSessions(ctx); i.err != nil {
+		if i.inventories, i.serverUUID, i.err = source.InspectSourceSessions(ctx); i.err != nil {
 			i.failureTime = time.Now()
+		} else {
+			p.observeSource(i.serverUUID, i.startTime)
 		}
+	}
+	if i.err == nil && i.serverUUID != serverUUID {
+		return Inventory{Obstacle: pinReasonFormerSource}, nil
 	}
 	return i.inventories[connectionID], i.err
 }

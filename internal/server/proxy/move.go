@@ -56,7 +56,7 @@ func (s *Session) checkSourceRoute(route *Route) error {
 	case route.Side != Source:
 	case !route.IsEnabled:
 		return s.endSession("The proxy to the source of the migration has been disabled")
-	case s.side == Source && (s.source == nil || s.source.address != route.SourceAddress):
+	case s.side == Source && !s.proxy.isOnCurrentSource(s.source):
 		return s.endSession("The migration has a new source")
 	}
 	return nil
@@ -172,7 +172,7 @@ func (s *Session) readInventory() (inventory Inventory, err error) {
 
 func (s *Session) inspectSource() (Inventory, error) {
 	if !s.source.isTransload {
-		return s.proxy.inspector.getInventory(s.inspector, s.source.id, s.source.lastCommandTime)
+		return s.proxy.getInventory(s.inspector, s.source.serverUUID, s.source.id, s.source.lastCommandTime)
 	}
 	state, err := s.source.readSessionState(s.ctx)
 	return state.BuildInventory(s.source.initialVariables), err
@@ -311,7 +311,7 @@ func (s *Session) ensureSource(ctx context.Context) (err error) {
 	if s.sourceNeedsReset = false; needsReset {
 		probe = mysql.COM_RESET_CONNECTION
 	}
-	if s.source == nil || s.source.address != s.proxy.getRoute().SourceAddress || s.source.exchange(ctx, []byte{probe}, discardPacket) != nil {
+	if !s.proxy.isOnCurrentSource(s.source) || s.source.exchange(ctx, []byte{probe}, discardPacket) != nil {
 		s.closeSource()
 		s.statements.forgetSourceHandles()
 		s.source, err = s.proxy.connectToSource(ctx, &s.login)

@@ -53,6 +53,8 @@ type Route struct {
 	// DrainTimeout is the age up to which an attempt waits for a transaction.
 	DrainTimeout  time.Duration
 	SourceAddress string
+	// SourceUUID is the server_uuid that the leader has last found at SourceAddress, or empty.
+	SourceUUID string
 	// SourceTLS is nil for an unencrypted connection.
 	SourceTLS *tls.Config
 	// ExemptUsers are those as which the source connects to the cluster.
@@ -70,8 +72,8 @@ type Migration interface {
 
 // SessionInspector reads the state of the sessions on the source.
 type SessionInspector interface {
-	// InspectSourceSessions returns the inventories by connection ID.
-	InspectSourceSessions(ctx context.Context) (map[uint32]Inventory, error)
+	// InspectSourceSessions returns the inventories by connection ID, and the server_uuid of the server that it has reached.
+	InspectSourceSessions(ctx context.Context) (inventories map[uint32]Inventory, serverUUID string, err error)
 }
 
 // Config holds the dependencies of a Proxy.
@@ -87,6 +89,7 @@ type Config struct {
 type Proxy struct {
 	config    Config
 	inspector inspector
+	identity  sourceIdentity
 	// sampler is nil until the leader asks for samples.
 	sampler atomic.Pointer[sampler]
 	// hold is the last DrainRequest that preceded its attempt, or nil.
@@ -154,12 +157,17 @@ func (p *Proxy) watchRoute(ctx context.Context, previous *Route) {
 	for p.config.Migration.WaitForProxyRouteChange(ctx, previous) == nil {
 		route := p.getRoute()
 		p.notifyWaiters()
-		if !route.IsHeld && (previous.IsHeld || route.Side != previous.Side || !route.IsEnabled) {
-			for _, session := range p.listSessions() {
-				go session.leaveFormerSide()
-			}
+		hasNewSource := route.SourceAddress != previous.SourceAddress || route.SourceUUID != previous.SourceUUID
+		if !route.IsHeld && (previous.IsHeld || route.Side != previous.Side || !route.IsEnabled || hasNewSource) {
+			p.updateIdleSessions()
 		}
 		previous = route
+	}
+}
+
+func (p *Proxy) updateIdleSessions() {
+	for _, session := range p.listSessions() {
+		go session.leaveFormerSide()
 	}
 }
 

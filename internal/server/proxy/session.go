@@ -192,7 +192,7 @@ func (s *Session) publishSummary() {
 		current.pinReason, current.needsInspection = s.tracked.findPinReason(!s.source.isTransload), !s.source.isTransload
 	}
 	if s.source != nil {
-		current.sourceID = s.source.id
+		current.sourceID, current.serverUUID = s.source.id, s.source.serverUUID
 	}
 	if published := s.summary.Load(); published == nil || *published != current {
 		s.summary.Store(new(current))
@@ -424,7 +424,7 @@ func (s *Session) interruptSource(source *sourceConn) {
 	if err == nil {
 		defer killer.quit()
 	}
-	if err != nil || killer.address != source.address || executeStatements(ctx, killer, fmt.Sprintf("KILL QUERY %d", source.id)) != nil {
+	if err != nil || !killer.isOnServerOf(ctx, source) || executeStatements(ctx, killer, fmt.Sprintf("KILL QUERY %d", source.id)) != nil {
 		source.close()
 	}
 }

@@ -29,6 +29,7 @@ type sourceConn struct {
 	socket      net.Conn
 	writer      *wire.Writer
 	address     string
+	serverUUID  string
 	id          uint32
 	isTransload bool
 	// initialVariables is SessionState.SystemVariables at the login to a Transload server.
@@ -92,6 +93,7 @@ func (c *sourceConn) enableTracking(ctx context.Context) error {
 func (p *Proxy) connectToSource(ctx context.Context, login *Login) (*sourceConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
+	startTime := time.Now()
 	conn, err := dialSource(ctx, p.getRoute(), login, p.config.NodeAddress)
 	// MySQL authenticates an unknown account with a random plugin, which may be the disabled mysql_native_password.
 	if rejection, isServerError := sqlerror.As(err); isServerError && (rejection.Number == sqlerror.AccessDenied || rejection.Number == sqlerror.PluginIsNotLoaded) {
@@ -99,9 +101,10 @@ func (p *Proxy) connectToSource(ctx context.Context, login *Login) (*sourceConn,
 	} else if err != nil {
 		return nil, convertConnectError(err)
 	}
-	row, _, err := queryRow(ctx, conn, "CAST(CURRENT_USER() AS BINARY)", "CAST(DATABASE() AS BINARY)")
+	row, _, err := queryRow(ctx, conn, "CAST(CURRENT_USER() AS BINARY)", "CAST(DATABASE() AS BINARY)", serverUUIDExpression)
 	if err == nil {
-		conn.database = string(row[1])
+		conn.database, conn.serverUUID = string(row[1]), string(row[2])
+		p.observeSource(conn.serverUUID, startTime)
 		name := string(row[0])
 		separator := strings.LastIndexByte(name, '@')
 		err = login.CheckAccount(accounts.Name{User: name[:max(separator, 0)], Host: strings.ToLower(name[separator+1:])})

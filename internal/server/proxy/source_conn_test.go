@@ -29,7 +29,7 @@ type loginResponse struct {
 var loginResponses = []loginResponse{
 	{"greeting", []string{"\x0a8.4.0\x00" + strings.Repeat("\xff", 43)}},
 	{"authentication", []string{okPayload}},
-	{"account query", []string{"\x02", columnPayload, columnPayload, eofPayload, "\x05app@%\x04shop", eofPayload}},
+	{"account query", []string{"\x03", columnPayload, columnPayload, columnPayload, eofPayload, "\x05app@%\x04shop\x04uuid", eofPayload}},
 	{"session tracking", []string{okPayload}},
 }
 

@@ -49,6 +49,7 @@ type summary struct {
 	pinReason string
 	// sourceID is the connection ID on the source, or zero.
 	sourceID        uint32
+	serverUUID      string
 	needsInspection bool
 }
 
@@ -62,7 +63,7 @@ func (p *Proxy) getStatus() (status Status) {
 			status.ClusterConnectionCount++
 		}
 		if published.pinReason == "" && published.needsInspection && route.IsEnabled {
-			inventory, _ := p.inspector.getInventory(route.Inspector, published.sourceID, minimumTime) // The stream's status shows an unreachable source.
+			inventory, _ := p.getInventory(route.Inspector, published.serverUUID, published.sourceID, minimumTime) // The stream's status shows an unreachable source.
 			published.pinReason = inventory.Obstacle
 		}
 		if published.pinReason == "" && session.getActivityAge() > route.DrainTimeout {

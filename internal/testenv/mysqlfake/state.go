@@ -45,7 +45,7 @@ var defaultVariables = map[string]string{
 
 // defaultRules describe an idle server.
 var defaultRules = []*rule{
-	newRule(`performance_schema\.|information_schema\.INNODB_|mysql\.(password_history|component|func|servers)\b|information_schema\.PLUGINS|^XA RECOVER|^SHOW (REPLICA|SLAVE)|^FLUSH NO_WRITE_TO_BINLOG .*LOGS|^SET (SESSION )?sql_log_bin`, Return()),
+	newRule(`performance_schema\.|information_schema\.INNODB_|mysql\.(password_history|global_grants|component|func|servers)\b|information_schema\.PLUGINS|^XA RECOVER|^SHOW (REPLICA|SLAVE)|^FLUSH NO_WRITE_TO_BINLOG .*LOGS|^SET (SESSION )?sql_log_bin`, Return()),
 	newRule(`^SELECT 1 FROM performance_schema\.(variables_info|setup_instruments)`, Return([]string{"1"})),
 	newRule(`performance_schema\.keyring_keys`, Return([]string{"0"})),
 	newRule(`^SELECT UPPER\(@@global.disabled_storage_engines`, Return([]string{"", "0", "1"})),
@@ -57,7 +57,8 @@ var defaultRules = []*rule{
 	newRule(`TABLE_ID\) FROM information_schema\.INNODB_SYS_TABLES`, Return([]string{"", "1"})),
 	newRule(`^(START|STOP|RESET|CHANGE) (.*) FOR CHANNEL '(\w+)'$`, (*State).changeChannel),
 	newRule(`^SELECT r\.SERVICE_STATE.* CHANNEL_NAME = '(\w+)'$`, (*State).describeChannel),
-	newRule(`^SELECT CHANNEL_NAME, SERVICE_STATE`, (*State).listChannels),
+	newRule(`^SELECT CHANNEL_NAME, .*a\.SERVICE_STATE`, (*State).listChannels),
+	newRule(`Performance_schema_thread_instances_lost`, Return([]string{"512", "0"})),
 	newRule(`^SELECT REQUIRE_TABLE_PRIMARY_KEY_CHECK`, Return([]string{"OFF"})),
 	newRule(alterationPattern.String(), (*State).alterDatabase),
 	newRule(`SCHEMATA_EXTENSIONS WHERE OPTIONS`, (*State).listReadOnlyDatabases),
@@ -138,7 +139,7 @@ func (s *State) describeChannel(match []string) string {
 func (s *State) listChannels([]string) string {
 	var rows [][]string
 	for name, channel := range s.Channels {
-		rows = append(rows, []string{name, formatServiceState(channel.IsApplying)})
+		rows = append(rows, []string{name, "primary:3306", formatServiceState(channel.IsApplying), ""})
 	}
 	return FormatRows(rows...)
 }
