@@ -19,6 +19,9 @@ const (
 	entryFileDivisor      = 8
 )
 
+// maximumEntryFileCount leaves room below the log's limit of 15,000 for indexes whose runs are merged into several files.
+const maximumEntryFileCount = 10000
+
 // commitGroups commits chunks in order, in as few groups as the size of an entry allows.
 func (l *loader) commitGroups(ctx context.Context, chunks []*chunk, gtidSet *gtid.Set) error {
 	for _, c := range chunks {
@@ -37,13 +40,15 @@ func (l *loader) commitGroups(ctx context.Context, chunks []*chunk, gtidSet *gti
 }
 
 // countChunksWithin returns how many of the first chunks have at most limit bytes of files and runs together, and at least one.
+// It also bounds their files, of which each index has one or more.
 func countChunksWithin(chunks []*chunk, limit int64) int {
+	fileCount := 0
 	for i, c := range chunks {
-		limit -= int64(c.runBytes)
+		limit, fileCount = limit-int64(c.runBytes), fileCount+len(c.files)+len(c.runs)
 		for _, file := range c.files {
 			limit -= file.Size
 		}
-		if limit < 0 {
+		if limit < 0 || fileCount > maximumEntryFileCount {
 			return max(i, 1)
 		}
 	}
