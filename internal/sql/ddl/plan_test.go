@@ -69,10 +69,10 @@ func TestBinlogStatementIsSelfContained(t *testing.T) {
 	executeAll(t, server, "CREATE TABLE u (a INT)")
 	server.session.SelectColumns = []catalog.Column{{Name: "a", Type: catalog.Type{Kind: catalog.KindInt}}}
 	for sql, expected := range map[string]string{
-		"CREATE ALGORITHM=MERGE VIEW v AS SELECT 1":                 "CREATE ALGORITHM=MERGE DEFINER=`root`@`%` VIEW v AS SELECT 1",
-		"CREATE DEFINER=CURRENT_USER() PROCEDURE p() SELECT 1":      "CREATE DEFINER=`root`@`%`  PROCEDURE p() SELECT 1",
-		"CREATE FUNCTION f() RETURNS INT RETURN 1":                  "CREATE DEFINER=`root`@`%` FUNCTION f() RETURNS INT  READS SQL DATA RETURN 1",
-		"CREATE FUNCTION f() RETURNS INT NO SQL RETURN 1":           "CREATE DEFINER=`root`@`%` FUNCTION f() RETURNS INT NO SQL RETURN 1",
+		"CREATE ALGORITHM=MERGE VIEW v AS SELECT 1":                 "CREATE ALGORITHM=MERGE DEFINER=`root`@`localhost` VIEW v AS SELECT 1",
+		"CREATE DEFINER=CURRENT_USER() PROCEDURE p() SELECT 1":      "CREATE DEFINER=`root`@`localhost`  PROCEDURE p() SELECT 1",
+		"CREATE FUNCTION f() RETURNS INT RETURN 1":                  "CREATE DEFINER=`root`@`localhost` FUNCTION f() RETURNS INT  READS SQL DATA RETURN 1",
+		"CREATE FUNCTION f() RETURNS INT NO SQL RETURN 1":           "CREATE DEFINER=`root`@`localhost` FUNCTION f() RETURNS INT NO SQL RETURN 1",
 		"ALTER TABLE u ADD INDEX (a), ALGORITHM=INPLACE, LOCK NONE": "ALTER TABLE u ADD INDEX (a), ALGORITHM=DEFAULT, LOCK DEFAULT",
 		"CREATE TABLE t (KEY (a)) SELECT 1 AS a":                    "CREATE TABLE `test`.`t` (\n  `a` int NOT NULL,\n  KEY `a` (`a`)\n) ENGINE=InnoDB DEFAULT CHARSET=utf8mb4 COLLATE=utf8mb4_0900_ai_ci",
 	} {

@@ -91,7 +91,7 @@ const clusterRootComment = "/* defined by the cluster root */ "
 
 func (p *planner) formatLoggedDefiner(object *catalog.Object) string {
 	logged := *object
-	if p.session.IsReplayed && !p.statement.Program.HasDefiner && logged.DefinerUser == "root" && logged.DefinerHost == "%" {
+	if !p.statement.Program.HasDefiner && logged.DefinerUser == "root" && logged.DefinerHost == "%" {
 		// The cluster's root account is not replicated, and an object with a missing definer fails with error 1449.
 		logged.DefinerHost, p.result.binlogComment = "localhost", clusterRootComment
 	}
