@@ -51,6 +51,8 @@ type queryPlan struct {
 	objects []*catalog.Object
 	// lockedTables lists those that a query reads FOR UPDATE.
 	lockedTables []*catalog.Table
+	// mayReadSnapshot is the result of mayReadSnapshot for a write.
+	mayReadSnapshot bool
 	// programUses is what the triggers and stored functions of the query may use.
 	programUses programUses
 
@@ -129,6 +131,7 @@ func (s *Session) buildPlan(ctx *expression.Context, f *frame, query *ast.Query,
 		}
 	}
 	built.isStored, built.size = markStoredParameters(tree, len(parameters)), planOverhead+len(query.Text)+estimatePlanSize(query, bound)
+	built.mayReadSnapshot = mayReadSnapshot(tree)
 	if err = s.optimizePlan(ctx, built, bound); err == nil {
 		built.programUses = s.findProgramUses(built, tree)
 	}

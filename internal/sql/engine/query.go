@@ -78,8 +78,8 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if planned.functionEffects.hasWrite || query.Writes { // As in MySQL, max_execution_time applies only to a SELECT that changes nothing.
 			s.stopExecutionTimer()
 		}
-		// As in InnoDB, the reads of a write are current reads, except in READ COMMITTED. A SELECT of its triggers and functions reads the snapshot.
-		if locksSubqueries || query.Writes && s.current.Isolation != txn.ReadCommitted {
+		// As in InnoDB, the reads of a write are current reads, except for some in READ COMMITTED. A SELECT of its triggers and functions reads the snapshot.
+		if locksSubqueries || query.Writes && (s.current.Isolation != txn.ReadCommitted || !planned.mayReadSnapshot) {
 			s.scans.DefaultLock = txn.LockShared
 		}
 		if s.current.ReadOnly && !f.isExplained && slices.ContainsFunc(planned.targets, func(table *catalog.Table) bool { return !table.IsTemporary() }) {

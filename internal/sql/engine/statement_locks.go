@@ -39,6 +39,18 @@ func mayFireTrigger(tree ast.Statement, event string) bool {
 	return event == "DELETE"
 }
 
+// mayReadSnapshot reports whether InnoDB takes no lock for the subqueries of the write tree in READ COMMITTED.
+func mayReadSnapshot(tree ast.Statement) bool {
+	switch tree := tree.(type) {
+	case *ast.Insert:
+		return tree.Query != nil
+	case *ast.Update:
+		_, isJoin := tree.From[0].(*ast.Join)
+		return len(tree.From) == 1 && !isJoin
+	}
+	return false
+}
+
 func (s *Session) findProgramUses(built *queryPlan, tree ast.Statement) (uses programUses) {
 	expansion := lockExpansion{session: s, schema: s.statement.catalog}
 	for _, object := range built.objects {

@@ -35,13 +35,20 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 			locks = append(locks, txn.TableLock{Database: names[0].Database, Name: names[0].Name, Exclusive: lock.Write})
 		}
 	}
-	locks = s.expandTableLocks(locks)
-	err := s.locks.LockTables(ctx, locks, s.settings.MetadataLockTimeout)
-	if err == nil {
-		s.lockedTables = locks
-		s.recordEvents(eventLockTables)
+	// DDL may give a table a trigger during the wait.
+	for range maxPlanAttempts {
+		expanded := s.expandTableLocks(locks)
+		if err := s.locks.LockTables(ctx, expanded, s.settings.MetadataLockTimeout); err != nil {
+			return err
+		}
+		if slices.Equal(expanded, s.expandTableLocks(locks)) {
+			s.lockedTables = expanded
+			s.recordEvents(eventLockTables)
+			return nil
+		}
 	}
-	return err
+	s.locks.ReleaseTableLocks()
+	return txn.ErrSchemaChanged
 }
 
 // checkSessionLocks precedes a statement of the client, and fails if the session has lost a lock. The commit of a write confirms the leader.
