@@ -10,4 +10,6 @@ A receipt did not say that its write had taken a lock.
 `RELEASE_ALL_LOCKS` confirm it again, because a program may have run for long. So does the `COMMIT` of a transaction that has only locked rows.
 Locks that no quorum confirms count as lost. A receipt has one more byte if the session holds locks; earlier releases ignore it.
 
+**Siblings.** A follower ended the leader's part of a READ ONLY transaction with `ROLLBACK`, which succeeds without the locks (`read_only_commit_confirms_lost_locks`). It now sends `COMMIT`.
+
 **Cost.** One round trip to a quorum for each such statement.

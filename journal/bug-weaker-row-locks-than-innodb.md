@@ -6,6 +6,8 @@ Script: `weaker_row_locks_than_innodb`, a known issue with three cases. It stays
 `LOCK TABLES` also missed the tables of a trigger that was created during its wait, and its holder got error 1100. Scenarios in test/isolation compare both with MySQL.
 The cost is that such writes block as they do in MySQL.
 
+Renaming a table that only a foreign key without a cascade locks fails in MySQL too, with error 1099. The cluster gave 1100.
+
 **Not built.**
 
 - A gap lock that reaches the neighboring rows needs two more seeks for each scan, and blocks only inserts that the scan could not have seen.

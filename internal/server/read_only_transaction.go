@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/txn"
 )
@@ -92,6 +93,9 @@ func (c *connection) executeInReadOnlyTransaction(ctx context.Context, parsed *s
 			err = engine.ErrProcedureNeedsLeader
 		}
 		if session.GetReadOnlyTransaction() != transaction {
+			if err == nil && c.hasRemoteTransaction() && parsed.getEffects().Kind != effects.KindRollback {
+				return result, false, c.forwardText(context.WithoutCancel(ctx), "COMMIT") // It fails if the locks were lost.
+			}
 			return result, false, c.endRemoteTransaction(ctx, err)
 		}
 		if !isNotExecuted(err) || c.encoder.Started || parsed.local != nil {

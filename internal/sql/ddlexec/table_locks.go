@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -122,8 +123,13 @@ func (e *Executor) checkDDLTableLocks(statement *ddl.Classification) error {
 		return e.requireTableLocks(targets, false)
 	case statement.Action == ddl.ActionRename:
 		// RENAME needs only the metadata lock, which LOCK TABLES also takes for the tables that a cascade changes.
-		_, isCascadeTarget := e.findForeignKeyLocks()
-		return e.requireTableLocks(slices.DeleteFunc(listRenameSources(targets), func(name ddl.Name) bool { return isCascadeTarget[name] }), true)
+		isLocked, isCascadeTarget := e.findForeignKeyLocks()
+		for _, name := range listRenameSources(targets) {
+			if err := e.requireTableLocks([]ddl.Name{name}, true); err != nil && !isCascadeTarget[name] {
+				return generic.IfElse[error](isLocked[name], NewReadLockError(name.Name), err)
+			}
+		}
+		return nil
 	case statement.Action == ddl.ActionAlter && !statement.IsExchange:
 		return cmp.Or(e.requireTableLocks(targets[:1], true), e.requireParentLocks(statement.References))
 	}

@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
@@ -15,6 +16,8 @@ import (
 // programUses is what the triggers and stored functions of a statement may use, directly or not.
 type programUses struct {
 	tables []*catalog.Table
+	// relatedTables are those that the foreign keys of their writes, and of the statement's own, may read or change.
+	relatedTables []*catalog.Table
 	// objects are views and stored functions.
 	objects []*catalog.Object
 	// hasPrograms is true if there is any such program, and hasWrite if one may write a stored table.
@@ -65,14 +68,22 @@ func (s *Session) findProgramUses(built *queryPlan, tree ast.Statement) (uses pr
 			}
 		}
 	}
-	if uses.hasPrograms = len(expansion.programs) > 0; !uses.hasPrograms {
+	// LOAD DATA cannot be repeated either, once it has read from the client.
+	_, isLoad := tree.(*ast.Load)
+	if uses.hasPrograms = len(expansion.programs) > 0; !uses.hasPrograms && !isLoad {
 		return uses
+	}
+	for _, target := range built.targets {
+		uses.addRelatedTables(expansion.schema, target, mayFireTrigger(tree, "UPDATE") || mayFireTrigger(tree, "DELETE"))
 	}
 	expansion.isQueued = map[txn.TableLock]bool{}
 	expansion.visitQueues()
 	for _, lock := range expansion.locks {
 		if table := expansion.schema.Table(lock.Database, lock.Name); table != nil {
-			uses.tables, uses.hasWrite = append(uses.tables, table), uses.hasWrite || lock.Exclusive
+			if uses.tables = append(uses.tables, table); lock.Exclusive {
+				uses.hasWrite = true
+				uses.addRelatedTables(expansion.schema, table, true)
+			}
 		} else if view := expansion.schema.Object(catalog.ObjectView, lock.Database, lock.Name); view != nil {
 			uses.objects = append(uses.objects, view)
 		}
@@ -83,6 +94,23 @@ func (s *Session) findProgramUses(built *queryPlan, tree ast.Statement) (uses pr
 		}
 	}
 	return uses
+}
+
+// addRelatedTables adds the parents of written. If changesRows, it also adds its children, and those that their cascades reach.
+func (u *programUses) addRelatedTables(schema *catalog.Catalog, written *catalog.Table, changesRows bool) {
+	for _, foreignKey := range written.ForeignKeys {
+		if parent := schema.Table(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable); parent != nil {
+			u.relatedTables = append(u.relatedTables, parent)
+		}
+	}
+	changed := []*catalog.Table{written}
+	for index := 0; index < len(changed) && changesRows && !written.IsTemporary(); index++ {
+		for _, reference := range schema.ReferencingForeignKeys(changed[index]) {
+			if u.relatedTables = append(u.relatedTables, reference.Child); reference.ForeignKey.ChangesChild() && !slices.Contains(changed, reference.Child) {
+				changed = append(changed, reference.Child)
+			}
+		}
+	}
 }
 
 // listProgramTables omits the tables that a temporary one hides.
@@ -105,20 +133,11 @@ func (s *Session) lockDefinitions(ctx *expression.Context, planned *queryPlan) e
 	if mayWrite && uses.hasPrograms {
 		s.transaction.AnnounceWrite()
 	}
-	// LOAD DATA cannot be repeated once it has read from the client.
-	locksParents := uses.hasPrograms || query.Writes && !planned.isReusable
-	if s.lockedTables != nil || query.Writes && !query.Locks && len(planned.tables) <= 1 && !locksParents { // The first read or write locks that table.
+	tables := slices.Concat(s.listProgramTables(planned), generic.IfElse(s.settings.Writes.ForeignKeyChecks, uses.relatedTables, nil))
+	if s.lockedTables != nil || query.Writes && !query.Locks && len(planned.tables)+len(tables) <= 1 && !uses.hasPrograms { // The first read or write locks that table.
 		return nil
 	}
-	tables := slices.Concat(planned.tables, s.listProgramTables(planned))
-	for _, target := range planned.targets {
-		for _, foreignKey := range target.ForeignKeys {
-			if parent := s.statement.catalog.Table(foreignKey.ReferencedDatabase, foreignKey.ReferencedTable); parent != nil && locksParents && s.settings.Writes.ForeignKeyChecks {
-				tables = append(tables, parent)
-			}
-		}
-	}
-	err := s.transaction.LockDefinitions(ctx, tables)
+	err := s.transaction.LockDefinitions(ctx, append(tables, planned.tables...))
 	for index := 0; index < len(uses.objects) && err == nil; index++ {
 		err = s.transaction.LockObject(ctx, uses.objects[index])
 	}
