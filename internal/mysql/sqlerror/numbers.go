@@ -346,6 +346,7 @@ const (
 	GISInvalidData                                        = 3037
 	UserLockWrongName                                     = 3057
 	UserLockDeadlock                                      = 3058
+	ReplaceInaccessibleRows                               = 3059
 	IncorrectType                                         = 3064
 	FieldInOrderNotSelect                                 = 3065
 	AggregateInOrderNotSelect                             = 3066

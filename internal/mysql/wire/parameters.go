@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
@@ -103,7 +104,7 @@ func appendParameterText(text []byte, decoder *Decoder, fieldType byte, unsigned
 		return appendDate(text, &fields), TypeDate
 	case mysql.MYSQL_TYPE_DATETIME, mysql.MYSQL_TYPE_TIMESTAMP:
 		fields := NewDecoder(decoder.ReadString())
-		return appendClock(append(appendDate(text, &fields), ' '), &fields, 0), TypeDateTime
+		return appendZoneOffset(appendClock(append(appendDate(text, &fields), ' '), &fields, 0), &fields), TypeDateTime
 	case mysql.MYSQL_TYPE_TIME:
 		fields := NewDecoder(decoder.ReadString())
 		if fields.ReadUint(1) != 0 {
@@ -131,4 +132,17 @@ func appendClock(text []byte, fields *Decoder, dayCount uint64) []byte {
 		text = fmt.Appendf(text, ".%06d", microseconds)
 	}
 	return text
+}
+
+// appendZoneOffset appends the offset in minutes that ends the 13-byte form of a DATETIME, if fields has one.
+func appendZoneOffset(text []byte, fields *Decoder) []byte {
+	encoded := fields.ReadRemaining()
+	if len(encoded) < 2 {
+		return text
+	}
+	sign, minuteCount := '+', int(int16(binary.LittleEndian.Uint16(encoded)))
+	if minuteCount < 0 {
+		sign, minuteCount = '-', -minuteCount
+	}
+	return fmt.Appendf(text, "%c%02d:%02d", sign, minuteCount/60, minuteCount%60)
 }

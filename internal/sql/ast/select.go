@@ -196,7 +196,7 @@ type Join struct {
 	Left, Right       TableExpression
 	On                Expression
 	Using             []string
-	// Start and End are the offsets of the keyword NATURAL and of the end of Right. Other joins have neither.
+	// Start and End are the offsets of the keyword NATURAL and of the end of Right, or those of the USING clause. Other joins have neither.
 	Start, End int
 }
 

@@ -3,6 +3,8 @@
 package binder
 
 import (
+	"sync"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
@@ -99,7 +101,9 @@ type Column struct {
 	Type        *sqlvalue.Type
 	// IsNullable is false only if the column is known to have no NULL.
 	IsNullable bool
-	Origin     Origin
+	// IsDeclaredNotNull marks a computed column that MySQL defines as NOT NULL in a new table. Plans do not rely on it.
+	IsDeclaredNotNull bool
+	Origin            Origin
 
 	// TableLabel, unless empty, is Table before case folding.
 	TableLabel string
@@ -156,6 +160,8 @@ type binder struct {
 	writes, buffersResult bool
 	// isTableDefinition says that the values may be stored in an index, so the version of MySQL must not change them.
 	isTableDefinition bool
+	// callsStoredFunction is mayCallStoredFunction for the statement. It is nil for a single expression.
+	callsStoredFunction func() bool
 	// literalCollation, unless zero, replaces collation_connection for literals.
 	literalCollation catalog.Collation
 }
@@ -164,6 +170,7 @@ type binder struct {
 func Bind(ctx *expression.Context, environment Environment, database string, tree ast.Statement) (*Statement, error) {
 	_, isQuery := tree.(ast.QueryExpression)
 	b := &binder{ctx: ctx, environment: environment, assignedVariables: listAssignedVariables(tree), writes: !isQuery}
+	b.callsStoredFunction = sync.OnceValue(func() bool { return mayCallStoredFunction(tree) })
 	root := scope{binder: b, database: database}
 	return &b.Statement, catchFailure(func() {
 		switch tree := tree.(type) {

@@ -49,7 +49,7 @@ func (b *block) addGrouping(statement *binder, input plan.Node) plan.Node {
 	if !b.hasGroupBy {
 		b.skipSubqueriesWithoutRows(statement)
 	}
-	group := &plan.Group{Input: input, Keys: b.keys, Aggregates: b.aggregates, IsBigResult: b.isBigResult}
+	group := &plan.Group{MayHaveUngroupedColumns: !statement.ctx.Mode.OnlyFullGroupBy, Input: input, Keys: b.keys, Aggregates: b.aggregates, IsBigResult: b.isBigResult}
 	if !b.hasRollup {
 		return group
 	}

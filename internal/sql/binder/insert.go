@@ -36,6 +36,9 @@ func (s scope) bindInsert(syntax *ast.Insert) *plan.Insert {
 	}
 	i.bindColumnList()
 	i.result.Table, i.result.CheckOption = i.scan.Table, newCheckOption(i.destination, i.scan, s.binder)
+	if conditions := i.destination.viewConditions; syntax.Replaces && len(conditions) > 0 {
+		i.result.ReplacedRowCheck = &plan.RowExpression{Value: s.newConjunction(conditions), Columns: i.scan.Output}
+	}
 	i.result.HidesGeneratedID = !slices.ContainsFunc(i.destination.columns, func(shown *column) bool {
 		stored := shown.findStoredColumn()
 		return stored != nil && stored.definition.AutoIncrement

@@ -21,7 +21,7 @@ type joinOperand struct {
 // enterFrom binds the FROM clause of the block of s, and moves s to the select list.
 func (s *scope) enterFrom(nodes []ast.TableExpression) {
 	var result joinOperand
-	s.clause = clauseFrom
+	s.clause, s.isBelowUsing = clauseFrom, false
 	for i, node := range nodes {
 		s.visible = result.namespace // LATERAL sees the preceding tables.
 		if next := s.bindTableExpression(node); i == 0 {
@@ -77,6 +77,7 @@ func (s scope) bindTableExpression(node ast.TableExpression) joinOperand {
 
 func (s scope) bindJoin(node *ast.Join) joinOperand {
 	// The columns of a writable view are expressions above the join, which would not be NULL in a row without a match.
+	s.isBelowUsing = s.isBelowUsing || node.Natural || len(node.Using) > 0
 	leftScope, rightScope := s, s
 	leftScope.mayWrite, rightScope.mayWrite = s.mayWrite && node.Kind != ast.RightJoin, s.mayWrite && node.Kind != ast.LeftJoin
 	left := leftScope.bindTableExpression(node.Left)
@@ -85,7 +86,9 @@ func (s scope) bindJoin(node *ast.Join) joinOperand {
 	}
 	right := rightScope.bindTableExpression(node.Right)
 	if s.visible = combineTables(left.namespace, right.namespace); node.Kind == ast.RightJoin {
-		left, right = right, left
+		if left, right = right, left; s.isBelowUsing {
+			s.visible.columns = slices.Concat(left.columns, right.columns)
+		}
 	}
 	join := &plan.Join{Left: left.node, Right: right.node}
 	if node.Natural || len(node.Using) > 0 {
@@ -123,7 +126,7 @@ func (o joinOperand) markNullSupplied() {
 				"the right argument of a LEFT JOIN, nor be forced to be non-first with join order hints", supplied.name)
 		}
 		for _, c := range supplied.columns {
-			c.IsNullable = true
+			c.IsNullable, c.IsDeclaredNotNull = true, false
 		}
 	}
 	// MySQL loses the row of INTERSECT ALL there if the first operand has at most one.
@@ -155,6 +158,9 @@ func (s *scope) equateColumns(join *ast.Join, preserved, other namespace) (colum
 			failAmbiguous(name, clauseFrom)
 		}
 		columns, conditions = append(columns, candidate), append(conditions, s.newCall(ast.OperatorEqual, candidate.read(), partner.read()))
+		if observer := s.getNameObserver(); observer != nil {
+			observer.ObserveCommonColumn(join, candidate.Name, [2]string{candidate.table.name, partner.table.name})
+		}
 		candidate.isCommon, isEquated[candidate], isEquated[partner] = true, true, true
 	}
 	remaining := slices.DeleteFunc(slices.Concat(preserved.columns, other.columns), func(c *column) bool { return isEquated[c] })

@@ -52,6 +52,9 @@ func (s *scope) findKeyItem(key ast.Expression) *item {
 		if found != nil && found != selected.column && (s.clause == clauseGroup || selected.column.merge == mergedExpression) {
 			return nil
 		}
+		if observer := s.getNameObserver(); observer != nil && found == selected.column && found.table.name != "" {
+			observer.ObserveColumn(name, found.table.name)
+		}
 	}
 	if selected != nil && s.clause == clauseGroup && s.groupsByColumn(name, selected) {
 		return nil

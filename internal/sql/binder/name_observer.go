@@ -6,6 +6,8 @@ import "github.com/transload/transload/internal/sql/ast"
 type NameObserver interface {
 	// ObserveColumn gets a name without a qualifier, and the name or alias of its table.
 	ObserveColumn(name *ast.ColumnName, tableName string)
+	// ObserveCommonColumn gets a column that join equates by USING, and the names or aliases of its two tables.
+	ObserveCommonColumn(join *ast.Join, columnName string, tableNames [2]string)
 }
 
 // getNameObserver returns nil within a view.

@@ -47,6 +47,8 @@ type scope struct {
 	derivedDepth, subqueryDerivedDepth int
 	// mayWrite is true among the tables that the statement can change.
 	mayWrite bool
+	// isBelowUsing is true in an operand of USING or NATURAL, where MySQL lists the right columns of a RIGHT JOIN first.
+	isBelowUsing bool
 }
 
 func (s scope) enterClause(position clause) *scope {

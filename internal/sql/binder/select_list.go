@@ -241,10 +241,12 @@ func (b *block) describeItems() []Column {
 		if selected.column != nil && !b.showsOuterColumn(selected) {
 			*result = selected.column.Column
 			result.IsNullable = result.IsNullable || addsNulls
+			result.IsDeclaredNotNull = result.IsDeclaredNotNull && !addsNulls
 			result.isNotNullDate = result.isNotNullDate && !result.IsNullable
 		} else {
 			constant, isConstant := selected.value.(*expression.Constant)
 			result.Type, result.IsNullable = selected.value.Type(), !isConstant || constant.Value.IsNull()
+			result.IsDeclaredNotNull = b.isDeclaredNotNull(selected.value, addsNulls)
 		}
 		result.Name, result.SentType = selected.name, cmp.Or(selected.sentType, result.SentType)
 		result.IsReadFromTable = selected.column != nil && selected.column.merge == notMerged || b.isDistinct || len(b.windowCalls) > 0

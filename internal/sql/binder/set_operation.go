@@ -36,6 +36,7 @@ func (b *binder) combineRelations(operator plan.SetOperator, isDistinct bool, le
 			IsReadFromTable: true,
 			Name:            first.Name, hasOwnName: first.hasOwnName, Type: b.mergeColumnTypes(first.Type, second.Type),
 			IsNullable: first.IsNullable || second.IsNullable, isNotNullDate: first.isNotNullDate && second.isNotNullDate,
+			IsDeclaredNotNull: first.IsDefinedNotNull() && second.IsDefinedNotNull(),
 		}
 	}
 	if operator == plan.Union {

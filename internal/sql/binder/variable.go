@@ -2,9 +2,11 @@ package binder
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/builtin"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
@@ -26,6 +28,19 @@ func listAssignedVariables(tree ast.Statement) (names map[string]bool) {
 	return names
 }
 
+// mayCallStoredFunction reports whether tree calls a function that is not built in.
+func mayCallStoredFunction(tree ast.Statement) (isFound bool) {
+	ast.Walk(tree, func(node ast.Node) bool {
+		if call, isCall := node.(*ast.Call); isCall && !isFound && call.Over == nil {
+			name := strings.ToLower(call.Name)
+			_, isSessionFunction := builtin.SessionFunctions[name]
+			isFound = call.Database != "" || !builtin.IsFunction(name) && !builtin.IsAggregate(name) && !isSessionFunction
+		}
+		return !isFound
+	})
+	return isFound
+}
+
 func (s *scope) bindVariable(variable *ast.Variable) plan.Expression {
 	if variable.Scope != ast.ScopeUser {
 		return must(s.environment.BindSystemVariable(variable))
@@ -33,7 +48,7 @@ func (s *scope) bindVariable(variable *ast.Variable) plan.Expression {
 	if s.assignedVariables[variable.Name] {
 		s.recordVariableAccess()
 	}
-	return expression.NewVariableRead(s.ctx, variable.Name, s.assignedVariables[variable.Name])
+	return expression.NewVariableRead(s.ctx, variable.Name, s.assignedVariables[variable.Name], s.callsStoredFunction != nil && s.callsStoredFunction())
 }
 
 // convertComparedVariable takes the two operands of a comparison. Before 8.0.22, MySQL treats a user variable that the statement

@@ -147,12 +147,17 @@ func newCheckOption(written *table, scan *plan.Scan, statement *binder) *plan.Ch
 	if len(written.checkedConditions) == 0 {
 		return nil
 	}
-	condition := written.checkedConditions[0]
-	if len(written.checkedConditions) > 1 {
-		condition = statement.newCall(ast.OperatorAnd, written.checkedConditions...)
-	}
+	condition := statement.newConjunction(written.checkedConditions)
 	rejectIf(!expression.IsMovable(condition), "CHECK OPTION with a subquery, random value or stored function")
 	return &plan.CheckOption{View: written.reference.View, Table: scan.Table, Condition: plan.RowExpression{Value: condition, Columns: scan.Output}}
+}
+
+// newConjunction requires at least one condition.
+func (b *binder) newConjunction(conditions []plan.Expression) plan.Expression {
+	if len(conditions) == 1 {
+		return conditions[0]
+	}
+	return b.newCall(ast.OperatorAnd, conditions...)
 }
 
 // rejectSubqueryOn defers the error for a subquery, among references, on the stored table that the statement changes through written.

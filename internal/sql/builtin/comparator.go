@@ -400,7 +400,7 @@ func (b *binder) newComparator(leftIndex, rightIndex int) *Comparator {
 	comparator, err := NewComparator(&b.Settings, b.name, b.arguments[leftIndex], b.arguments[rightIndex])
 	if b.FailWith(err); err == nil && comparator.general.Type.Class() == sqlvalue.ClassString {
 		b.recordComparedType(comparator.general.Type)
-		b.checkConversions(comparator.general.Type.Collation, []*sqlvalue.Type{b.types[leftIndex], b.types[rightIndex]})
+		b.checkConversions(comparator.general.Type.Collation, []*sqlvalue.Type{b.types[leftIndex], b.types[rightIndex]}, leftIndex, rightIndex)
 	}
 	return comparator
 }
@@ -432,7 +432,7 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 	joint, err := b.NewComparison(b.name, types...)
 	if b.FailWith(err); err == nil && joint.Type.Class() == sqlvalue.ClassString {
 		b.recordComparedType(joint.Type)
-		b.checkConversions(joint.Type.Collation, types)
+		b.checkConversions(joint.Type.Collation, types, append([]int{0}, indexes...)...)
 	}
 	isVariableList := b.name == "in" && slices.ContainsFunc(b.arguments[1:], func(a Argument) bool { return !a.IsConstant })
 	isString := func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassString }

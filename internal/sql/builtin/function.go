@@ -244,14 +244,15 @@ func (b *binder) mergeCollations(isComparison bool, types ...*sqlvalue.Type) sql
 	return rule
 }
 
-// checkConversions fails, as MySQL does, if the text of one of types may lack an equivalent in collation.
-func (b *binder) checkConversions(collation catalog.Collation, types []*sqlvalue.Type) {
+// checkConversions fails, as MySQL does, if the text of one of types may lack an equivalent in collation. Several arguments can share a type,
+// so indexes, unless it is empty, selects among them.
+func (b *binder) checkConversions(collation catalog.Collation, types []*sqlvalue.Type, indexes ...int) {
 	if collation == 0 || collation == catalog.CollationBinary {
 		return
 	}
 	for i, argument := range b.arguments {
 		t := argument.Type
-		if !slices.Contains(types, t) || t.Collation == 0 || t.Collation.Charset().Name() == collation.Charset().Name() {
+		if !slices.Contains(types, t) || len(indexes) > 0 && !slices.Contains(indexes, i) || t.Collation == 0 || t.Collation.Charset().Name() == collation.Charset().Name() {
 			continue
 		}
 		if argument.IsComputed && t.Collation != catalog.CollationBinary {

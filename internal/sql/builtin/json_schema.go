@@ -62,6 +62,7 @@ func (c *Call) compileJSONSchema(root *node) (schema jsonSchema) {
 	compiler := jsonschema.NewCompiler()
 	compiler.DefaultDraft(jsonschema.Draft4)
 	compiler.UseLoader(jsonschema.SchemeURLLoader{})
+	applyMySQLSchemaRules(compiler, definition)
 	err := compiler.AddResource(location, definition)
 	if err == nil {
 		schema.Schema, err = compiler.Compile(location)

@@ -77,6 +77,9 @@ func (b *tableBuilder) buildOptions() {
 			b.failForClient(sqlerror.UnknownColumn, "Unknown column '%s' in 'order clause'", name)
 		}
 	}
+	if b.change.OrderColumns != nil && b.old.HasRowID() && b.session.isClient() {
+		b.work.RowError = sqlerror.NewUnsupported("ALTER TABLE ... ORDER BY of %s, which has rows and no primary key; use INSERT ... SELECT ... ORDER BY", b.old.QualifiedName())
+	}
 	if b.change.Charset != (syntax.CharsetClause{}) {
 		table.Collation = b.resolveTableCollation(b.change.Charset)
 	}

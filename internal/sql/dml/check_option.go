@@ -43,3 +43,27 @@ func (w *Writer) checkPartition(ctx *expression.Context, rules *Rules, row rowco
 	}
 	return err
 }
+
+// viewReplacement is REPLACE on a view whose rows pass filter.
+type viewReplacement struct {
+	Statement
+	filter *RowExpression
+}
+
+// Execute implements Statement.
+func (r *viewReplacement) Execute(ctx *expression.Context, writer *Writer) (Outcome, error) {
+	writer.viewFilter = r.filter
+	return r.Statement.Execute(ctx, writer)
+}
+
+// checkReplacedRow rejects the deletion of a row that the view of a REPLACE does not show.
+func (w *Writer) checkReplacedRow(ctx *expression.Context, row rowcodec.Row) error {
+	if w.viewFilter == nil {
+		return nil
+	}
+	isTrue, _, err := w.viewFilter.test(ctx, row)
+	if err == nil && !isTrue {
+		return sqlerror.New(sqlerror.ReplaceInaccessibleRows, "REPLACE cannot be executed as it requires deleting rows that are not in the view")
+	}
+	return err
+}

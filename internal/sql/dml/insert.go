@@ -222,6 +222,9 @@ func (r *insertion) setLastID() {
 // replaceDuplicate deletes the existing row, unless that already is row and nothing could observe the deletion. MySQL then
 // counts one affected row instead of two.
 func (r *insertion) replaceDuplicate(ctx *expression.Context, duplicate *txn.DuplicateKeyError, existing, row rowcodec.Row) (isStored bool, err error) {
+	if err := r.writer.checkReplacedRow(ctx, existing); err != nil {
+		return false, err
+	}
 	schema := r.writer.Catalog
 	if rowcodec.EqualRows(r.Table, existing, row) && len(schema.ReferencingForeignKeys(r.Table)) == 0 &&
 		!slices.ContainsFunc(r.Table.Indexes, func(index *catalog.Index) bool { return index.Unique && index != duplicate.Index }) &&

@@ -46,6 +46,9 @@ func Plan(builder *planner.Builder, schema *catalog.Catalog, write plan.Write) (
 	case *plan.Insert:
 		planned.Statement, planned.targets, option = p.planInsert(write), []*catalog.Table{write.Table}, write.CheckOption
 		partitionCheck = write.PartitionCheck
+		if check := write.ReplacedRowCheck; check != nil {
+			planned.Statement = &viewReplacement{planned.Statement, newStatementExpression(write.Table, check.Columns, p.buildExpression(check.Value))}
+		}
 	case *plan.Change:
 		planned.Statement, option, partitionCheck = p.planChange(write), write.CheckOption, write.PartitionCheck
 		for _, target := range write.Targets {

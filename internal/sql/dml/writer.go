@@ -57,6 +57,8 @@ type Writer struct {
 	runsPrograms bool
 	// checkOption is nil unless the statement writes through a view with that clause.
 	checkOption *checkedWrite
+	// viewFilter is nil unless the statement is a REPLACE through a view with a WHERE clause.
+	viewFilter *RowExpression
 	// partitionCheck is nil unless the statement names partitions of its target.
 	partitionCheck *RowExpression
 	// hasTriggerFailed is true after an error inside a trigger or in the expression of an inserted value, which IGNORE does not cover.

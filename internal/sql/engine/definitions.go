@@ -76,12 +76,17 @@ func (b definitionBinder) listQueryFields(view *catalog.Object, query *ast.Query
 
 // ExpandWildcards implements schemachange.Evaluator.
 func (e evaluator) ExpandWildcards(ctx context.Context, schema *catalog.Catalog, view *catalog.Object) string {
-	binder := e.engine.newDefinitionBinder(ctx, schema)
-	body := binder.qualifyNames(view)
+	binder, explicit := e.engine.newDefinitionBinder(ctx, schema), *view
+	explicit.Body = parser.ConvertTableStatements(view.Body, parser.ParseMode(view.SQLMode, schema.NameCase))
+	return binder.convertUsingClauses(view, binder.expandWildcards(schema, &explicit))
+}
+
+func (b definitionBinder) expandWildcards(schema *catalog.Catalog, view *catalog.Object) string {
+	body := b.qualifyNames(view)
 	isQualified := body != view.Body
 	for _, wildcard := range slices.Backward(parser.ListWildcards(body, parser.ParseMode(view.SQLMode, schema.NameCase))) {
 		// A wildcard stays if its tables do not bind alone, as in a recursive or lateral reference.
-		fields, err := binder.listQueryFields(view, wildcard.Query)
+		fields, err := b.listQueryFields(view, wildcard.Query)
 		if err != nil {
 			continue
 		}
@@ -92,12 +97,12 @@ func (e evaluator) ExpandWildcards(ctx context.Context, schema *catalog.Catalog,
 			}
 		}
 		expanded := body[:wildcard.Start] + " " + strings.Join(names, ", ") + " " + body[wildcard.End:]
-		if _, err := binder.listFields(view, expanded); err == nil {
+		if _, err := b.listFields(view, expanded); err == nil {
 			body = expanded
 		}
 	}
 	if !isQualified {
-		return binder.shortenAndQualifyNames(view, body)
+		return b.shortenAndQualifyNames(view, body)
 	}
 	return body
 }
@@ -112,9 +117,14 @@ func formatPortableBody(schema *catalog.Catalog, view *catalog.Object) string {
 	})
 }
 
-// formatPortableView returns the CREATE statement of view with the result of formatPortableBody.
-func formatPortableView(schema *catalog.Catalog, view *catalog.Object) string {
-	return view.WithBody(formatPortableBody(schema, view)).SQL
+// formatPortableView returns the CREATE statement of view with the result of formatPortableBody. As in MySQL, it omits the view's
+// database if that is currentDatabase, so that a dump can be restored under another name.
+func formatPortableView(schema *catalog.Catalog, view *catalog.Object, currentDatabase string) string {
+	body := formatPortableBody(schema, view)
+	if currentDatabase == view.Database {
+		body = parser.RemoveDatabase(body, parser.ParseMode("", schema.NameCase), view.Database)
+	}
+	return view.WithBody(body).SQL
 }
 
 // FindUnsupportedDefinitions calls report for each table of schema whose rows no statement can change, and for each view and
@@ -184,8 +194,20 @@ func (s *Session) defineColumns(schema []binder.Column) (columns []catalog.Colum
 			}
 		} else if column.Type, err = ddl.ParseType(formatColumnType(result.Type), s.values.Collation); err != nil {
 			return nil, err
+		} else if result.IsDefinedNotNull() {
+			column.Nullable = false
+			column.Default = newZeroDefault(&column)
 		}
 		columns = append(columns, column)
 	}
 	return columns, nil
+}
+
+// newZeroDefault returns the default of a computed NOT NULL column. It is nil for a date and for a large object.
+func newZeroDefault(column *catalog.Column) *catalog.Default {
+	switch kind := column.Type.Kind; {
+	case kind.IsTemporal() && kind != catalog.KindTime, kind == catalog.KindText, kind == catalog.KindBlob, kind == catalog.KindJSON, kind == catalog.KindGeometry:
+		return nil
+	}
+	return &catalog.Default{Value: rowcodec.GetImplicitDefault(column)}
 }

@@ -47,6 +47,8 @@ var functionChanges = []functionChange{
 	{3, []string{"convert_tz"}, func(operands []expression.Expression) bool {
 		return slices.ContainsFunc(operands[1:], mayHaveText(func(zone string) bool { return !strings.Contains(zone, ":") && !strings.EqualFold(zone, "UTC") }))
 	}},
+	// required, multipleOf and pattern follow MySQL instead of the specification.
+	{3, []string{"json_schema_valid"}, func([]expression.Expression) bool { return true }},
 	// A pattern with that many % matched nothing.
 	{3, []string{"like"}, func(operands []expression.Expression) bool {
 		return mayHaveText(func(pattern string) bool { return strings.Count(pattern, "%") >= 32 })(operands[1])

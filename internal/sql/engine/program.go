@@ -122,6 +122,7 @@ func (s *Session) runProgram(ctx *expression.Context, call *program.Invocation, 
 		return sqlerror.New(sqlerror.StackOverrunNeedMore, "Thread stack overrun: the expressions of %d nested stored programs are too deep", len(s.running))
 	}
 	defer s.restoreConnectionSettings(s.enterCollation(object.Collation))
+	defer s.restoreProgramVariables(s.saveProgramVariables(object.Kind))
 	defer s.setStrictState(s.strict)
 	database, account, sqlMode, running, counters := s.database, s.account, s.settings.SQLMode, s.running, s.counters
 	hasAssignedInsertID := s.statement.hasAssignedInsertID

@@ -118,16 +118,16 @@ func TestCheapPlanIgnoresSizeOfRejectedRange(t *testing.T) {
 	require.Less(t, server.GetPlanCacheStatus().BuildCount-buildCount, int64(repetitionCount*3/2))
 }
 
-// The binder needs the values of this row comparison, so the statement is planned with its literals.
+// The binder needs the values of these bounds, so the statement is planned with its literals.
 func TestPlanWithLiteralsIsCached(t *testing.T) {
 	server := enginetest.Start(t)
 	client := server.Connect(t)
-	client.MustExecute("CREATE TABLE t (a TIME, b CHAR(3) CHARACTER SET latin1); INSERT INTO t VALUES ('01:00:00', 'a')")
-	const query = "SELECT COUNT(*) FROM t WHERE (a, b) >= ('00:00:00', 'e')"
+	client.MustExecute("CREATE TABLE t (day DATE); INSERT INTO t VALUES ('2020-01-05')")
+	const query = "SELECT COUNT(*) FROM t WHERE day BETWEEN 20200101 AND '2020-01-31'"
 	buildCount := server.GetPlanCacheStatus().BuildCount
 	client.RequireRows(query, "1")
 	require.Equal(t, buildCount+2, server.GetPlanCacheStatus().BuildCount)
 	client.RequireRows(query, "1")
 	require.Equal(t, buildCount+3, server.GetPlanCacheStatus().BuildCount)
-	client.RequireRows(strings.Replace(query, "00:", "02:", 1), "0")
+	client.RequireRows(strings.Replace(query, "-31", "-02", 1), "0")
 }

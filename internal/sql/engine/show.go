@@ -170,7 +170,7 @@ func (s *Session) describeDefinition(ctx *expression.Context, show *ast.ShowCrea
 	case !isRoutine && !systemtable.CanReadDefinition(access, object):
 		return "", nil, sqlerror.New(sqlerror.SpecificAccessDenied, "Access denied; you need the SHOW VIEW, TRIGGER or SHOW_ROUTINE privilege for this operation")
 	case isRelation:
-		return "View,Create View,character_set_client,collation_connection", expression.Row{object.Name, formatPortableView(schema, object), "utf8mb4", object.Collation.Name()}, nil
+		return "View,Create View,character_set_client,collation_connection", expression.Row{object.Name, formatPortableView(schema, object, s.database), "utf8mb4", object.Collation.Name()}, nil
 	}
 	const commonNames = ",character_set_client,collation_connection,Database Collation"
 	row = expression.Row{object.Name, object.SQLMode, generic.IfElse[any](systemtable.CanReadDefinition(access, object), object.SQL, nil), "utf8mb4", object.Collation.Name(), schema.GetProgramCollation(object).Name()}

@@ -20,11 +20,41 @@ import (
 type nameQualifier struct {
 	*environment
 	edits map[lexer.Edit]bool
+	// equalities has the conditions that are equivalent to each USING clause.
+	equalities map[*ast.Join][]string
 }
 
 // ObserveColumn implements binder.NameObserver.
 func (q nameQualifier) ObserveColumn(name *ast.ColumnName, tableName string) {
 	q.edits[lexer.NewInsertion(name.Offset, catalog.QuoteIdentifier(tableName)+".")] = true
+}
+
+// ObserveCommonColumn implements binder.NameObserver. A name in USING can become ambiguous only in an operand with several tables.
+func (q nameQualifier) ObserveCommonColumn(join *ast.Join, columnName string, tableNames [2]string) {
+	_, isLeftJoined := join.Left.(*ast.Join)
+	_, isRightJoined := join.Right.(*ast.Join)
+	equality := catalog.QuoteQualifiedName(tableNames[0], columnName) + " = " + catalog.QuoteQualifiedName(tableNames[1], columnName)
+	if !join.Natural && (isLeftJoined || isRightJoined) && !slices.Contains(q.equalities[join], equality) {
+		q.equalities[join] = append(q.equalities[join], equality)
+	}
+}
+
+// convertUsingClauses returns body with ON in place of the USING clauses of ObserveCommonColumn. It keeps one that has a wildcard, or would not bind.
+func (b definitionBinder) convertUsingClauses(view *catalog.Object, body string) string {
+	mode := parser.ParseMode(view.SQLMode, b.session.GetNameCase())
+	_, qualifier, err := b.observeNames(view, body, mode)
+	if err != nil || len(qualifier.equalities) == 0 || len(parser.ListWildcards(body, mode)) > 0 {
+		return body
+	}
+	var edits []lexer.Edit
+	for join, equalities := range qualifier.equalities {
+		edits = append(edits, lexer.Edit{Start: join.Start, End: join.End, Text: " ON (" + strings.Join(equalities, " AND ") + ")"})
+	}
+	converted := parser.RestoreItemNames(body, lexer.ApplyEdits(body, edits), mode)
+	if _, _, err := b.observeNames(view, converted, mode); err != nil {
+		return body
+	}
+	return converted
 }
 
 // expandNaturalJoins returns the edits that give each NATURAL JOIN of view its condition. A join stays if an operand does not bind alone.
@@ -56,7 +86,7 @@ func (b definitionBinder) qualifyNames(view *catalog.Object) string {
 	mode := parser.ParseMode(view.SQLMode, b.session.GetNameCase())
 	original, edits, err := b.resolveNames(view, view.Body, mode)
 	edits = append(edits, b.expandNaturalJoins(view, mode)...)
-	if err != nil || len(edits) == 0 || len(slices.DeleteFunc(original.References, func(use *binder.Reference) bool { return len(use.EnclosingViews) > 0 })) < 2 {
+	if err != nil || len(edits) == 0 || parser.CountTables(view.Body, mode) < 2 {
 		return view.Body
 	}
 	body := parser.RestoreItemNames(view.Body, lexer.ApplyEdits(view.Body, edits), mode)
@@ -93,15 +123,20 @@ func (b definitionBinder) shortenAndQualifyNames(view *catalog.Object, body stri
 }
 
 func (b definitionBinder) resolveNames(view *catalog.Object, text string, mode parser.Mode) (bound *binder.Statement, edits []lexer.Edit, err error) {
+	bound, qualifier, err := b.observeNames(view, text, mode)
+	return bound, slices.Collect(maps.Keys(qualifier.edits)), err
+}
+
+func (b definitionBinder) observeNames(view *catalog.Object, text string, mode parser.Mode) (bound *binder.Statement, qualifier nameQualifier, err error) {
 	query, err := parser.ParseQuery(text, mode)
 	if err != nil {
-		return nil, nil, err
+		return nil, qualifier, err
 	}
 	b.useViewSettings(view)
-	qualifier := nameQualifier{&environment{session: b.session, ctx: b.ctx, target: &queryPlan{query: query}}, map[lexer.Edit]bool{}}
+	qualifier = nameQualifier{&environment{session: b.session, ctx: b.ctx, target: &queryPlan{query: query}}, map[lexer.Edit]bool{}, map[*ast.Join][]string{}}
 	err = b.run(func() (err error) {
 		bound, err = binder.Bind(b.ctx, qualifier, b.session.database, query.GetTree())
 		return err
 	})
-	return bound, slices.Collect(maps.Keys(qualifier.edits)), err
+	return bound, qualifier, err
 }

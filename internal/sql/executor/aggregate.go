@@ -104,6 +104,12 @@ func (s *aggregateState) addRow(ctx *expression.Context, aggregation *Aggregatio
 func (r *retainedValues) addDistinctKey(ctx *expression.Context, call *expression.Aggregate, scratch *aggregateScratch) (isNew bool, err error) {
 	scratch.key = scratch.key[:0]
 	for _, argument := range scratch.arguments {
+		if class := argument.Type.Class(); (call.Name == "sum" || call.Name == "avg") && !argument.IsNull() && (class == sqlvalue.ClassString || class == sqlvalue.ClassJSON) {
+			// The accumulator reports the warnings of this conversion.
+			ctx.Try(func(dryRun *sqlvalue.Context) {
+				argument = sqlvalue.Value{Type: sqlvalue.TypeDouble, Datum: dryRun.ToDouble(argument)}
+			})
+		}
 		if ctx.CopiesInstants() {
 			scratch.key = ctx.AppendSortKey(scratch.key, argument)
 		} else {

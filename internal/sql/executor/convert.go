@@ -6,6 +6,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -78,6 +79,13 @@ func checkRecursiveValue(state *expression.State, name string, v sqlvalue.Value,
 	case sqlvalue.ClassInteger:
 		if fits = v.Type.IsNumber(); fits {
 			_, fits = sqlvalue.RoundToInteger(state.ToDecimal(v), target.Unsigned)
+		}
+		if fits && target.Kind.IsInteger() && target.Kind != catalog.KindBigInt {
+			minimum, maximum := rowcodec.GetIntegerRange(&catalog.Type{Kind: target.Kind, Unsigned: target.Unsigned})
+			number := state.ToInteger(v).Saturate()
+			if fits = number >= minimum && number <= int64(maximum); !fits && state.Mode.Strict {
+				state.Fail(sqlerror.OutOfRange, "Out of range value for column '%s' at row 1", name)
+			}
 		}
 	case sqlvalue.ClassDecimal:
 		fits = v.Type.IsNumber() && state.ToDecimal(v).FitsDigits(target.GetIntegerDigits())

@@ -68,8 +68,8 @@ var numericContexts = map[sqlvalue.Class]parameterContext{
 // converts a string parameter to that type, so that balance + ? is exact for drivers that send numbers as text.
 type ParameterContexts map[int]parameterContext
 
-// listPeerOperands returns the operands of the named function that share one type.
-func listPeerOperands(name string, operands []Expression) (peers []Expression) {
+// ListPeerOperands returns the operands of the named function that share one type.
+func ListPeerOperands(name string, operands []Expression) (peers []Expression) {
 	switch name {
 	case "+", "-", "*", "/", "%", "div", "unary -", "abs", "coalesce", "ifnull", "greatest", "least":
 		return operands
@@ -107,7 +107,7 @@ func listUntypedPlaceholders(e Expression) (placeholders []*Parameter) {
 		return nil
 	}
 	// The last operand comes first, so that a long sum is not traversed for each term.
-	for _, peer := range slices.Backward(listPeerOperands(call.Name, call.operandList)) {
+	for _, peer := range slices.Backward(ListPeerOperands(call.Name, call.operandList)) {
 		nested := listUntypedPlaceholders(peer)
 		if nested == nil {
 			return nil
@@ -151,7 +151,7 @@ var integerUnits = []sqlvalue.Datum{"year", "quarter", "month", "week", "day", "
 
 // deriveParameterContext returns the context of the placeholders among the returned operands of c.
 func deriveParameterContext(c *Call) (parameterContext, []Expression) {
-	peers := listPeerOperands(c.Name, c.operandList)
+	peers := ListPeerOperands(c.Name, c.operandList)
 	switch c.Name {
 	case "+ interval", "- interval":
 		if unit := c.Function.Arguments()[2].Known; unit != nil && !slices.Contains(dateUnits, unit.Datum) {
@@ -296,7 +296,7 @@ func (f *Properties) recordIntegerParts(c *Call) {
 	if !slices.ContainsFunc(c.operandList, isIntegerPart) {
 		return
 	}
-	peers := listPeerOperands(c.Name, c.operandList)
+	peers := ListPeerOperands(c.Name, c.operandList)
 	if context, _ := deriveParameterContext(c); peers == nil && (context == contextDecimal || context == contextSeconds) {
 		peers = c.operandList[:1]
 	} else if context := getNumericContext(slices.DeleteFunc(slices.Clone(peers), isIntegerPart)); context != contextInteger && context != contextDecimal {

@@ -22,7 +22,7 @@ func (f *Properties) markQuotients(context parameterContext, operands []Expressi
 		case call.Name == "/":
 			f.setContext(context, call.operandList)
 		case call.Name != "div":
-			f.markQuotients(contextQuotient, listPeerOperands(call.Name, call.operandList))
+			f.markQuotients(contextQuotient, ListPeerOperands(call.Name, call.operandList))
 		}
 	}
 }

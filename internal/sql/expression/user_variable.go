@@ -22,11 +22,13 @@ type UserVariable struct {
 	initialType *sqlvalue.Type
 }
 
-// NewVariableRead returns @name, which must be in lowercase.
-func NewVariableRead(ctx *Context, name string, isAssigned bool) Expression {
+// NewVariableRead returns @name, which must be in lowercase. mayBeAssigned says that a stored function of the statement may set it.
+func NewVariableRead(ctx *Context, name string, isAssigned, mayBeAssigned bool) Expression {
 	t := ctx.Session.GetUserVariableType(name)
 	read := &UserVariable{Name: name, IsAssigned: isAssigned, valueType: t, initialType: t}
 	if isAssigned && t.Kind == sqlvalue.KindNull {
+		read.valueType = sqlvalue.NewString(ctx.Collation, sqlvalue.CoercibilityImplicit, catalog.MediumBlobLength)
+	} else if mayBeAssigned && t.Kind == sqlvalue.KindNull {
 		read.valueType = sqlvalue.NewString(catalog.CollationBinary, sqlvalue.CoercibilityImplicit, catalog.MediumBlobLength)
 	}
 	return read

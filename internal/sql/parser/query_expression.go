@@ -2,6 +2,7 @@ package parser
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -55,6 +56,9 @@ func (c *cursor) parseQueryOperand() ast.QueryExpression {
 	case c.Token.Is("("):
 		return parseInParentheses(c, c.parseQueryExpression)
 	case c.Accept("table"):
+		if edit := replaceToken(c.Previous, "SELECT * FROM "); c.rewriter != nil && c.rewriter.convertsTableStatements && !slices.Contains(c.rewriter.edits, edit) {
+			c.rewriter.edits = append(c.rewriter.edits, edit)
+		}
 		c.query.HasFromClause = true
 		return &ast.Select{Items: []ast.SelectItem{{}}, From: []ast.TableExpression{c.newTable(c.parseTableName(), nil, "")}}
 	case c.Accept("values"):

@@ -16,6 +16,8 @@ type rewriter struct {
 	edits []lexer.Edit
 	// convertsPipes requests CONCAT in place of the operator ||.
 	convertsPipes bool
+	// convertsTableStatements requests SELECT * FROM in place of TABLE.
+	convertsTableStatements bool
 	// tableOffsets has the offset of each table's name, and lastTableOffset that of the last one.
 	tableOffsets    map[*ast.Table]int
 	lastTableOffset int
@@ -40,6 +42,55 @@ func AddWeekModes(text string, mode Mode, weekMode int) string {
 	tree, err := parseForRewrite(text, mode, &r)
 	if err != nil {
 		return text
+	}
+	return r.applyEdits(text, tree)
+}
+
+// ConvertTableStatements returns the query in text with SELECT * FROM in place of each TABLE. It returns an invalid query as it is.
+func ConvertTableStatements(text string, mode Mode) string {
+	r := rewriter{convertsTableStatements: true}
+	tree, err := parseForRewrite(text, mode, &r)
+	if err != nil {
+		return text
+	}
+	return r.applyEdits(text, tree)
+}
+
+// RemoveDatabase returns the query in text without the qualifier database before its tables and columns. It returns the query as it is
+// if that is invalid, reads another database, or has a common table expression that would then hide a table.
+func RemoveDatabase(text string, mode Mode, database string) string {
+	var r rewriter
+	tree, err := parseForRewrite(text, mode, &r)
+	if err != nil {
+		return text
+	}
+	var tableNames, commonNames []string
+	isQualifier, readsOtherDatabase := map[int]bool{}, false
+	ast.Walk(tree, func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.Table:
+			if node.Name.Database != "" {
+				tableNames, isQualifier[r.tableOffsets[node]] = append(tableNames, node.Name.Name), true
+				readsOtherDatabase = readsOtherDatabase || node.Name.Database != database
+			}
+		case *ast.ColumnName:
+			isQualifier[node.Offset] = isQualifier[node.Offset] || node.Table.Database != ""
+		case ast.QueryExpression:
+			for index := 0; node.GetClauses().With != nil && index < len(node.GetClauses().With.Tables); index++ {
+				commonNames = append(commonNames, node.GetClauses().With.Tables[index].Name)
+			}
+		}
+		return true
+	})
+	if readsOtherDatabase || slices.ContainsFunc(commonNames, func(name string) bool { return slices.Contains(tableNames, name) }) {
+		return text
+	}
+	for c := lexer.NewCursor(text, mode.Mode); c.Token.Kind != lexer.End; c.Advance() {
+		if isQualifier[c.Token.Offset] && c.Peek().Is(".") {
+			start := c.Advance().Offset
+			name := c.Peek() // A reserved word needs no quotes after a period.
+			r.edits = append(r.edits, lexer.Edit{Start: start, End: name.EndOffset(), Text: catalog.QuoteIdentifier(name.Unquote(mode.Mode))})
+		}
 	}
 	return r.applyEdits(text, tree)
 }

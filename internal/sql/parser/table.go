@@ -44,7 +44,9 @@ func (c *cursor) continueJoins(left ast.TableExpression, tableCount int) ast.Tab
 		case c.Accept("on"):
 			join.Right, join.On = extended, c.parseExpression()
 		case c.Accept("using"):
+			join.Start = c.Previous.Offset
 			join.Right, join.Using = extended, c.parseIdentifiers()
+			join.End = c.Previous.EndOffset()
 		case join.Kind != ast.InnerJoin:
 			c.FailSyntax()
 		default:

@@ -76,3 +76,19 @@ func newWildcard(item ast.SelectItem, tables []ast.TableExpression, scopes []*as
 	}
 	return Wildcard{Start: item.Start, End: item.End, Query: &ast.Query{Tree: tree}}
 }
+
+// CountTables returns the number of tables of any kind in the FROM clauses of the query in text, or 0 if it is invalid.
+func CountTables(text string, mode Mode) (tableCount int) {
+	query, err := ParseQuery(text, mode)
+	if err != nil {
+		return 0
+	}
+	ast.Walk(query.Tree, func(node ast.Node) bool {
+		switch node.(type) {
+		case *ast.Table, *ast.DerivedTable, *ast.JSONTable:
+			tableCount++
+		}
+		return true
+	})
+	return tableCount
+}

@@ -172,6 +172,8 @@ type Aggregation struct {
 // NULL if it has none.
 type Group struct {
 	Input Node
+	// MayHaveUngroupedColumns is true without ONLY_FULL_GROUP_BY. The result then depends on the first row of each group.
+	MayHaveUngroupedColumns bool
 	// Keys may pass through.
 	Keys       []Definition
 	Aggregates []Aggregation
@@ -291,6 +293,8 @@ func (d *Derived) IsStoredOnce() bool {
 	VisitNodes(d.Input, func(node Node) {
 		_, isLimit := node.(*Limit)
 		_, isWindow := node.(*Window)
+		group, isGroup := node.(*Group)
+		hasOtherChoice = hasOtherChoice || isGroup && group.MayHaveUngroupedColumns
 		hasLimit, hasOtherChoice = hasLimit || isLimit, hasOtherChoice || isWindow || d.Shared.ReferenceCount > 1 && slices.ContainsFunc(ListExpressions(node), callsAnyValue)
 	})
 	return d.Shared.IsEvaluatedOnce ||

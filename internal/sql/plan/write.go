@@ -62,6 +62,8 @@ type Insert struct {
 	HidesGeneratedID            bool
 	Upsert                      *Upsert
 	CheckOption, PartitionCheck *CheckOption
+	// ReplacedRowCheck, unless nil, is the filter of a view. REPLACE may delete only the rows that pass it.
+	ReplacedRowCheck *RowExpression
 }
 
 // Upsert is ON DUPLICATE KEY UPDATE. Its values may also read the columns of Insert.Query.

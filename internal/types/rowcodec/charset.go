@@ -22,7 +22,7 @@ func Transcode(dst []byte, to, from catalog.Collation, text []byte) (result []by
 	if from == catalog.CollationBinary {
 		return append(dst, text...), charset.Validate(target, text)
 	}
-	if target.Name() == source.Name() || (IsASCIICompatible(to) && IsASCIICompatible(from) && isASCII(text)) {
+	if target.Name() == source.Name() || isASCII(text) && KeepsASCIIBytes(to, from, text) {
 		return append(dst, text...), true
 	}
 	isExact = true
@@ -42,6 +42,12 @@ func Transcode(dst []byte, to, from catalog.Collation, text []byte) (result []by
 		dst = dst[:len(dst)+size]
 	}
 	return dst, isExact
+}
+
+// KeepsASCIIBytes reports whether text, whose bytes are below 0x80, is the same after a conversion. MySQL gives a backslash two bytes in sjis.
+func KeepsASCIIBytes(to, from catalog.Collation, text []byte) bool {
+	const sjisJapaneseCI, sjisBin = 13, 88
+	return IsASCIICompatible(to) && IsASCIICompatible(from) && (to != sjisJapaneseCI && to != sjisBin || !bytes.Contains(text, []byte{'\\'}))
 }
 
 // IsASCIICompatible reports whether text of bytes below 0x80 has the same characters in the collation's character set as in ASCII.

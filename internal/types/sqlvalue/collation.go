@@ -46,7 +46,7 @@ func IsWide(collation catalog.Collation) bool { return rowcodec.GetMinCharacterS
 // equivalent becomes '?', and isExact is then false. Binary strings keep their bytes.
 func Transcode(text string, to, from catalog.Collation) (converted string, isExact bool) {
 	if to == from || to == catalog.CollationBinary || from == catalog.CollationBinary ||
-		IsASCII(text) && rowcodec.IsASCIICompatible(to) && rowcodec.IsASCIICompatible(from) || to.Charset().Name() == from.Charset().Name() {
+		IsASCII(text) && rowcodec.KeepsASCIIBytes(to, from, ViewBytes(text)) || to.Charset().Name() == from.Charset().Name() {
 		return text, true
 	}
 	result, isExact := rowcodec.Transcode(nil, to, from, ViewBytes(text))
@@ -56,7 +56,8 @@ func Transcode(text string, to, from catalog.Collation) (converted string, isExa
 // ConvertClientText converts a literal or parameter from UTF-8 to the character set of connection. It may be binary data, so every
 // byte stays if that is utf8mb3.
 func ConvertClientText(text string, connection catalog.Collation) string {
-	if connection != catalog.CollationDefault && connection.CharsetName() != "utf8mb3" {
+	// The backslash of an sjis client keeps its single byte.
+	if connection != catalog.CollationDefault && connection.CharsetName() != "utf8mb3" && (!IsASCII(text) || !rowcodec.IsASCIICompatible(connection)) {
 		text, _ = Transcode(text, connection, catalog.CollationDefault)
 	}
 	return text

@@ -133,7 +133,7 @@ func (c *Context) formatDigits(v Value) (whole, microseconds int64) {
 // ToDouble converts v as MySQL does where it expects a floating-point number. NULL gives 0.
 func (c *Context) ToDouble(v Value) float64 {
 	v = v.GetUnconverted()
-	switch datum := v.GetExactDatum().(type) {
+	switch datum := v.getNumericDatum().(type) {
 	case float64:
 		return datum
 	case int64:
@@ -170,7 +170,7 @@ func (c *Context) ToDouble(v Value) float64 {
 // ToDecimal converts v as MySQL does where it expects a DECIMAL. NULL gives 0.
 func (c *Context) ToDecimal(v Value) Decimal {
 	v = v.GetUnconverted()
-	switch datum := v.GetExactDatum().(type) {
+	switch datum := v.getNumericDatum().(type) {
 	case Decimal:
 		return datum
 	case int64:
@@ -218,7 +218,7 @@ func (c *Context) ToDecimal(v Value) Decimal {
 // ToInteger converts v as MySQL does where it expects an integer: numbers are rounded, and a string
 // ends at its decimal point. NULL gives 0.
 func (c *Context) ToInteger(v Value) Integer {
-	switch datum := v.GetExactDatum().(type) {
+	switch datum := v.getNumericDatum().(type) {
 	case int64:
 		return NewSigned(datum)
 	case uint64:
@@ -322,4 +322,12 @@ func (c *Context) ToBoolean(v Value) bool {
 	default:
 		return c.ToDouble(v) != 0
 	}
+}
+
+// getNumericDatum is GetExactDatum for a conversion to a number. As in MySQL, a SET with its 64th member is negative.
+func (v Value) getNumericDatum() Datum {
+	if bits, isUnsigned := v.Datum.(uint64); isUnsigned && v.Type.Kind == catalog.KindSet && bits > math.MaxInt64 {
+		return int64(bits)
+	}
+	return v.GetExactDatum()
 }
