@@ -8,4 +8,4 @@
 
 **Fix.** A `BETWEEN` with equal bounds gives the empty range too. Without an index, both servers match the prefix.
 
-**Test.** The script. **Cost.** None.
+**Tests.** The script, and `four_byte_bounds.txt`. That replaces a case of `TestMySQLContradictsItself`, which required the prefix's row. **Cost.** None.

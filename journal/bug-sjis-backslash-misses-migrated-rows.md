@@ -7,5 +7,6 @@
 **Fix.** Text with a backslash takes the encoder if the target is sjis.
 
 **What failed.** That also changed the literals of an sjis client, whose byte 5C MySQL keeps. `ConvertClientText` keeps the shortcut.
+It changed every sjis key too, because the key encoder converts the ASCII characters to derive its codes. `TestKeyFormatIsStable` caught that.
 
 **Tests.** The script. **Cost.** Rows that an earlier release stored with 5C stay as they are.

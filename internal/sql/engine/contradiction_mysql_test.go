@@ -28,8 +28,6 @@ func TestMySQLContradictsItself(t *testing.T) {
 			"CALL find('9007199254740993')", "SELECT id FROM t WHERE big = '9007199254740993'"},
 		{"invalid character in a unique key", "SET NAMES utf8mb3",
 			"SELECT n FROM t WHERE handle = 'mira🌻'", "SELECT n FROM t WHERE handle IN ('mira🌻', 'absent')"},
-		{"invalid character in BETWEEN", "SET NAMES utf8mb3; ALTER TABLE t DROP INDEX handle, ADD KEY (handle)",
-			"SELECT n FROM t WHERE handle BETWEEN 'mira🌻' AND 'mira🌻'", "SELECT n FROM t WHERE handle >= 'mira🌻' AND handle <= 'mira🌻'"},
 		{"scaled DOUBLE", "DO 0", "SELECT id FROM t WHERE amount = -0.211", "SELECT id FROM t WHERE amount + 0 = -0.211"},
 		{"BETWEEN equal literals", "DO 0", "SELECT n FROM t WHERE at BETWEEN '2024-01-01 23:59:59.6' AND '2024-01-01 23:59:59.6'",
 			"SELECT n FROM t WHERE at >= '2024-01-01 23:59:59.6' AND at <= '2024-01-01 23:59:59.6'"},

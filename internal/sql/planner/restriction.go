@@ -96,8 +96,11 @@ func (r *restriction) addCondition(target *keyrange.Conjunction, condition plan.
 		r.addNegation(target, operands[0])
 	case "between":
 		if expression.ComparesPairwise(r.builder.ctx, operands...) {
+			firstIndex := len(target.Terms)
 			r.addComparison(target, expression.GreaterOrEqual, operands[0], operands[1])
-			r.addComparison(target, expression.LessOrEqual, operands[0], operands[2])
+			if r.addComparison(target, expression.LessOrEqual, operands[0], operands[2]); len(target.Terms) == firstIndex+2 {
+				target.Terms[firstIndex].StartsBetween = true
+			}
 		}
 	case "isnull":
 		r.addTerm(target, expression.NullSafeEqual, operands[0], expression.Null)

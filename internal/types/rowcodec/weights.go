@@ -64,7 +64,11 @@ func newWeightEncoder(collation catalog.Collation) *weightEncoder {
 	}
 	var characterWeights [128][]byte
 	for character := byte(' '); character <= '~'; character++ {
-		if text, isExact := Transcode(nil, collation, catalog.CollationDefault, []byte{character}); isExact {
+		text, isExact := []byte{character}, true
+		if !IsASCIICompatible(collation) { // The codes of sjis derive from its single-byte backslash.
+			text, isExact = Transcode(nil, collation, catalog.CollationDefault, text)
+		}
+		if isExact {
 			characterWeights[character] = e.collation.WeightString(nil, text, 0)
 		}
 	}

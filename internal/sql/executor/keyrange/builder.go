@@ -97,7 +97,7 @@ func (b *Builder) newPointSpan(values []rowcodec.Value) Span {
 // isMalformedPoint reports whether terms start with a BETWEEN of two equal strings that their column cannot store. Like an
 // equality, it matches nothing, although its bounds have the key of their valid prefix.
 func (b *Builder) isMalformedPoint(terms []Term) bool {
-	if len(terms) < 2 || terms[0].Comparison != expression.GreaterOrEqual || terms[1].Comparison != expression.LessOrEqual || terms[0].ColumnIndex != terms[1].ColumnIndex {
+	if len(terms) < 2 || !terms[0].StartsBetween || terms[1].Comparison != expression.LessOrEqual || terms[0].ColumnIndex != terms[1].ColumnIndex {
 		return false
 	}
 	lower, isText := b.Operands[terms[0].Operand].(string)

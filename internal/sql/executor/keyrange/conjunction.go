@@ -25,6 +25,8 @@ type Term struct {
 	ColumnIndex, Operand int
 	Comparison           expression.Comparison
 	Comparator           expression.Comparator
+	// StartsBetween says that this term and the next one are the bounds of a BETWEEN.
+	StartsBetween bool
 }
 
 // Conjunction is what an index can check of a condition. Every row that satisfies the condition satisfies all terms, one
