@@ -26,5 +26,5 @@ The default is reversed. Each inferred row commits with its key, and stays uncon
 - The freeze includes one round: a query for each 512 keys of each table, and a commit. A difference that is found then is copied within the freeze.
 - A wrong result without any sign is served until the next round, as after a later cascade that MySQL skips. The binlog of a skipped cascade equals that of an executed one.
 - The values of unchecked writes are kept in memory, the last 100,000 to 200,000, and not across a leader change or a recopy. A race that spans one is repaired, but not hidden.
-- Those values do not expire, because no time in the binlog can be trusted. Each cascade that reaches one hides the table for a round.
-- A member of release 96ea947 ignores the records. While one leads, it behaves as that release did.
+- Those values expire once the transactions that `INNODB_TRX` listed after them have ended and are applied, so an import hides no later cascade. No time is involved. Without `PROCESS` they are only displaced.
+- A member of release 96ea947 ignores the records. While one leads, it behaves as that release did. Its comparisons of cascaded tables have another revision, so a new leader repeats them.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -101,7 +102,8 @@ func TestAmbiguousCascadeIsNotServedAndOutlastsTheLeader(t *testing.T) {
 	require.Equal(t, "48", queryValue(t, k.connectReader(), "SELECT COUNT(*) FROM items"))
 	require.Equal(t, []string{"`shop`.`items`"}, k.Status().Migration.Unconfirmed.Tables)
 
-	k.runBesideTransaction("DELETE FROM orders WHERE id = 1", []string{disableKeyChecks, "INSERT INTO items VALUES (1, 1)"})
+	// The transaction outlasts the time in which the stream would forget the insert.
+	k.runBesideTransaction("DELETE FROM orders WHERE id = 1", []string{disableKeyChecks, "INSERT INTO items VALUES (1, 1)"}, "DO SLEEP(7)")
 	k.waitUntilApplied()
 	k.KillLeader()
 	k.StartNodes()
@@ -110,6 +112,26 @@ func TestAmbiguousCascadeIsNotServedAndOutlastsTheLeader(t *testing.T) {
 	resume()
 	k.requireRecopied()
 	require.Equal(t, "48", queryValue(t, k.connectReader(), "SELECT COUNT(*) FROM items"))
+}
+
+func TestCascadeAfterAnUncheckedImportIsServed(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createOrders()
+	k.follow()
+	k.execute("DELETE FROM orders WHERE id = 50", disableKeyChecks, "INSERT INTO items SELECT 1, id FROM orders")
+	k.requireRecopied()
+	// The stream forgets the import once it has seen that no transaction was open beside it.
+	for isAmbiguous := true; isAmbiguous; {
+		require.NotEqual(t, "0", queryValue(t, k.source, "SELECT COUNT(*) FROM orders"), "every cascade was ambiguous")
+		time.Sleep(time.Second)
+		resume := k.suspendConfirmations()
+		k.execute("DELETE FROM orders LIMIT 1")
+		k.waitUntilApplied()
+		backlog := k.Status().Migration.Unconfirmed
+		isAmbiguous = backlog == nil || len(backlog.AmbiguousTables) > 0
+		resume()
+		k.requireRecopied()
+	}
 }
 
 func TestFreezeConfirmsTheLastCascade(t *testing.T) {

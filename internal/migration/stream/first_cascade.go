@@ -29,6 +29,10 @@ func GetCascadeRevision(getRecord func(name string) []byte, child *catalog.Table
 			revision = append(revision, getRecord(getCascadeRecordName(child, foreignKey))...)
 		}
 	}
+	if revision != nil {
+		// Release 96ea947 confirms no cascade, so its comparisons do not count.
+		revision = append(revision, "(confirmed)"...)
+	}
 	return append(revision, getRecord(confirm.GetTableRecordName(child))...)
 }
 

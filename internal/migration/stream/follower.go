@@ -99,7 +99,6 @@ func New(epoch *commit.Epoch, options Options) *Follower {
 // the error then has the cause and the remedy, and every earlier transaction is committed.
 // It reconnects after other failures.
 func (f *Follower) Run(ctx context.Context) error {
-	defer f.startConfirmations(ctx)()
 	defer close(f.stopped)
 	backoff, rejectionCount := poll.Backoff{Minimum: minimumRetryDelay, Maximum: maximumRetryDelay}, 0
 	for {
@@ -250,6 +249,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 		resolver.rows.unconfirmed, resolver.rows.unlockedWrites = confirm.NewRecorder(f.epoch.State()), &f.unlockedWrites
 		resolver.rows.spool.requireConfirmations()
 	}
+	defer f.startConfirmations(ctx)()
 	reader := startGroupReader(streamContext, stream, f, &resolver.prefetchVersion)
 	defer func() {
 		cancel()

@@ -138,6 +138,7 @@ func (r *resolver) resolveGroups(ctx context.Context, reader *groupReader) error
 			err = r.resolveGroup(ctx, reader, next)
 			reader.release(next, r.rows.unloggedSize)
 		case <-gapTicks:
+			r.expireUnlockedWrites(ctx)
 			err = cmp.Or(r.checkServerChange(), r.completeBinlogStart(ctx), r.checkForGap(ctx, reader))
 		case <-oldestDone:
 			err = r.retireOldestBatch()

@@ -104,7 +104,8 @@ func (r *resolver) hasUnconfirmedRows(name ddl.Name) bool {
 	return table != nil && (r.rows.unconfirmed.HasTable(table) || confirm.HasRecords(state, table))
 }
 
-// startConfirmations confirms rows until stop is called. A load leaves that to the Follower after it.
+// startConfirmations confirms rows until stop is called, which must end each connection: the next may reach another server.
+// A load leaves that to the Follower after it.
 func (f *Follower) startConfirmations(ctx context.Context) (stop func()) {
 	if f.options.Until != nil || f.options.replay != nil {
 		return func() {}
