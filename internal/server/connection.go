@@ -49,8 +49,10 @@ type connection struct {
 	login wire.Login
 	// unconfirmedAccount is the account of a login that was checked against accounts that may be stale, or nil.
 	unconfirmedAccount *accounts.Account
-	passwordExpired    bool
-	process            *process
+	// usedCredentials are the password hashes that the login may have matched.
+	usedCredentials [][]byte
+	passwordExpired bool
+	process         *process
 	// sharedSnapshotTime is when remote.snapshot was taken, or nil if there is none.
 	sharedSnapshotTime atomic.Pointer[time.Time]
 	session            *session

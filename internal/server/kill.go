@@ -58,10 +58,9 @@ func (s *session) parseKill(cursor *lexer.Cursor) (localStatement, error) {
 func (s *session) kill(ctx context.Context, connectionID uint64, queryOnly bool) error {
 	outcome := killNotFound
 	if connectionID <= maxConnectionID {
-		s.server.refreshAccounts(ctx)
 		request := killRequest{
 			ConnectionID: uint32(connectionID), QueryOnly: queryOnly, User: s.process.Account.User,
-			AnyUser:         s.checkGlobalPrivilege(accounts.Super, "CONNECTION_ADMIN") == nil,
+			AnyUser:         s.mayAccessOtherSessions(ctx) && s.checkGlobalPrivilege(accounts.Super, "CONNECTION_ADMIN") == nil,
 			LacksSystemUser: s.checkGlobalPrivilege(accounts.Super, "SYSTEM_USER") != nil,
 		}
 		if outcome = s.server.killLocal(request); outcome == killNotFound {

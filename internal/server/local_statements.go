@@ -72,16 +72,7 @@ func (s *session) parseAdmin(cursor *lexer.Cursor) (localStatement, error) {
 		return nil, newSyntaxError("TRANSLOAD ADMIN <operation> <request in hexadecimal>")
 	}
 	return func(ctx context.Context, writer engine.ResultWriter) error {
-		if !slices.Contains(s.server.config.AdminOperationsWithoutQuorum, operation) {
-			if err := s.requireConfirmedLogin(ctx); err != nil {
-				return err
-			}
-		}
-		// The status for root must not wait for a quorum.
-		if operation != "status" || s.process.Account.User != accounts.Root.User {
-			s.server.refreshAccounts(ctx)
-		}
-		if err := s.checkGlobalPrivilege(accounts.Super); err != nil {
+		if err := s.authorizeAdmin(ctx, operation); err != nil {
 			return err
 		}
 		if s.server.config.Admin == nil {
@@ -93,6 +84,23 @@ func (s *session) parseAdmin(cursor *lexer.Cursor) (localStatement, error) {
 		}
 		return writeTable(writer, []column{{name: "response", valueType: wire.TypeBlob}}, []string{string(response)})
 	}, nil
+}
+
+func (s *session) authorizeAdmin(ctx context.Context, operation string) error {
+	if !slices.Contains(s.server.config.AdminOperationsWithoutQuorum, operation) {
+		if err := s.requireConfirmedLogin(ctx); err != nil {
+			return err
+		}
+		return s.checkCurrentPrivilege(ctx, accounts.Super)
+	}
+	// The status for root must not wait for a quorum.
+	if operation != "status" || !s.isRoot() {
+		s.server.refreshAccounts(ctx)
+	}
+	if err := s.checkGlobalPrivilege(accounts.Super); err != nil || operation != s.server.config.WaiverOperation {
+		return err
+	}
+	return s.checkLoggedAccounts(accounts.Super)
 }
 
 func readAdjacentTokens(cursor *lexer.Cursor) string {

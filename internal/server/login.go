@@ -222,6 +222,9 @@ func (c *connection) authenticate(set *accounts.Set, login wire.Login, isCurrent
 		c.server.config.Engine.GetGlobalNumber("disconnect_on_expired_password") != 0:
 		return nil, sqlerror.New(sqlerror.MustChangePasswordLogin, "Your password has expired. To log in you must change it using a client that supports expired passwords.")
 	}
+	if !isCurrent {
+		c.usedCredentials = c.server.config.Accounts.ListMatchedCredentials(account, c.nonce, response)
+	}
 	return account, nil
 }
 

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -44,15 +43,14 @@ const (
 // confirmLogin checks a login that used stale accounts, or the bootstrap password, again once the accounts are current:
 // the password may have changed meanwhile.
 func (c *connection) confirmLogin(ctx context.Context, level confirmation) error {
-	used, server := c.unconfirmedAccount, c.server
-	if used == nil {
+	server := c.server
+	if c.unconfirmedAccount == nil {
 		return nil
 	}
 	isCurrent := false
 	switch level {
 	case confirmationRequired:
-		_, _, err := server.waitForLeader(ctx, getLeaderDeadline())
-		isCurrent = err == nil && server.config.Cluster.ReadIndex(ctx) == nil
+		isCurrent = server.waitForCurrentAccounts(ctx)
 		if set, _ := server.getAccounts(); isCurrent && set == server.bootstrapAccounts {
 			isCurrent = server.refreshAccounts(ctx) // The first leader has yet to create root.
 		}
@@ -74,26 +72,35 @@ func (c *connection) confirmLogin(ctx context.Context, level confirmation) error
 		}
 		return errNoLeader
 	}
-	account := set.Lookup(used.Name)
-	isValid := account != nil && !account.Locked && (!account.RequiresTLS || c.tls != nil)
-	if isValid && !bytes.Equal(account.Credential, used.Credential) {
-		// Each node salts the bootstrap password differently.
-		isValid = server.bootstrapAccounts != nil && used == server.bootstrapAccounts.Lookup(accounts.Root) &&
-			server.config.Accounts.VerifyPassword(account, server.config.BootstrapPassword)
-	}
-	if !isValid {
-		return fatalError{sqlerror.New(sqlerror.AccessDenied, "Access denied for user '%s'@'%s'; the account has changed", c.login.User, c.address)}
+	if err := c.recheckLogin(set); err != nil {
+		return fatalError{err}
 	}
 	if err := c.checkSecureTransport(); err != nil {
 		return fatalError{err}
 	}
-	if c.proxied == nil && server.isProxiedAccount(account) {
+	if c.proxied == nil && server.isProxiedAccount(set.Lookup(c.process.Account)) {
 		return fatalError{sqlerror.New(sqlerror.OptionPrevents, "This node did not know of the proxy at login; the statement was not executed, and the connection is closed")}
 	}
 	if isCurrent {
 		c.unconfirmedAccount = nil
 	} else if level == confirmationRequired {
 		return newNoQuorumError("This node is behind its leader or has no quorum, so it cannot confirm the login; the statement was not executed")
+	}
+	return nil
+}
+
+// recheckLogin returns an error unless set accepts the unconfirmed login as the same account.
+func (c *connection) recheckLogin(set *accounts.Set) error {
+	used, server := c.unconfirmedAccount, c.server
+	account := set.Match(c.login.User, c.address)
+	isValid := account != nil && account.Name == used.Name
+	if isValid && !account.AcceptsCredentials(c.usedCredentials) {
+		// Each node salts the bootstrap password differently.
+		isValid = server.bootstrapAccounts != nil && used == server.bootstrapAccounts.Lookup(accounts.Root) &&
+			server.config.Accounts.VerifyPassword(account, server.config.BootstrapPassword)
+	}
+	if !isValid || account.Locked || account.RequiresTLS && c.tls == nil || server.hasExpiredPassword(account) && !c.passwordExpired {
+		return sqlerror.New(sqlerror.AccessDenied, "Access denied for user '%s'@'%s'; the account has changed", c.login.User, c.address)
 	}
 	return nil
 }
@@ -113,9 +120,9 @@ func (c *connection) selectConfirmation(parsed *statement) confirmation {
 	return confirmationRequired
 }
 
-// selectReadConfirmation admits root's local reads. They show no state that is newer than the accounts that accepted the login.
+// selectReadConfirmation admits root's local reads if the client could read the node's files anyway.
 func (c *connection) selectReadConfirmation() confirmation {
-	if c.process.Account.User == accounts.Root.User && c.session.engine.ReadsLocally() {
+	if c.session.isRoot() && c.session.engine.ReadsLocally() && c.session.hasAccessToken() {
 		return confirmationAttempted
 	}
 	return confirmationRequired

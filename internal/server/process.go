@@ -215,8 +215,7 @@ func (l *processList) list() []*process {
 
 // listVisibleProcesses returns the processes that the session may see: all with PROCESS, else its user's own.
 func (s *session) listVisibleProcesses(ctx context.Context) (descriptions []systemtable.Process) {
-	access, err := s.getAccess()
-	seesAll := err == nil && access.HasGlobal(accounts.Process)
+	seesAll := s.mayAccessOtherSessions(ctx) && s.checkGlobalPrivilege(accounts.Process) == nil
 	for _, p := range s.server.processes.list() {
 		if seesAll || p.Account.User == s.process.Account.User {
 			descriptions = append(descriptions, p.describe())
@@ -237,7 +236,6 @@ func (s *session) newProcessListQuery(maxTextSize int) localStatement {
 		newTextColumn("Command"), {name: "Time", valueType: wire.TypeInt32}, newTextColumn("State"), {name: "Info", valueType: wire.TypeVarChar, isEmptyNull: true},
 	}
 	return func(ctx context.Context, writer engine.ResultWriter) error {
-		s.server.refreshAccounts(ctx)
 		var rows [][]string
 		for _, p := range s.listVisibleProcesses(ctx) {
 			rows = append(rows, []string{

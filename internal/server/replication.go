@@ -45,8 +45,10 @@ func (c *connection) dumpBinlog(ctx context.Context, command []byte) error {
 	if err := c.checkLoginRestrictions(ctx, &statement{}); err != nil {
 		return err
 	}
-	c.server.refreshAccounts(ctx)
-	if err := c.session.checkGlobalPrivilege(accounts.ReplicationSlave); err != nil {
+	if err := c.session.checkCurrentPrivilege(ctx, accounts.ReplicationSlave); err != nil {
+		if isQuorumMissing(err) {
+			c.close() // A replica retries after a lost connection, but stops at an error.
+		}
 		return err
 	}
 	c.process.begin("Binlog Dump GTID", "")

@@ -97,6 +97,9 @@ func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.
 		ListProcesses: created.listVisibleProcesses, Monitor: created, AdmitLeaderWork: created.admitLeaderWork,
 		RecordCompletion: created.recordCompletion,
 	}
+	if !created.isRoot() {
+		options.RefreshAccounts = s.config.Cluster.ReadIndex
+	}
 	if wire.Capabilities(owner.Capabilities).Has(mysql.CLIENT_LOCAL_FILES) {
 		options.OpenLocalFile = openLocalFile
 	}

@@ -66,6 +66,26 @@ func (a *Account) listCredentials() [][]byte {
 	return [][]byte{a.Credential, a.SecondaryCredential}
 }
 
+// AcceptsCredentials reports whether the password of each of the hashes logs in.
+func (a *Account) AcceptsCredentials(credentials [][]byte) bool {
+	return !slices.ContainsFunc(credentials, func(credential []byte) bool {
+		return !bytes.Equal(credential, a.Credential) && (len(credential) == 0 || !bytes.Equal(credential, a.SecondaryCredential))
+	})
+}
+
+// ListMatchedCredentials follows a successful login. It returns the hash that response matches, or all of them if response does not identify one.
+func (r *Registry) ListMatchedCredentials(account *Account, nonce, response []byte) [][]byte {
+	primary, secondary := *account, *account
+	primary.SecondaryCredential, secondary.Credential = nil, []byte(lockedCredential)
+	switch {
+	case r.RecoverDigest(&primary, nonce, response) != nil:
+		return [][]byte{account.Credential}
+	case r.RecoverDigest(&secondary, nonce, response) != nil:
+		return [][]byte{account.SecondaryCredential}
+	}
+	return account.listCredentials()
+}
+
 // matchesCredential checks a clear-text password. A credential that is not in the format of plugin matches none.
 func matchesCredential(plugin string, credential []byte, password string) bool {
 	switch {

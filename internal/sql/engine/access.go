@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -52,6 +53,16 @@ func (s *Session) getAccess() (*accounts.Access, error) {
 		s.privileges.byAccount[key] = access
 	}
 	return access, nil
+}
+
+// refreshAccounts lets the running statement see every acknowledged account statement, unless the session accepts stale reads.
+func (s *Session) refreshAccounts(ctx context.Context) error {
+	if s.options.RefreshAccounts == nil || s.settings.ReadsLocally || s.statement.hasCurrentAccounts {
+		return nil
+	}
+	err := s.options.RefreshAccounts(ctx)
+	s.statement.hasCurrentAccounts = err == nil
+	return err
 }
 
 func (s *Session) describeRoles(set *accounts.Set) string {

@@ -39,6 +39,8 @@ type SessionOptions struct {
 	AdmitLeaderWork func(context.Context) error
 	// RecordCompletion precedes the commit of an autocommit write outside stored programs. May be nil.
 	RecordCompletion func(Completion)
+	// RefreshAccounts makes the node's accounts current, for a statement whose data needs no quorum. May be nil.
+	RefreshAccounts func(context.Context) error
 	// Monitor may be nil.
 	Monitor systemtable.Monitor
 	// OpenLocalFile requests the client's file for LOAD DATA LOCAL. May be nil.

@@ -34,6 +34,10 @@ func (h systemTableHost) GetCatalog(ctx *expression.Context) (*catalog.Catalog, 
 
 func (h systemTableHost) GetAccess() (*accounts.Access, error) { return h.getAccess() }
 
+func (h systemTableHost) RefreshAccounts(ctx *expression.Context) error {
+	return h.refreshAccounts(ctx)
+}
+
 func (h systemTableHost) ListAccounts() []*accounts.Account { return h.privileges.set.List() }
 
 func (h systemTableHost) FindTemporaryTable(database, name string) *catalog.Table {

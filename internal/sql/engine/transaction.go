@@ -54,6 +54,8 @@ type statementState struct {
 	needsSnapshotCatalog, usesSnapshotCatalog bool
 	// isPlaced is true once checkPlacement has found this node to be the leader.
 	isPlaced bool
+	// hasCurrentAccounts is true after refreshAccounts.
+	hasCurrentAccounts bool
 	// hasOutput is true once the client has received a part of the result.
 	hasOutput bool
 	// hasAssignedInsertID is true once the current write has itself evaluated LAST_INSERT_ID(expression).
@@ -160,6 +162,12 @@ func (s *Session) getCatalog(ctx *expression.Context) (_ *catalog.Catalog, err e
 		s.transaction.SetLockWaitTimeout(s.settings.RowLockTimeout)
 		s.transaction.SetMetadataLockTimeout(s.settings.MetadataLockTimeout)
 		if err := s.transaction.BeginStatement(); err != nil {
+			return nil, err
+		}
+	}
+	// A new snapshot makes the accounts current, and the leader confirms current reads.
+	if !s.statement.needsLocks && s.transaction.HasSnapshot() && !s.locks.IsUsingSnapshot() {
+		if err := s.refreshAccounts(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -100,7 +100,10 @@ func BindLockWaitsView() *binder.SystemTable {
 		"blocking_query,blocking_trx_started@,sql_kill_blocking_query,sql_kill_blocking_connection", listLockWaitDetails).bindTable(LockWaitsViewName)
 }
 
-func (s *source) checkProcessPrivilege() error {
+func (s *source) checkProcessPrivilege(ctx *expression.Context) error {
+	if err := s.RefreshAccounts(ctx); err != nil {
+		return err
+	}
 	access, err := s.GetAccess()
 	if access == nil {
 		return err
@@ -111,7 +114,7 @@ func (s *source) checkProcessPrivilege() error {
 // defineLockTable returns a table whose listRows receives a report with only the waits for rows and gaps.
 func defineLockTable(columns string, listRows func(*expression.Context, *source, LockReport) []expression.Row) systemTableDefinition {
 	return systemTableDefinition{columns, func(ctx *expression.Context, s *source) ([]expression.Row, error) {
-		if err := s.checkProcessPrivilege(); err != nil || s.Monitor == nil {
+		if err := s.checkProcessPrivilege(ctx); err != nil || s.Monitor == nil {
 			return nil, err
 		}
 		report, err := s.Monitor.ReadLockReport(ctx)
@@ -175,7 +178,7 @@ func listLockWaitDetails(ctx *expression.Context, s *source, report LockReport) 
 }
 
 func listDigestRows(ctx *expression.Context, s *source) (rows []expression.Row, _ error) {
-	if err := s.checkProcessPrivilege(); err != nil || s.Monitor == nil {
+	if err := s.checkProcessPrivilege(ctx); err != nil || s.Monitor == nil {
 		return nil, err
 	}
 	toPicoseconds := func(duration time.Duration) uint64 { return uint64(duration) * 1000 }

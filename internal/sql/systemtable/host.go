@@ -42,6 +42,8 @@ type Host interface {
 	// GetAccess returns nil if the engine has no accounts. ListAccounts returns the accounts from which it was last computed.
 	GetAccess() (*accounts.Access, error)
 	ListAccounts() []*accounts.Account
+	// RefreshAccounts precedes GetAccess for a table that needs no catalog.
+	RefreshAccounts(ctx *expression.Context) error
 	FindTemporaryTable(database, name string) *catalog.Table
 	HasInitializedCounter(table *catalog.Table) bool
 	GetNextAutoIncrement(table *catalog.Table) (uint64, error)

@@ -1,0 +1,22 @@
+package consensus
+
+// VisitUnappliedEntries passes the proposed data of each entry after the applied one to visit, in order. The entries may be uncommitted.
+func (n *Node) VisitUnappliedEntries(visit func(data []byte) error) error {
+	for index, lastIndex := n.appliedIndex.Load()+1, n.loadLastEntry().Index; index <= lastIndex; {
+		entries, err := n.log.ReadEntries(index, lastIndex+1, maximumApplySize)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			decoded, err := decodePayload(entry.GetType(), entry.Data)
+			if err == nil {
+				err = visit(decoded.data)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		index += uint64(len(entries))
+	}
+	return nil
+}
