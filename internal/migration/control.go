@@ -105,7 +105,7 @@ func discardMigration(current state.Record, applied *statemachine.State, transac
 	}
 	transaction.Records = listRecordDeletions(applied)
 	transaction.Catalog = change
-	return state.Discarded{}, nil
+	return state.Discarded{}, load.DropCopiedAccounts(transaction, applied)
 }
 
 // listRecordDeletions returns the writes that delete every record of the migration.

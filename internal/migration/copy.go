@@ -3,6 +3,7 @@ package migration
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -106,6 +107,11 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current state.Reco
 		return err
 	}
 	c.copyTask.setRetryError(nil)
+	repairContext, cancel := context.WithCancel(ctx)
+	var repair sync.WaitGroup
+	defer repair.Wait()
+	defer cancel()
+	repair.Go(func() { c.repairStaleAccounts(repairContext) })
 	return c.followUntilRecopy(ctx, follower, nextRecopyTime)
 }
 

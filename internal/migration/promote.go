@@ -83,7 +83,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 				promoted.LossError = errors.Join(promoted.LossError, c.validateNoKnownLoss(&current, promoted.LostGTIDSet))
 			}
 			if !request.AcceptsDifferences {
-				promoted.LossError = errors.Join(promoted.LossError, c.comparer.CheckTablesForPromotion(&current), rejectAmbiguousRows(applied))
+				promoted.LossError = errors.Join(promoted.LossError, c.comparer.CheckTablesForPromotion(&current), rejectAmbiguousRows(applied), checkAccountsForPromotion(applied))
 			}
 			if current.GetFenceGuarantee() == state.FencedContinuously {
 				return promoted, nil

@@ -75,6 +75,13 @@ func (d textDecoder) isUnchanged(text string) bool {
 // operandPrefixes are the tokens after which a literal is an expression, and so may have an introducer.
 var operandPrefixes = strings.Fields("( , = := < > <= >= <> != <=> || SELECT DO WHERE AND OR NOT LIKE BETWEEN CASE WHEN THEN ELSE BINARY")
 
+// passwordPrefixes are the tokens before a password, in a statement for which maySetPassword holds.
+var passwordPrefixes = []string{"BY", "REPLACE", "="}
+
+func maySetPassword(cursor lexer.Cursor) bool {
+	return cursor.Accept("CREATE", "USER") || cursor.Accept("ALTER", "USER") || cursor.Accept("SET", "PASSWORD")
+}
+
 // decodeStatements converts SQL text. The result has the same tokens, except for added introducers.
 func (d textDecoder) decodeStatements(text string) string {
 	if d.isUnchanged(text) {
@@ -82,15 +89,16 @@ func (d textDecoder) decodeStatements(text string) string {
 	}
 	var decoded strings.Builder
 	var keyword lexer.Token
-	copiedOffset, isInProgram, isIntroduced := 0, false, false
+	copiedOffset, isInProgram, isIntroduced, setsPassword := 0, false, false, false
 	for cursor := lexer.NewCursor(text, d.mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
 		token, previous := cursor.Token, cursor.Previous
 		// The semicolons after BEGIN in a definition may belong to its body.
 		if isInProgram = isInProgram || token.Is("BEGIN") && (keyword.Is("CREATE") || keyword.Is("ALTER")); keyword.Kind == lexer.End || previous.Is(";") && !isInProgram {
-			keyword = token
+			keyword, setsPassword = token, maySetPassword(cursor)
 		}
 		if token.Kind == lexer.String && previous.Kind != lexer.String { // An introducer also covers the adjacent strings.
-			isIntroduced = isIntroducer(previous, token)
+			// MySQL hashes the bytes of a password as the client sent them.
+			isIntroduced = isIntroducer(previous, token) || setsPassword && slices.ContainsFunc(passwordPrefixes, previous.Is)
 		}
 		isSwe7Name := token.Kind == lexer.QuotedIdentifier && d.client.IsSwe7()
 		if token.Kind != lexer.String && !isSwe7Name || d.isUnchanged(token.Text) {

@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/logentry"
@@ -66,33 +68,68 @@ func (s *ServerState) ReadSettings(ctx context.Context, conn *source.Conn) (*Ser
 // The transaction is refused if the cluster's accounts change after state.
 func (s *ServerState) AddToTransaction(transaction *logentry.Transaction, state *statemachine.State) error {
 	transaction.Records = append(transaction.Records, s.Settings.Records...)
+	return s.addAccounts(transaction, state, false)
+}
+
+// AddCopiedAccounts is AddToTransaction for the accounts alone. It replaces no local account.
+func (s *ServerState) AddCopiedAccounts(transaction *logentry.Transaction, state *statemachine.State) error {
+	return s.addAccounts(transaction, state, true)
+}
+
+func (s *ServerState) addAccounts(transaction *logentry.Transaction, state *statemachine.State, keepsLocal bool) error {
+	if state.Record(stream.StaleAccountsRecordName) != nil {
+		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: stream.StaleAccountsRecordName})
+	}
 	if len(s.AccountNames) == 0 {
 		return nil
 	}
-	previous := state.Record(accounts.RecordName)
-	set, err := accounts.Decode(previous)
+	if hasOmissions := len(s.AccountFailures) > 0; hasOmissions != (state.Record(stream.OmittedAccountsRecordName) != nil) {
+		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: stream.OmittedAccountsRecordName, Value: generic.IfElse(hasOmissions, []byte{1}, nil)})
+	}
+	set, copied, err := listCopiedAccounts(state)
 	if err != nil {
 		return err
 	}
-	var record carriedAccountsRecord
-	if err := decodeRecord(state, carriedAccountsRecordName, &record, &record.Version); err != nil {
-		return err
+	carried := s.carried
+	if keepsLocal {
+		carried = carried.Filter(func(name accounts.Name) bool { return set.Lookup(name) == nil || !set.Lookup(name).IsLocal })
 	}
-	names := slices.DeleteFunc(slices.Clone(s.AccountNames), func(name accounts.Name) bool { return s.carried.Lookup(name) == nil })
-	var dropped []accounts.Name
-	for _, account := range set.List() {
-		// Merge keeps local accounts. The releases that did not mark those recorded no PasswordChangedAt either.
-		mayBeLocal := account.IsReserved() || (account.PasswordChangedAt.IsZero() && !slices.Contains(record.Names, account.Name))
-		if !mayBeLocal && s.AccountFailures[account.Name] == nil && s.carried.Lookup(account.Name) == nil {
-			dropped = append(dropped, account.Name)
-		}
-	}
+	names := slices.DeleteFunc(slices.Clone(s.AccountNames), func(name accounts.Name) bool { return carried.Lookup(name) == nil })
 	transaction.Records = append(transaction.Records, encodeRecord(carriedAccountsRecordName, carriedAccountsRecord{recordVersion, names}))
+	// An account that can no longer be carried is dropped too: its earlier copy may give access that the source has revoked.
+	dropped := slices.DeleteFunc(copied, func(name accounts.Name) bool { return carried.Lookup(name) != nil })
 	// A cluster without accounts creates its administrator first, which an empty record would prevent.
-	if set = set.Merge(s.carried, dropped); len(set.List()) == 0 {
+	if set = set.Merge(carried, dropped); len(set.List()) == 0 {
 		return nil
 	}
-	return set.AddToTransaction(transaction, previous)
+	return set.AddToTransaction(transaction, state.Record(accounts.RecordName))
+}
+
+// listCopiedAccounts returns the accounts of state, and the names of those that came from a source, by a copy or through the stream.
+func listCopiedAccounts(state *statemachine.State) (set *accounts.Set, copied []accounts.Name, err error) {
+	if set, err = accounts.Decode(state.Record(accounts.RecordName)); err != nil {
+		return nil, nil, err
+	}
+	var record carriedAccountsRecord
+	if err := decodeRecord(state, carriedAccountsRecordName, &record, &record.Version); err != nil {
+		return nil, nil, err
+	}
+	for _, account := range set.List() {
+		// The releases that did not mark local accounts recorded no PasswordChangedAt either.
+		if !account.IsReserved() && !account.IsLocal && (!account.PasswordChangedAt.IsZero() || slices.Contains(record.Names, account.Name)) {
+			copied = append(copied, account.Name)
+		}
+	}
+	return set, copied, nil
+}
+
+// DropCopiedAccounts makes transaction, which discards a migration, drop the accounts that came from a source.
+func DropCopiedAccounts(transaction *logentry.Transaction, state *statemachine.State) error {
+	set, copied, err := listCopiedAccounts(state)
+	if err != nil || len(copied) == 0 {
+		return err
+	}
+	return set.Merge(&accounts.Set{}, copied).AddToTransaction(transaction, state.Record(accounts.RecordName))
 }
 
 // MarkLocalAccounts makes transaction, which starts a migration, mark all accounts as local if none has ever come from a source.

@@ -85,7 +85,7 @@ func (c *checker) checkAccounts(server *load.ServerState) {
 			administrators = append(administrators, name.String())
 		case cause != nil:
 			c.addOmission(kindAccount, item, subject, "it is not carried: "+cause.Error(),
-				"change it on the source, or manage it on the cluster, where an account of that name stays as it is")
+				"change it on the source, or create it on the cluster; an earlier copy of it is dropped")
 		case name.NeedsNameResolution():
 			c.addOmission(kindAccount, item, subject, "the cluster does not resolve host names, so no connection matches it",
 				"RENAME USER to an address or an address pattern")

@@ -19,6 +19,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/source"
@@ -143,7 +144,7 @@ func (f *Follower) Run(ctx context.Context) error {
 func IsTransient(err error) bool {
 	return source.IsTransient(err) || errors.Is(err, commit.ErrNotCommitted) || errors.Is(err, commit.ErrOutcomeUnknown) ||
 		errors.Is(err, commit.ErrNotLeader) || errors.Is(err, commit.ErrNoQuorum) || errors.Is(err, statemachine.ErrConditionFailed) ||
-		storage.IsCorruption(err) // The next attempt writes its temporary files again.
+		diskfile.IsResourceShortage(err) || storage.IsCorruption(err) // The next attempt writes its temporary files again.
 }
 
 func (f *Follower) openStream(streamContext context.Context, server serverProcess, gtidSet gtid.Set) (transactionStream, error) {

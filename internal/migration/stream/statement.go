@@ -120,6 +120,9 @@ func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Tra
 
 func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Transaction, classified *statement.Classified) error {
 	mode := r.getLexerMode(classified.Statement)
+	if r.options.replay == nil && !r.server.isCluster && reloadsGrantTables(classified.Statement.SQL, mode) {
+		return r.resolvePrivilegeFlush(ctx, transaction)
+	}
 	if statement.IsInert(classified.Statement, mode) {
 		r.pending.open.addTransaction(transaction, nil)
 		return nil
@@ -206,7 +209,8 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 			return r.replayAccountStatement(ctx, committed, session, text)
 		}
 		if errorNumber := transaction.Statement.ErrorNumber; errorNumber != 0 {
-			r.options.Logger.Warn("account statement is left to the cutover", "gtid", transaction.GTID.String(), "source_error", errorNumber)
+			r.options.Logger.Warn("account statement is left to a new copy of the accounts", "gtid", transaction.GTID.String(), "source_error", errorNumber)
+			markAccountsStale(committed, transaction.GTID)
 			return r.commitUnderLock(ctx, committed)
 		}
 		text, err := r.escapeGrantedDatabase(ctx, session, text)
@@ -219,9 +223,12 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 			return err
 		}
 		if set, err = set.ApplyReplicated(session, text); err != nil {
-			r.options.Logger.Warn("account statement is left to the cutover", "gtid", transaction.GTID.String(), "error", err)
+			r.options.Logger.Warn("account statement is left to a new copy of the accounts", "gtid", transaction.GTID.String(), "error", err)
 		} else if err := set.AddToTransaction(committed, previous); err != nil {
 			return err
+		}
+		if err != nil || r.epoch.State().Record(OmittedAccountsRecordName) != nil {
+			markAccountsStale(committed, transaction.GTID)
 		}
 		return r.commitUnderLock(ctx, committed)
 	})

@@ -170,7 +170,7 @@ func (a *Access) CheckDatabase(required Privilege, database string) error {
 // CheckUse requires some privilege on the database or on an object in it (error 1044), as USE and SHOW TABLES do.
 func (a *Access) CheckUse(database string) error {
 	inside := a.collectPrivileges(func(object Object) bool { return object.Level != DatabaseLevel && object.Database == database })
-	if (a.getDatabasePrivileges(database)|inside)&databasePrivileges == 0 {
+	if (a.getDatabasePrivileges(database)|inside)&databasePrivileges&^GrantOption == 0 {
 		return a.newDatabaseError(database)
 	}
 	return nil
@@ -183,12 +183,12 @@ func (a *Access) CanSeeDatabase(database string) bool {
 
 // CanSeeTable reports whether SHOW TABLES and information_schema list the table or view.
 func (a *Access) CanSeeTable(database, table string) bool {
-	return a.getAnyColumnPrivileges(database, table)&tablePrivileges != 0
+	return a.getAnyColumnPrivileges(database, table)&tablePrivileges&^GrantOption != 0
 }
 
 // CheckShowTable requires some privilege on the whole table (error 1142), as SHOW CREATE TABLE does.
 func (a *Access) CheckShowTable(database, table string) error {
-	if a.getObjectPrivileges(Object{Level: TableLevel, Database: database, Name: table})&tablePrivileges == 0 {
+	if a.getObjectPrivileges(Object{Level: TableLevel, Database: database, Name: table})&tablePrivileges&^GrantOption == 0 {
 		return sqlerror.New(sqlerror.TableAccessDenied, "SHOW command denied to user %s for table '%s'", a.name, table)
 	}
 	return nil

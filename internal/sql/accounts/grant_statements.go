@@ -18,6 +18,8 @@ type privilegeClause struct {
 	static  Privilege
 	columns map[string]Privilege
 	dynamic []string
+	// isRevoke admits a dynamic privilege that only a source knows, such as SET_USER_ID, if an account holds it.
+	isRevoke bool
 }
 
 // isPrivilegeClause reports whether ON comes before terminator, which distinguishes privileges from roles.
@@ -129,7 +131,7 @@ func (c privilegeClause) listGrants() []Grant {
 func (e *editor) checkGrantor(clause privilegeClause) error {
 	denied := sqlerror.New(sqlerror.SpecificAccessDenied, "Access denied; you need (at least one of) the GRANT OPTION privilege(s) for this operation")
 	for _, name := range clause.dynamic {
-		if !e.replicated && !slices.Contains(dynamicPrivilegeNames, name) {
+		if !e.replicated && !slices.Contains(dynamicPrivilegeNames, name) && (!clause.isRevoke || !e.isDynamicHeld(name)) {
 			return sqlerror.New(sqlerror.SyntaxError, "You have an error in your SQL syntax; %s is not a privilege", name)
 		}
 		if !slices.ContainsFunc(e.actor.holders, func(holder *Account) bool { return holder.canGrantDynamic(name) }) {
@@ -158,6 +160,15 @@ func (e *editor) checkGrantor(clause privilegeClause) error {
 		}
 	}
 	return nil
+}
+
+func (e *editor) isDynamicHeld(name string) bool {
+	for _, account := range e.accounts {
+		if _, isHeld := account.Dynamic[name]; isHeld {
+			return true
+		}
+	}
+	return false
 }
 
 // deniedInPerformanceSchema are the privileges that MySQL grants to nobody in that database.

@@ -66,6 +66,13 @@ func (s *Set) Merge(imported *Set, dropped []Name) *Set {
 	return newSet(e.accounts)
 }
 
+// Filter returns the accounts of s whose names isKept accepts.
+func (s *Set) Filter(isKept func(Name) bool) *Set {
+	byName := maps.Clone(s.byName)
+	maps.DeleteFunc(byName, func(name Name, _ *Account) bool { return !isKept(name) })
+	return newSet(byName)
+}
+
 // importStatement is ApplyReplicated in place, for a statement that changes only the account name.
 func importStatement(byName map[Name]*Account, name Name, text string) error {
 	statement, err := parseReplicated(Session{}, text)

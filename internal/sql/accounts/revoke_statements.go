@@ -15,6 +15,7 @@ func (p *parser) parseRevoke() {
 	switch {
 	case p.isPrivilegeClause("FROM"):
 		clause := p.parsePrivilegeClause()
+		clause.isRevoke = true
 		authorize = func(e *editor) error {
 			// A replica gives the automatic grant on a routine to its definer instead of its creator, so it may lack this one.
 			if level := clause.object.Level; !ifExists && (level == ProcedureLevel || level == FunctionLevel) && !strings.Contains(e.loggedText, "/*") {
@@ -110,6 +111,9 @@ func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
 	for _, name := range clause.dynamic {
 		delete(a.Dynamic, name)
 	}
+	if global && clause.static&GrantOption != 0 {
+		a.setDynamicGrantOptions(false)
+	}
 	switch {
 	case global, ifExists, held != 0 && (clause.all || clause.static&^held == 0):
 		return nil
@@ -119,6 +123,12 @@ func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
 		return sqlerror.New(sqlerror.NonexistingRoutineGrant, "There is no such grant defined for user '%s' on host '%s' on routine '%s'", a.User, a.Host, clause.object.Name)
 	}
 	return a.newNoTableGrantError(clause.object.Name)
+}
+
+func (a *Account) setDynamicGrantOptions(grantOption bool) {
+	for name := range a.Dynamic {
+		a.Dynamic[name] = grantOption
+	}
 }
 
 func (a *Account) newNoTableGrantError(table string) error {

@@ -46,8 +46,9 @@ func newTransaction(state *statemachine.State, session Session, statement *State
 	if err != nil {
 		return nil, err
 	}
-	// A prepared statement was parsed at an earlier time.
+	// A prepared statement was parsed at an earlier time. Its text keeps the meaning that it had then.
 	executed := *statement
+	session.Database, session.Mode = statement.session.Database, statement.session.Mode
 	executed.session = session
 	e, err := set.edit(&executed, getAccess(set), state.Catalog)
 	if err != nil {

@@ -58,6 +58,8 @@ type TableLock struct {
 type LockTables struct {
 	command
 	Locks []TableLock
+	// IsFlush marks FLUSH TABLES ... WITH READ LOCK, which also needs the privilege of FLUSH.
+	IsFlush bool
 }
 
 // UnlockTables is UNLOCK TABLES.

@@ -152,6 +152,7 @@ type binder struct {
 	// blockDepth counts the open query blocks, and expansionDepth the open views and common table expressions.
 	blockDepth, expansionDepth int
 	viewCount, nodeCount       int
+	height                     planHeight
 	// columnReadCount counts the names that were resolved to a column of a table.
 	columnReadCount int
 	// changesRows is true for UPDATE and DELETE.
@@ -187,6 +188,7 @@ func Bind(ctx *expression.Context, environment Environment, database string, tre
 		default:
 			reject("this kind of statement")
 		}
+		checkPlanHeight(b.height.expression + b.height.nestedQuery)
 	})
 }
 

@@ -15,6 +15,8 @@ import (
 // bindExpression returns a scalar or a row.
 func (s *scope) bindExpression(e ast.Expression) plan.Expression {
 	s.countNode()
+	s.height.enterExpression()
+	defer s.height.leaveExpression()
 	switch e := e.(type) {
 	case *ast.Literal:
 		return s.bindLiteral(e)

@@ -41,6 +41,7 @@ func (u queryUse) ignoresOrder(clauses *ast.Clauses) bool {
 }
 
 func (s scope) bindQuery(query ast.QueryExpression, use queryUse) (result relation) {
+	defer s.height.leaveQuery(s.height.enterQuery())
 	clauses := query.GetClauses()
 	s = s.defineCommonTables(clauses.With, use)
 	var sortedItems []*item

@@ -55,6 +55,8 @@ type Classification struct {
 	Select string
 	// OrReplace is true for CREATE OR REPLACE VIEW, and RemovesRows for DROP and TRUNCATE PARTITION.
 	OrReplace, RemovesRows bool
+	// TruncatesPartitions is true for TRUNCATE PARTITION.
+	TruncatesPartitions bool
 	// IsExchange is true for EXCHANGE PARTITION, whose Targets are the two tables.
 	IsExchange bool
 	// RenamesColumns is true for RENAME COLUMN, and for CHANGE COLUMN with a new name.
@@ -87,6 +89,7 @@ func Classify(session Session, sql string) (Classification, error) {
 		slices.ContainsFunc(s.Table.Columns, func(column *syntax.Column) bool { return column.OldName != "" && column.OldName != column.Name })
 	if change := s.Table.PartitionChange; change != nil {
 		c.RemovesRows, c.IsExchange = change.Verb == "drop" || change.Verb == "truncate", change.Verb == "exchange"
+		c.TruncatesPartitions = change.Verb == "truncate"
 	}
 	for _, foreignKey := range s.Table.ForeignKeys {
 		c.References = append(c.References, Name{Database: cmp.Or(foreignKey.Parent.Database, s.Names[0].Database), Name: foreignKey.Parent.Name})

@@ -101,6 +101,8 @@ func checkDDLTarget(access *accounts.Access, statement *ddl.Classification, targ
 		required |= accounts.Create | accounts.Insert | accounts.Drop
 	case isRename && isSecond:
 		required = accounts.Create | accounts.Insert
+	case statement.TruncatesPartitions:
+		required = accounts.Drop
 	case isRename || statement.RemovesRows:
 		required |= accounts.Drop
 	}

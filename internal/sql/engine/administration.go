@@ -54,8 +54,12 @@ func (s *Session) executeFlush(ctx *expression.Context, command *ast.Flush) erro
 		}
 		return s.engine.config.Pipeline.RotateBinlog(ctx)
 	}
-	if err := s.checkAccess(func(access *accounts.Access) error { return access.CheckGlobal(accounts.Reload, "FLUSH_TABLES") }); err != nil || !command.ReadLock {
+	if err := s.checkAccess(checkFlushTablesPrivilege); err != nil || !command.ReadLock {
 		return err
 	}
 	return s.locks.AcquireGlobalReadLock(ctx, s.settings.MetadataLockTimeout)
+}
+
+func checkFlushTablesPrivilege(access *accounts.Access) error {
+	return access.CheckGlobal(accounts.Reload, "FLUSH_TABLES")
 }

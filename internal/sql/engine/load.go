@@ -21,7 +21,10 @@ func (s *Session) planLoad(ctx *expression.Context, built *queryPlan, tree *ast.
 	if s.options.OpenLocalFile == nil || s.engine.GetGlobalNumber("local_infile") == 0 {
 		return sqlerror.New(sqlerror.ClientLocalFilesDisabled, "Loading local data is disabled; this must be enabled on both the client and server sides")
 	}
-	names, err := s.findTables(ctx, generic.IfElse(tree.Replaces, accounts.Insert|accounts.Delete, accounts.Insert), tree.Table.Name)
+	names, err := s.findTables(ctx, generic.IfElse(tree.Replaces, accounts.Delete, 0), tree.Table.Name)
+	if len(names) > 0 && (err == nil || sqlerror.HasNumber(err, sqlerror.NoSuchTable)) {
+		err = cmp.Or(s.checkLoadPrivileges(tree, names[0]), err)
+	}
 	if err != nil {
 		return err
 	}
@@ -41,6 +44,28 @@ func (s *Session) planLoad(ctx *expression.Context, built *queryPlan, tree *ast.
 	built.write = &dml.Insert{Table: table, Columns: indexes, Source: source, Replaces: tree.Replaces, Ignores: !tree.Replaces}
 	built.targets, built.tables = []*catalog.Table{table}, []*catalog.Table{table}
 	return nil
+}
+
+// checkLoadPrivileges requires INSERT on the columns that tree names, or on the whole table if it has no list.
+func (s *Session) checkLoadPrivileges(tree *ast.Load, name ast.Name) error {
+	if s.locks.FindTemporaryDefinition(name.Database, name.Name) != nil {
+		return nil
+	}
+	if len(tree.Fields) == 0 {
+		return s.checkTableAccess(accounts.Insert, name.Database, name.Name)
+	}
+	var columns []string
+	for _, field := range tree.Fields {
+		if column, isColumn := field.(*ast.ColumnName); isColumn {
+			columns = append(columns, column.Name)
+		}
+	}
+	for _, assignment := range tree.Assignments {
+		columns = append(columns, assignment.Column.Name)
+	}
+	return s.checkAccess(func(access *accounts.Access) error {
+		return access.CheckColumns(accounts.Insert, name.Database, name.Name, columns...)
+	})
 }
 
 func (s *Session) newFileSource(tree *ast.Load, table *catalog.Table) (*fileSource, error) {

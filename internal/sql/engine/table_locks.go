@@ -24,6 +24,11 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 	if err := s.ImplicitCommit(ctx); err != nil {
 		return err
 	}
+	if command.IsFlush {
+		if err := s.checkAccess(checkFlushTablesPrivilege); err != nil {
+			return err
+		}
+	}
 	s.releaseTableLocks()
 	locks := []txn.TableLock{}
 	for _, lock := range command.Locks {

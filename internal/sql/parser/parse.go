@@ -101,7 +101,7 @@ func (c *cursor) parseCommand() ast.Command {
 	case c.IsAt("analyze", "optimize", "check", "repair"):
 		return c.parseMaintenance()
 	case c.IsAt("xa", "handler", "checksum", "install", "uninstall", "change", "start", "stop", "reset", "purge", "binlog",
-		"cache", "clone", "import", "help", "lock", "unlock", "restart", "shutdown"), c.Token.Is("load") && !c.Peek().Is("data"):
+		"cache", "clone", "import", "help", "lock", "unlock", "restart", "shutdown", "grant", "revoke"), c.Token.Is("load") && !c.Peek().Is("data"):
 		c.Fail(sqlerror.NewUnsupported("%s", strings.ToUpper(strings.TrimSpace(c.Token.Text+" "+c.Peek().Text))))
 		return nil
 	}
@@ -216,7 +216,7 @@ func (c *cursor) parseFlush() ast.Command {
 	}
 	readLock := c.Accept("with", "read", "lock")
 	if readLock && locks != nil {
-		return &ast.LockTables{Locks: locks}
+		return &ast.LockTables{Locks: locks, IsFlush: true}
 	}
 	return &ast.Flush{ReadLock: readLock}
 }

@@ -1,4 +1,5 @@
 """Local reads on a follower that is cut off meet an account change exactly when reads on a partitioned MySQL replica do.
+A new login needs the node's access token for them.
 
 Trigger: a privilege is revoked, and the administrator's password is replaced, during the partition. Control: no partition.
 """
@@ -43,7 +44,9 @@ def scenario() -> None:
     replica.query(f"CHANGE REPLICATION SOURCE TO SOURCE_HOST = '127.0.0.1', SOURCE_PORT = {link.port}, SOURCE_USER = 'admin', SOURCE_CONNECT_RETRY = 1, "
                   f"SOURCE_PASSWORD = '{PASSWORD}', SOURCE_AUTO_POSITION = 1, GET_SOURCE_PUBLIC_KEY = 1", "START REPLICA")
     expected = observe_reads(primary, replica, "admin", [], link.cut, link.heal)
-    actual = observe_reads(cluster.get_leader(), follower, "root", ["SET transload_read_consistency = 'local'"], lambda: cluster.isolate(follower), cluster.heal)
+    (follower.data_directory / "access-token").write_text("token")
+    settings = ["SET transload_read_consistency = 'local', @transload_access_token = 'token'"]
+    actual = observe_reads(cluster.get_leader(), follower, "root", settings, lambda: cluster.isolate(follower), cluster.heal)
     print(summary := f"MySQL replica: {expected}, follower: {actual}")
     expect(actual == expected, summary)
 

@@ -21,8 +21,9 @@ def scenario() -> None:
     if not IS_CONTROL:
         query(administrator, "ALTER USER root IDENTIFIED BY 'another-password'")
     connections = [follower.connect() for _ in STATEMENTS]
+    (follower.data_directory / "access-token").write_text("token\n")
     for connection in connections:
-        query(connection, "TRANSLOAD ADMIN status 7b7d", "SHOW PROCESSLIST", "SET transload_read_consistency = 'local'", "TABLE d.t")
+        query(connection, "TRANSLOAD ADMIN status 7b7d", "SHOW PROCESSLIST", "SET @transload_access_token = 'token'", "SET transload_read_consistency = 'local'", "TABLE d.t")
     threading.Timer(0.3, cluster.heal).start()
     executor = ThreadPoolExecutor(len(STATEMENTS))
     results = [executor.submit(query, connection, statement) for connection, statement in zip(connections, STATEMENTS)]
