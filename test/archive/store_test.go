@@ -56,7 +56,7 @@ func trustProxyCertificate(path string) error {
 
 func getS3Address(t *testing.T) string {
 	if s3Server == nil {
-		t.Skip(s3test.PrefixVariable + " is not set")
+		clustertest.SkipOutsideCI(t, "%s is not set", s3test.PrefixVariable)
 	}
 	return s3Server.Address
 }

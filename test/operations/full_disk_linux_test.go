@@ -39,7 +39,7 @@ func runInMountNamespace(t *testing.T, test func()) {
 	}
 	output, err := command.CombinedOutput()
 	if command.ProcessState == nil || strings.Contains(string(output), "--- SKIP") {
-		t.Skipf("cannot mount a file system, so only the tests with injected ones cover a full disk: %v %s", err, output)
+		clustertest.SkipOutsideCI(t, "cannot mount a file system, so only the tests with injected ones cover a full disk: %v %s", err, output)
 	}
 	require.NoError(t, err, "%s", output)
 }
@@ -48,7 +48,7 @@ func runInMountNamespace(t *testing.T, test func()) {
 func mountSmallDisk(t *testing.T, node *localcluster.Process) {
 	require.NoError(t, os.MkdirAll(node.DataDirectory, 0o700))
 	if err := syscall.Mount("none", node.DataDirectory, "tmpfs", 0, "size=384m"); err != nil {
-		t.Skip(err)
+		clustertest.SkipOutsideCI(t, "%v", err)
 	}
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(node.DataDirectory, syscall.MNT_DETACH)) })
 }

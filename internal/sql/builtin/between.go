@@ -26,6 +26,11 @@ func bindBetween(b *binder) *Function {
 		slices.ContainsFunc(b.arguments[1:], func(bound Argument) bool { return b.mayBeMorePrecise(&bound, b.types[0]) }) {
 		return b.reject("BETWEEN of a date column, a number and a more precise bound") // MySQL rounds that bound to the column's type.
 	}
+	isNumericVariable := func(bound Argument) bool { return bound.IsUserVariable && bound.Type.IsNumber() }
+	if b.types[0].IsColumn && b.types[0].Class() == sqlvalue.ClassDateTime && slices.ContainsFunc(b.arguments[1:], isNumericVariable) &&
+		slices.ContainsFunc(b.arguments[1:], func(bound Argument) bool { return bound.IsConstant }) {
+		return b.reject("BETWEEN of a date column, a constant and a number in a user variable") // MySQL converts only the constant to a date.
+	}
 	if joint.Type.Class() == sqlvalue.ClassDateTime { // The collations must agree although no text is compared.
 		_, err = sqlvalue.MergeCollations(b.Collation, b.name, true, b.types...)
 		b.FailWith(err)

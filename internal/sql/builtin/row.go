@@ -25,6 +25,8 @@ func bindRowComparison(b *binder) *Function {
 		}
 		if b.name == "=" {
 			b.convertRowMember(i, width+i)
+		} else if isNumberBesideDateTime(b.arguments[i], b.arguments[width+i]) || isNumberBesideDateTime(b.arguments[width+i], b.arguments[i]) {
+			return b.reject("an ordered comparison of rows with a DATETIME column and a number; write the date as a string")
 		}
 		comparators[i] = b.newOperatorComparator(i, width+i)
 		if b.name == "=" {
@@ -72,4 +74,10 @@ func (b *binder) convertRowMember(leftIndex, index int) {
 // constant to the type of a TIME or YEAR column.
 func ComparesAlikeInRow(t *sqlvalue.Type) bool {
 	return t.Kind != catalog.KindTime && t.Kind != catalog.KindYear
+}
+
+// isNumberBesideDateTime reports whether MySQL compares the digits of a DATETIME column in a row with number, which it otherwise reads as a date.
+func isNumberBesideDateTime(column, number Argument) bool {
+	return column.Type.IsColumn && (column.Type.Kind == catalog.KindDateTime || column.Type.Kind == catalog.KindTimestamp) &&
+		number.IsConstant && !number.IsParameter && number.Type.IsNumber()
 }

@@ -71,7 +71,7 @@ func GetPreviousBinaryPath(t testing.TB) string {
 	t.Helper()
 	path := os.Getenv(previousBinaryVariable)
 	if path == "" {
-		t.Skip(previousBinaryVariable + " is not set")
+		SkipOutsideCI(t, "%s is not set", previousBinaryVariable)
 	}
 	return path
 }
