@@ -65,9 +65,7 @@ func (l *loader) copyBesideStream(ctx context.Context, conn *source.Conn, snapsh
 			l.options.Logger.Info("table is copied beside the stream", "table", target.Table.QualifiedName())
 		}
 	}
-	if l.spool, err = stream.OpenSpool(l.epoch, tables); err != nil {
-		return err
-	}
+	l.spool = stream.OpenSpool(l.epoch, tables)
 	defer func() {
 		// After a failure, rounds may do better: they keep the prefix of a table without a key across DDL.
 		for _, table := range tables {

@@ -7,12 +7,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
-	"os"
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/base/tempfile"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/mysql/binlog"
@@ -30,8 +29,7 @@ type Spool struct {
 	tables []*catalog.Table
 	// options are those of the last Follower.
 	options Options
-	file    *os.File
-	writer  *bufio.Writer
+	file    *tempfile.File
 	// The entries up to committedSize are those of gtids. A transaction is resolved again after a failed attempt.
 	size, committedSize, appliedSize int64
 	gtids                            gtid.Set
@@ -47,25 +45,17 @@ type spoolHeader struct {
 	// ActionIndex is an index of Spool.actions, or rowsEventIndex.
 	ActionIndex           int32
 	FirstSize, SecondSize uint32
-	Checksum              uint32
 }
 
 const rowsEventIndex = -1
 
 // OpenSpool returns an empty Spool for tables, which the caller must close.
-func OpenSpool(epoch *commit.Epoch, tables []*catalog.Table) (*Spool, error) {
-	file, err := os.OpenFile(epoch.NewFilePath(), os.O_CREATE|os.O_EXCL|os.O_RDWR|os.O_APPEND, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return &Spool{tables: tables, file: file, writer: bufio.NewWriterSize(file, 1<<20), cascadedTables: map[uint32]bool{}}, nil
+func OpenSpool(epoch *commit.Epoch, tables []*catalog.Table) *Spool {
+	return &Spool{tables: tables, file: tempfile.New(epoch.NewFilePath(), tempfile.DefaultBufferSize, nil), cascadedTables: map[uint32]bool{}}
 }
 
-// Close discards the file, so errors do not matter.
-func (s *Spool) Close() {
-	_ = s.file.Close()
-	_ = os.Remove(s.file.Name())
-}
+// Close discards the file.
+func (s *Spool) Close() { s.file.Close() }
 
 func (s *Spool) requireConfirmations() {
 	if s != nil {
@@ -101,10 +91,10 @@ func (s *Spool) rejectChange(change *catalog.Change) error {
 
 func (s *Spool) addEntry(actionIndex int, first, second []byte) error {
 	content := slices.Concat(first, second)
-	header := spoolHeader{int32(actionIndex), uint32(len(first)), uint32(len(second)), crc32.ChecksumIEEE(content)}
+	header := spoolHeader{int32(actionIndex), uint32(len(first)), uint32(len(second))}
 	s.size += int64(binary.Size(header) + len(content))
-	headerError := binary.Write(s.writer, binary.LittleEndian, header)
-	_, err := s.writer.Write(content)
+	headerError := binary.Write(s.file, binary.LittleEndian, header)
+	_, err := s.file.Write(content)
 	return newSpoolError(cmp.Or(headerError, err))
 }
 
@@ -145,7 +135,7 @@ func (s *Spool) beginTransaction() error {
 		return nil
 	}
 	s.size = s.committedSize
-	return newSpoolError(cmp.Or(s.writer.Flush(), s.file.Truncate(s.size)))
+	return newSpoolError(s.file.Truncate(s.size))
 }
 
 // commitTransaction must precede the submission of id, whose outcome may stay unknown.
@@ -161,9 +151,6 @@ func (s *Spool) commitTransaction(id gtid.GTID) {
 func (s *Spool) Apply(ctx context.Context, epoch *commit.Epoch, duration time.Duration) (isComplete bool, err error) {
 	if s.appliedSize == s.committedSize {
 		return true, nil
-	}
-	if err := s.writer.Flush(); err != nil {
-		return false, newSpoolError(err)
 	}
 	changes, err := openSpilledRows(epoch.NewFilePath(), s.options.getSpillMemoryBudget())
 	if err != nil {
@@ -200,12 +187,9 @@ func (s *Spool) applyEntry(reader io.Reader, rows *rowResolver) error {
 		return err
 	}
 	size := int64(header.FirstSize) + int64(header.SecondSize)
-	content, err := io.ReadAll(io.LimitReader(reader, size))
-	if err != nil {
+	content := make([]byte, size)
+	if _, err := io.ReadFull(reader, content); err != nil {
 		return err
-	}
-	if int64(len(content)) != size || crc32.ChecksumIEEE(content) != header.Checksum || header.ActionIndex < rowsEventIndex || int(header.ActionIndex) >= len(s.actions) {
-		return fmt.Errorf("%s is corrupt at offset %d", s.file.Name(), s.appliedSize)
 	}
 	s.appliedSize += int64(binary.Size(header)) + size
 	if header.ActionIndex != rowsEventIndex {
