@@ -56,8 +56,17 @@ func newBackupCommand() *cobra.Command {
 				return fmt.Errorf("--previous: %w", err)
 			}
 		}
+		// After any other failure, each node's attempt reports its own.
+		status, err := session.client.GetStatus(ctx)
+		if errors.Is(err, admin.ErrSeveralClusters) {
+			return err
+		}
 		for _, endpoint := range session.endpoints {
-			result, err := saveBackup(ctx, session, endpoint, destination, int64(bytesPerSecond))
+			var result backupResult
+			err := checkCluster(ctx, endpoint, status.Reporter.ClusterID)
+			if err == nil {
+				result, err = saveBackup(ctx, session, endpoint, destination, int64(bytesPerSecond))
+			}
 			if err == nil {
 				return printResult(session, result, func(output io.Writer, result backupResult) {
 					fmt.Fprintf(output, "Saved %s from %s, at log index %d, in %s.\n",
@@ -73,6 +82,15 @@ func newBackupCommand() *cobra.Command {
 		}
 		return errors.New("no node of --cluster supplied a backup")
 	})
+}
+
+// checkCluster fails if endpoint is a node of another cluster than expectedID, unless that is empty.
+func checkCluster(ctx context.Context, endpoint sqlclient.Endpoint, expectedID string) error {
+	status, err := admin.GetStatus.CallLiveNode(ctx, endpoint, admin.Empty{})
+	if id := status.Reporter.ClusterID; err == nil && id != "" && expectedID != "" && id != expectedID {
+		return fmt.Errorf("it is a node of cluster %s, and the other addresses are those of cluster %s", id, expectedID)
+	}
+	return err
 }
 
 func saveBackup(ctx context.Context, session *remote, endpoint sqlclient.Endpoint, destination *backup.Output, bytesPerSecond int64) (backupResult, error) {

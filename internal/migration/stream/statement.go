@@ -83,7 +83,10 @@ func (r *resolver) skipRejectedDDL(ctx context.Context, id gtid.GTID, classified
 }
 
 func (r *resolver) newPolicy() statement.Policy {
-	return statement.Policy{Schema: r.rows.catalog, Selection: r.options.Selection, ServerVersion: r.serverVersion, ZoneChangeTime: r.server.zoneChangeTime, IsReplay: r.server.isCluster}
+	return statement.Policy{
+		Schema: r.rows.catalog, Selection: r.options.Selection, ServerVersion: r.serverVersion, ZoneChangeTime: r.server.zoneChangeTime,
+		IsReplay: r.server.isCluster, IsRestore: r.options.replay != nil,
+	}
 }
 
 // resolveStatement commits a statement atomically with its GTID.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"database/sql"
 	"encoding/json"
@@ -44,11 +45,14 @@ type Client struct {
 	mutex sync.Mutex
 	// endpoints grows with the members that nodes report, so that one live address is enough.
 	endpoints []sqlclient.Endpoint
+	// The first givenCount endpoints are the caller's. clusterID is that of the last status.
+	givenCount int
+	clusterID  string
 }
 
 // NewClient returns a client for the cluster that has at least one of endpoints.
 func NewClient(endpoints []sqlclient.Endpoint) *Client {
-	return &Client{endpoints: slices.Clone(endpoints)}
+	return &Client{endpoints: slices.Clone(endpoints), givenCount: len(endpoints)}
 }
 
 // CallNode makes one attempt at o on endpoint.
@@ -147,12 +151,14 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	type response struct {
-		status Status
-		err    error
+		address string
+		status  Status
+		err     error
 	}
 	responses, returned := make(chan response), make(chan struct{})
 	defer close(returned)
-	var fallback *Status
+	var statuses []Status
+	selector := c.newSelector()
 	var failures []error
 	// Answers may name further members, which are then asked too.
 	for askedCount, responseCount := 0, 0; ; responseCount++ {
@@ -161,7 +167,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 			go func() {
 				status, err := GetStatus.CallNode(ctx, endpoint, Empty{})
 				select {
-				case responses <- response{status, err}:
+				case responses <- response{endpoint.Address, status, err}:
 				case <-returned:
 				}
 			}()
@@ -170,23 +176,40 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 			break
 		}
 		next := <-responses
-		if next.err != nil {
+		if selector.addResult(next.address, next.status.Reporter.ClusterID); next.err != nil {
 			failures = append(failures, next.err)
-			continue
+		} else {
+			c.addMembers(next.status)
+			statuses = append(statuses, next.status)
 		}
-		c.addMembers(next.status)
-		if next.status.IsFromLeader() {
-			return next.status, nil
-		}
-		if fallback == nil || len(next.status.Nodes) > len(fallback.Nodes) {
-			fallback = &next.status
+		if index := slices.IndexFunc(statuses, func(status Status) bool { return status.IsFromLeader() && selector.accepts(status) }); index >= 0 {
+			return c.rememberCluster(statuses[index]), nil
 		}
 	}
-	if fallback == nil {
-		return Status{}, fmt.Errorf("no node answered: %w", errors.Join(failures...))
+	if statuses = slices.DeleteFunc(statuses, func(status Status) bool { return !selector.accepts(status) }); len(statuses) == 0 {
+		return Status{}, cmp.Or(selector.describeConflict(), fmt.Errorf("no node answered: %w", errors.Join(failures...)))
 	}
+	fallback := slices.MaxFunc(statuses, func(a, b Status) int { return cmp.Compare(len(a.Nodes), len(b.Nodes)) })
 	fallback.Leader = ""
-	return *fallback, nil
+	return c.rememberCluster(fallback), nil
+}
+
+func (c *Client) newSelector() *clusterSelector {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	selector := &clusterSelector{previousID: c.clusterID, addressesByID: map[string][]string{}, pendingCount: c.givenCount}
+	for _, endpoint := range c.endpoints[:c.givenCount] {
+		selector.givenAddresses = append(selector.givenAddresses, endpoint.Address)
+	}
+	return selector
+}
+
+// rememberCluster returns status.
+func (c *Client) rememberCluster(status Status) Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.clusterID = cmp.Or(status.Reporter.ClusterID, c.clusterID)
+	return status
 }
 
 func (c *Client) listEndpoints() []sqlclient.Endpoint {

@@ -247,7 +247,10 @@ func (s *stream) checkUnloggedChange(event *binlog.GTIDEvent) error {
 	if !event.FollowsSource && !isFirst || s.replica.GetUser() == ReverseUser {
 		return nil
 	}
-	state := s.server.getState()
+	state, err := s.server.waitForState(event.GTID)
+	if err != nil {
+		return err
+	}
 	lacksEarlyChange := isFirst && s.isAutoPositioned() && state.MayLackEarlyChange(s.knownSet)
 	missing, mayLack := state.MayLackUnloggedChange(s.knownSet, event.GTID.Number)
 	const message = "Cannot replicate because the source purged required binary logs. %sThe cluster then discarded or recopied migrated tables. Copy the data again"

@@ -22,6 +22,8 @@ type Policy struct {
 	ZoneChangeTime int64
 	// IsReplay means that the binlog is a cluster's own.
 	IsReplay bool
+	// IsRestore means that the statement was executed on this very catalog, with its invalid tables.
+	IsRestore bool
 }
 
 // Action is the kind of a Decision.
@@ -54,7 +56,7 @@ func (p Policy) Decide(statement *Classified) Decision {
 	switch {
 	case !statement.IsDDL():
 		cause = cmp.Or(statement.ParseError, fmt.Errorf("%w: it is neither DDL nor an account statement", binlog.ErrUnsupported))
-	case usesInvalidTable(statement, statement.Mode, p.Schema):
+	case !p.IsRestore && usesInvalidTable(statement, statement.Mode, p.Schema):
 		cause = errUsesInvalidTable
 	case !p.Selection.IncludesStatement(statement.Classification) || DropsUnknownTrigger(statement.Classification, p.Schema):
 		return Decision{Action: Skip}
