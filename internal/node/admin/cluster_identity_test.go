@@ -12,7 +12,9 @@ func TestOnlyTheNamedClusterIsAccepted(t *testing.T) {
 	newStatus := func(id string, addresses ...string) (status Status) {
 		status.Reporter.ClusterID = id
 		for _, address := range addresses {
-			status.Nodes = append(status.Nodes, consensus.MemberStatus{SQLAddress: address})
+			var member consensus.MemberStatus
+			member.SQLAddress = address
+			status.Nodes = append(status.Nodes, member)
 		}
 		return status
 	}

@@ -16,7 +16,8 @@ const (
 // replayContext is what a logged statement loses by being written for MySQL replicas. A comment before the statement has it.
 type replayContext struct {
 	// TimeZone is the session's named zone, of which the Query event may have only the current offset.
-	TimeZone string `json:"time_zone,omitempty"`
+	TimeZone      string `json:"time_zone,omitempty"`
+	MaxPacketSize int    `json:"max_allowed_packet,omitempty"`
 	// AddsDataAccess tells that the client did not write the addedDataAccess after the function's characteristics.
 	AddsDataAccess bool `json:"adds_data_access,omitempty"`
 	// ImplicitIndexes and Defaults, which is by column name, complete a generated definition.
@@ -74,6 +75,9 @@ func (s *Session) formatReplayComment(result *Result) string {
 	if s.HasOffsetTransitions() && len(result.Change.PutTables) > 0 {
 		logged.TimeZone = s.TimeZone.String()
 	}
+	if result.Work != nil && len(result.Work.ListExpressions()) > 0 {
+		logged.MaxPacketSize = s.MaxPacketSize
+	}
 	encoded, _ := json.Marshal(logged) // It has no field that can fail.
 	// A client's own comment of this form must not be the first.
 	if string(encoded) == "{}" && !strings.HasPrefix(result.BinlogSQL, replayCommentPrefix) {
@@ -90,7 +94,7 @@ func (s *Session) cutReplayComment(sql string) string {
 	if !hasPrefix || !hasSuffix || json.Unmarshal([]byte(encoded), &logged) != nil {
 		return sql
 	}
-	s.replayContext = logged
+	s.replayContext, s.MaxPacketSize = logged, logged.MaxPacketSize
 	return remainder
 }
 

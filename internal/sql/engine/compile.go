@@ -146,6 +146,7 @@ func (e evaluator) newSession(settings ddl.Session) *Session {
 	session.values.DivisionScaleIncrement = *cmp.Or(settings.DivisionScaleIncrement, &session.values.DivisionScaleIncrement)
 	session.values.DefaultWeekFormat, session.values.CheckTimeZone = settings.DefaultWeekFormat, settings.CheckTimeZone
 	session.values.BlockEncryptionMode = cmp.Or(settings.BlockEncryptionMode, session.values.BlockEncryptionMode)
+	session.values.MaxPacketSize = cmp.Or(settings.MaxPacketSize, session.values.MaxPacketSize)
 	return session
 }
 
