@@ -85,7 +85,7 @@ func (w *writer) auditLastBackup(ctx context.Context, progress progressRecord) e
 	w.Logger.Warn("the archive has lost an object, so a new backup starts", "cause", err)
 	return w.updateProgress(ctx, func(current *progressRecord) {
 		// After a later backup, pruning may have deleted the object.
-		if current.LastBackup.Generation == progress.LastBackup.Generation {
+		if current.LastBackup != nil && *current.LastBackup == *progress.LastBackup {
 			current.setDamage(err)
 		}
 	})
