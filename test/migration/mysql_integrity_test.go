@@ -48,20 +48,24 @@ func TestBackupAfterFinishLacksTheSourcePassword(t *testing.T) {
 	k.createLedger()
 	k.follow()
 	k.RunCLI("migrate", "cutover")
-	countPasswordsInNewBackup := func() (count int) {
+	countPasswordsInNewBackup := func() (plainCount, sealedCount int) {
 		directory := t.TempDir()
 		k.RunCLI("backup", "--output", directory)
 		paths, err := filepath.Glob(filepath.Join(directory, "data", "*.sst"))
 		require.NoError(t, err)
 		for _, path := range paths {
 			require.NoError(t, storage.VisitTables(vfs.Default, []string{path}, nil, nil, func(_, value []byte) error {
-				count += bytes.Count(value, []byte(k.sourceEndpoint.Password))
+				plainCount += bytes.Count(value, []byte(k.sourceEndpoint.Password))
+				sealedCount += bytes.Count(value, []byte("sealed:"))
 				return nil
 			}))
 		}
-		return count
+		return plainCount, sealedCount
 	}
-	require.Positive(t, countPasswordsInNewBackup())
+	plainCount, sealedCount := countPasswordsInNewBackup()
+	require.Zero(t, plainCount)
+	require.Positive(t, sealedCount)
 	k.RunCLI("migrate", "finish")
-	require.Zero(t, countPasswordsInNewBackup())
+	plainCount, sealedCount = countPasswordsInNewBackup()
+	require.Zero(t, plainCount+sealedCount)
 }

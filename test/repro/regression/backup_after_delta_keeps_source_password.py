@@ -1,4 +1,5 @@
 """SEC-9: after `migrate finish`, a backup from a node that installed a delta snapshot lacks the source's password."""
+import re
 import signal
 import subprocess
 import time
@@ -33,7 +34,7 @@ def scenario() -> None:
     time.sleep(8)
     cluster.start()
     cluster.run("migrate", "finish")
-    names = [path.name for path in save_backup(follower).glob("data/*") if SOURCE_PASSWORD.encode() in path.read_bytes()]
+    names = [path.name for path in save_backup(follower).glob("data/*") if re.search(f"{SOURCE_PASSWORD}|sealed:".encode(), path.read_bytes())]
     expect(not names, f"the source's password is in {names}")
 
 
