@@ -9,6 +9,7 @@ The plain reads of a write kept no metadata lock.
 **Fix.** A plan lists the tables, views and functions that its triggers and functions may use. A statement that writes or locks first takes an intention lock on all of them, in the order
 that DDL uses. A plain read passes them to its first `LockForRead`. Undoing named locks and temporary tables instead would have fixed only the first script.
 
-**Siblings.** `LOAD DATA` and writes with programs also lock the tables of their foreign keys first (a scenario in test/isolation). Other writes can safely be repeated.
+**Siblings.** `LOAD DATA` and writes with programs also lock the tables of their foreign keys first (a scenario in test/isolation).
+The values of `SET` and `CALL` lock their tables one after another, so a repetition also releases the named locks that the first attempt has taken.
 
 **Cost.** One more lock request for each table, except for a write of one table without programs. As in MySQL, DDL waits for a transaction whose trigger could have used its table.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -153,7 +154,11 @@ func acquireNamedLock(ctx *expression.Context, s *Session, arguments []string) (
 		return nil, err
 	}
 	s.discardUnreadSnapshot()
-	return s.locks.AcquireNamedLock(ctx, name, parseTimeout(arguments[1]))
+	isAcquired, err := s.locks.AcquireNamedLock(ctx, name, parseTimeout(arguments[1]))
+	if isAcquired {
+		s.undo.namedLocks = append(s.undo.namedLocks, name)
+	}
+	return isAcquired, err
 }
 
 func findNamedLockOwner(ctx *expression.Context, s *Session, arguments []string) (any, error) {
@@ -173,7 +178,10 @@ func releaseNamedLock(ctx *expression.Context, s *Session, arguments []string) (
 	if err := s.locks.ConfirmLocks(ctx); err != nil {
 		return nil, err
 	}
-	if s.locks.ReleaseNamedLock(strings.ToLower(arguments[0])) {
+	if name := strings.ToLower(arguments[0]); s.locks.ReleaseNamedLock(name) {
+		if index := slices.Index(s.undo.namedLocks, name); index >= 0 {
+			s.undo.namedLocks = slices.Delete(s.undo.namedLocks, index, index+1)
+		}
 		return true, nil
 	}
 	if owner, err := findNamedLockOwner(ctx, s, arguments); owner == nil {

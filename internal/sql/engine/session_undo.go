@@ -21,6 +21,8 @@ type sessionUndo struct {
 	userVariables map[string]sqlvalue.Value
 	// systemVariables has the previous value of each assigned session variable, or nil for the built-in default.
 	systemVariables map[string]*any
+	// namedLocks has an element for each GET_LOCK that has succeeded and is not released.
+	namedLocks []string
 	// hasSetInsertID is true after LAST_INSERT_ID(expression).
 	hasWrites, hasSetInsertID bool
 }
@@ -59,6 +61,9 @@ func (s *Session) endUndo(ctx context.Context, err error) {
 	if s.undo = (sessionUndo{}); err == nil || !leavesReadsUnconfirmed(ctx, err) {
 		s.hasCompletedEffects = s.hasCompletedEffects || undo.hasWrites || len(undo.userVariables) > 0
 		return
+	}
+	for index := 0; index < len(undo.namedLocks) && errors.Is(err, txn.ErrSchemaChanged); index++ { // The next attempt takes them again.
+		s.locks.ReleaseNamedLock(undo.namedLocks[index])
 	}
 	s.userVariables.Restore(undo.userVariables)
 	for name, previous := range undo.systemVariables {
