@@ -10,6 +10,6 @@
 
 **Siblings and alternatives.** The passwords of `--load-from` and of the reverse stream are covered. Account hashes still need `--encryption-key-file`.
 
-**Tests.** Both scripts, and `TestOnlyTheNodesPasswordUnsealsABackup`.
+**Tests.** Both scripts, `restore_without_node_password_cannot_clean_source.py`, and `TestOnlyTheNodesPasswordUnsealsABackup`.
 
-**Cost.** A restore without that password, or by 96ea947, needs `migrate resume --source URL`. After a cutover, its `migrate finish` cannot clean the source.
+**Cost.** A restore without that password, or by 96ea947, needs `migrate resume --source URL`.

@@ -144,8 +144,11 @@ func (e CutoverReverted) apply(t *transition) error {
 // CredentialsReplaced makes a completed migration reach the same old source with Source.
 type CredentialsReplaced struct{ Source source.Config }
 
+// NeedsSourceCredentials is also true for a restored cluster, which counts as finished before it has cleaned the source.
+func (r *Record) NeedsSourceCredentials() bool { return !r.IsFinished || r.Cleanup != nil }
+
 func (e CredentialsReplaced) apply(t *transition) error {
-	if t.IsFinished {
+	if !t.NeedsSourceCredentials() {
 		return ErrSuperseded
 	}
 	t.Source = e.Source
