@@ -29,7 +29,7 @@ func (c *leaderController) readServerState(ctx context.Context, conn *source.Con
 	options := preflight.Options{Source: current.Source, Selection: source.Selection{Databases: snapshot.Databases, ExcludedTables: current.ExcludedTables}, Exclusions: current.Exclusions}
 	if current.IsFollowing() {
 		// Binding every definition takes too long to repeat during the freeze.
-		options.Definitions = c.manager.config.Definitions
+		options.Definitions, options.HasAccount = c.manager.config.Definitions, c.manager.hasAccount
 	}
 	return preflight.ValidateOmissions(ctx, conn, snapshot.Server, c.machine.State().Catalog, options)
 }

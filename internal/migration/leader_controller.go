@@ -53,6 +53,8 @@ type leaderController struct {
 	// preparedSnapshot is the result of prepareFreeze, or nil.
 	preparedSnapshot atomic.Pointer[unlogged.Snapshot]
 	spareConnections spareConnections
+	// connectedAttemptNumber is the last attempt in which this term has reached the source.
+	connectedAttemptNumber atomic.Uint64
 	// freezeDuration is that of the cutover that this term completed.
 	freezeDuration atomic.Int64
 }

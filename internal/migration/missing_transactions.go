@@ -41,7 +41,7 @@ func (c *leaderController) recordMissingGTIDs(ctx context.Context) {
 	_ = c.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: missingRecordName, Value: []byte(missing.String())}}})
 }
 
-// startRecordingMissingGTIDs calls recordMissingGTIDs periodically, and once more in stop.
+// startRecordingMissingGTIDs calls recordMissingGTIDs and recordClockOffset periodically, and once more in stop.
 func (c *leaderController) startRecordingMissingGTIDs(ctx context.Context) (stop func()) {
 	sleepContext, cancel := context.WithCancel(ctx)
 	done := make(chan struct{})
@@ -49,6 +49,7 @@ func (c *leaderController) startRecordingMissingGTIDs(ctx context.Context) (stop
 		defer close(done)
 		for isLast := false; !isLast; c.recordMissingGTIDs(ctx) {
 			isLast = poll.Sleep(sleepContext, missingRecordInterval) != nil
+			c.recordClockOffset(ctx)
 		}
 	}()
 	return func() {
@@ -76,13 +77,22 @@ func (c *leaderController) validateNoKnownLoss(current *state.Record, missing gt
 	if xids := stream.ListPreparedXIDs(applied); len(xids) > 0 {
 		findings = append(findings, "the source has prepared XA transactions that the cluster would discard: "+strings.Join(xids, " and "))
 	}
-	if monitor := c.lagMonitor.Load(); applied.AccessPolicy.Mode.AcceptsSource() && (monitor == nil || monitor.hasLostAccess.Load() || !current.IsMigrating()) {
+	if !c.hasWatchedSource(current, applied) {
 		findings = append(findings, "this leader was not following the source when it was lost, so the cluster may lack any number of its transactions")
 	}
 	if len(findings) == 0 {
 		return nil
 	}
 	return fmt.Errorf("cannot promote: %s. %s", strings.Join(findings, "; "), hint)
+}
+
+// hasWatchedSource is false if the source may have accepted writes for any length of time without this leader's knowledge.
+func (c *leaderController) hasWatchedSource(current *state.Record, applied *statemachine.State) bool {
+	if applied.AccessPolicy.Mode.AcceptsSource() {
+		monitor := c.lagMonitor.Load()
+		return monitor != nil && !monitor.hasLostAccess.Load() && current.IsMigrating()
+	}
+	return current.GetFenceGuarantee() == state.FencedContinuously || current.Attempt != nil && c.connectedAttemptNumber.Load() == current.AttemptNumber
 }
 
 // listPromotionNotes describes what a cluster that is promoted in applied may lack.

@@ -88,7 +88,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			if current.GetFenceGuarantee() == state.FencedContinuously {
 				return promoted, nil
 			}
-			return promoted, unlogged.PromoteEvents(transaction, applied, &current)
+			return promoted, unlogged.PromoteEvents(transaction, applied, &current, c.estimateSourceTime(applied))
 		})
 	})
 }

@@ -42,6 +42,7 @@ func (l *switchLeader) OpenSession(ctx context.Context, current state.Record) (s
 	if err != nil {
 		return nil, err
 	}
+	l.controller.connectedAttemptNumber.Store(current.AttemptNumber)
 	// The address may have moved since the checks. The comparisons and the proxied connections belong to one server.
 	if current.Phase == PhaseCuttingOver || current.Phase == PhaseRollingBack {
 		if err := l.controller.identifySource(ctx, conn, current.Source.Address); err != nil {
@@ -196,6 +197,16 @@ func (s *switchSession) EndReverseStream(ctx context.Context) error {
 }
 
 func (s *switchSession) LiftFenceUntilRestart(ctx context.Context) error {
+	// The operator lifts an external fence once this phase has ended, and the source's scheduler runs all the time.
+	if s.current.Fence.IsExternal && s.current.Phase == PhaseRestoringSource {
+		_, lastTime, err := fence.ListEventRestorations(ctx, s.Conn, s.leader.Machine.State(), s.current)
+		if err == nil {
+			err = s.WaitForClock(ctx, lastTime)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return s.LiftWithoutEvents(ctx, s.current)
 }
 

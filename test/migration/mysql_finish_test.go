@@ -12,18 +12,19 @@ import (
 
 func TestFinishTakesOnlyACompletelyMigratedSourceOffline(t *testing.T) {
 	t.Parallel()
-	const errorOfflineMode, offlineNote = 3032, "now accepts only accounts"
+	const errorOfflineMode, errorAccountLocked, offlineNote = 3032, 3118, "now accepts only accounts"
 	for name, scenario := range map[string]struct {
 		mysqldOptions, startFlags, cutoverFlags, finishFlags []string
 		expectedText                                         string
 		expectedLoginError                                   int
+		expectedReadOnlyDatabases                            []string
 	}{
-		"8.4":               {expectedText: offlineNote, expectedLoginError: errorOfflineMode},
-		"5.7":               {mysqldOptions: []string{mysqltest.MySQL57}, expectedText: offlineNote, expectedLoginError: errorOfflineMode},
-		"no reverse stream": {startFlags: []string{"--databases", "shop,other"}, cutoverFlags: []string{"--no-reverse-stream"}, expectedText: offlineNote, expectedLoginError: errorOfflineMode},
-		"other database":    {startFlags: []string{"--databases", "shop"}, expectedText: "database `other` was not migrated"},
-		"excluded table":    {startFlags: []string{"--exclude-tables", "other.notes"}, expectedText: "it has excluded tables"},
-		"flag":              {finishFlags: []string{"--keep-source-readable"}, expectedText: "completed"},
+		"8.4":               {expectedText: offlineNote, expectedLoginError: errorOfflineMode, expectedReadOnlyDatabases: []string{"shop", "other"}},
+		"5.7":               {mysqldOptions: []string{mysqltest.MySQL57}, expectedText: offlineNote, expectedLoginError: errorAccountLocked},
+		"no reverse stream": {startFlags: []string{"--databases", "shop,other"}, cutoverFlags: []string{"--no-reverse-stream"}, expectedText: offlineNote, expectedLoginError: errorOfflineMode, expectedReadOnlyDatabases: []string{"shop", "other"}},
+		"other database":    {startFlags: []string{"--databases", "shop"}, expectedText: "database `other` was not migrated", expectedReadOnlyDatabases: []string{"shop"}},
+		"excluded table":    {startFlags: []string{"--exclude-tables", "other.notes"}, expectedText: "it has excluded tables", expectedReadOnlyDatabases: []string{"shop"}},
+		"flag":              {finishFlags: []string{"--keep-source-readable"}, expectedText: "completed", expectedReadOnlyDatabases: []string{"shop", "other"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			k := newMySQLTakeover(t, 1, scenario.mysqldOptions...)
@@ -32,6 +33,32 @@ func TestFinishTakesOnlyACompletelyMigratedSourceOffline(t *testing.T) {
 			k.RunCLI(append([]string{"migrate", "cutover", "--source-restarts-read-only"}, scenario.cutoverFlags...)...)
 			require.Contains(t, k.RunCLI(append([]string{"migrate", "finish"}, scenario.finishFlags...)...), scenario.expectedText)
 			require.Equal(t, scenario.expectedLoginError, k.tryLoginAt(k.sourceEndpoint, "app", "secret"))
+			if scenario.expectedReadOnlyDatabases != nil {
+				k.requireReadOnlyDatabases(scenario.expectedReadOnlyDatabases...)
+			} else {
+				require.Equal(t, "1", queryValue(t, k.source, "SELECT @@global.offline_mode"))
+			}
 		})
+	}
+}
+
+func TestRollbackRestoresTheRunningAndThePersistedSuperReadOnly(t *testing.T) {
+	const fenceQuery = "SELECT CONCAT(@@global.super_read_only, ',', IFNULL(MAX(VARIABLE_VALUE), 'none')) " +
+		"FROM performance_schema.persisted_variables WHERE VARIABLE_NAME = 'super_read_only'"
+	k := newMySQLTakeover(t, 1)
+	k.follow()
+	for _, statements := range [][]string{
+		{"SET GLOBAL super_read_only = ON"},
+		{"SET PERSIST super_read_only = OFF", "SET GLOBAL super_read_only = ON"},
+		{"SET PERSIST super_read_only = OFF"},
+		{"SET PERSIST super_read_only = ON"},
+		{"SET GLOBAL super_read_only = OFF"},
+	} {
+		k.execute(statements...)
+		expected := queryValue(t, k.source, fenceQuery)
+		k.RunCLI("migrate", "cutover")
+		require.Equal(t, "1,ON", queryValue(t, k.source, fenceQuery))
+		k.RunCLI("migrate", "rollback")
+		require.Equal(t, expected, queryValue(t, k.source, fenceQuery), statements)
 	}
 }

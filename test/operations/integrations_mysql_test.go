@@ -47,13 +47,18 @@ func TestHAProxyMovesTrafficAtCutover(t *testing.T) {
 	haproxy.Stderr = logFile
 	require.NoError(t, haproxy.Start())
 	t.Cleanup(func() { _ = haproxy.Wait() })
-	clustertest.WaitUntil(t, func() error {
-		log, err := os.ReadFile(logFile.Name())
-		if !strings.Contains(string(log), "Running on backup") {
-			return errors.Join(fmt.Errorf("HAProxy has not checked all nodes:\n%s", log), err)
-		}
-		return nil
-	})
+	readThroughHAProxy := func() error { return clustertest.Connect(t, frontend, "").PingContext(t.Context()) }
+	waitForBackup := func() {
+		clustertest.WaitUntil(t, func() error {
+			log, err := os.ReadFile(logFile.Name())
+			if !strings.Contains(string(log), "Running on backup") {
+				return errors.Join(fmt.Errorf("HAProxy has not marked all nodes down:\n%s", log), err)
+			}
+			return nil
+		})
+	}
+	waitForBackup()
+	clustertest.WaitUntil(t, readThroughHAProxy)
 
 	traffic := startTraffic(t, frontend)
 	cluster.RunCLI("migrate", "start", "--source", upstream.FormatURL())
@@ -62,6 +67,14 @@ func TestHAProxyMovesTrafficAtCutover(t *testing.T) {
 	// The source is fenced, so progress means that the clients reach the cluster.
 	traffic.waitForProgress()
 	traffic.stopAndCheck(cluster.Endpoints()...)
+
+	// The source has old rows now.
+	require.NoError(t, logFile.Truncate(0))
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Kill(t.Context()))
+	}
+	waitForBackup()
+	require.Error(t, readThroughHAProxy())
 }
 
 func TestStatusPageRendersNamesAsText(t *testing.T) {

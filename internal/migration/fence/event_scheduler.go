@@ -176,7 +176,7 @@ func (s Session) WaitForClock(ctx context.Context, lastTime int64) error {
 	return poll.WaitUntil(waitContext, func() error {
 		row, err := s.QueryRow(ctx, fmt.Sprint("SELECT UNIX_TIMESTAMP() > ", lastTime), 1)
 		if err == nil && row[0] != "1" {
-			return fmt.Errorf("the source accepts writes, but its events start only when its clock has passed %s", time.Unix(lastTime, 0).UTC())
+			return fmt.Errorf("the source's clock is behind, and its events start only when that has passed %s", time.Unix(lastTime, 0).UTC())
 		}
 		return err
 	})

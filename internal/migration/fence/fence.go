@@ -104,11 +104,14 @@ func Plan(ctx context.Context, conn *source.Conn, current state.Record, isExtern
 	if method.IsExternal = isExternal; err != nil || isExternal {
 		return method, err
 	}
-	method.Schemas, err = planSchemaFence(ctx, conn, current)
+	if method.PersistedValue, err = readPersistedValue(ctx, conn); err == nil {
+		method.Schemas, err = planSchemaFence(ctx, conn, current)
+	}
 	// What an earlier attempt has left is not the operator's setting.
 	if leftover := current.Fence; current.HasLeftoverFence && !leftover.IsExternal {
 		method.WasReadOnly, method.WasSuperReadOnly = method.WasReadOnly && leftover.WasReadOnly, method.WasSuperReadOnly && leftover.WasSuperReadOnly
 		method.Schemas, method.StopsEventScheduler = cmp.Or(leftover.Schemas, method.Schemas), leftover.StopsEventScheduler
+		method.PersistedValue = leftover.PersistedValue
 	}
 	return method, err
 }
@@ -124,14 +127,14 @@ const (
 // Lift is idempotent.
 func (s Session) Lift(ctx context.Context, current state.Record, scope unfenceScope) error {
 	method := current.Fence
-	if method.IsExternal || (method.WasSuperReadOnly && method.Schemas == nil) {
+	if method.IsExternal {
 		return nil
 	}
 	if err := s.setSchemaFence(ctx, current, false); err != nil {
 		return err
 	}
 	if method.WasSuperReadOnly {
-		return s.ensureSuperReadOnly(ctx, current.Source)
+		return s.keepOperatorFence(ctx, current, scope)
 	}
 	// An attempt that failed before the fence needs no privilege to be aborted. After a restart that
 	// ignored the persisted value, the settings are unchanged too, and the value must still be removed.
@@ -141,7 +144,7 @@ func (s Session) Lift(ctx context.Context, current state.Record, scope unfenceSc
 	}
 	isUnchanged := found.WasReadOnly == method.WasReadOnly && !found.WasSuperReadOnly
 	failpoint.Trigger("before-unfence")
-	statements := newSourceServer(s.Conn).listUnfenceStatements(scope)
+	statements := newSourceServer(s.Conn).listUnfenceStatements(scope, method.PersistedValue)
 	if !method.WasReadOnly {
 		statements = append(statements, "SET GLOBAL read_only = OFF")
 	}
@@ -149,6 +152,19 @@ func (s Session) Lift(ctx context.Context, current state.Record, scope unfenceSc
 		return err
 	}
 	return nil
+}
+
+// keepOperatorFence ends Lift on a source that had super_read_only before the fence.
+func (s Session) keepOperatorFence(ctx context.Context, current state.Record, scope unfenceScope) error {
+	if current.Fence.Schemas != nil {
+		if err := s.ensureSuperReadOnly(ctx, current.Source); err != nil {
+			return err
+		}
+	}
+	if scope == untilRestart {
+		return nil
+	}
+	return s.restorePersistedValue(ctx, current.Fence.PersistedValue)
 }
 
 // LiftWithoutEvents makes the source writable until its next restart, which would also have started its scheduler.

@@ -1,11 +1,12 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -22,49 +23,107 @@ import (
 // proxiedReadTimeout bounds the wait for the proxied reads that began before the cutover, which offline_mode would interrupt.
 const proxiedReadTimeout = time.Minute
 
-// TakeSourceOffline returns a sentence about the outcome, for the result of Finish.
-func TakeSourceOffline(ctx context.Context, store *recordstore.Store, current state.Record) string {
+// storedFenceTimeout allows for thousands of databases.
+const storedFenceTimeout = time.Minute
+
+// RetireSource stores the fence in the source's data, and takes it offline if current.Cleanup asks for that. It returns sentences
+// about the outcome, for the result of Finish.
+func RetireSource(ctx context.Context, store *recordstore.Store, current state.Record) string {
 	if current.HasUsedProxy {
 		waitForProxiedReads(ctx, current.Source)
 	}
-	ctx, cancel := context.WithTimeout(ctx, StepTimeout)
+	var fenceNote, offlineNote string
+	var fenceError error
+	isFenceStored := false
+	offlineContext, cancel := context.WithTimeout(ctx, StepTimeout)
 	defer cancel()
-	var statement string
-	err := poll.Retry(ctx, source.IsTransient, func(ctx context.Context) error {
-		session, err := OpenSession(ctx, store, current)
+	err := poll.Retry(offlineContext, source.IsTransient, func(connectContext context.Context) error {
+		session, err := OpenSession(connectContext, store, current)
 		if err != nil {
 			return err
 		}
 		defer session.Close()
-		if !session.Capabilities().HasServerOptions {
-			return errors.New("it has no offline_mode")
+		if !isFenceStored { // offline_mode may lock the migration's own account out.
+			fenceContext, cancel := context.WithTimeout(ctx, storedFenceTimeout)
+			defer cancel()
+			fenceNote, fenceError = session.storeFence(fenceContext, current)
+			isFenceStored = fenceError == nil
 		}
-		if err := validateCompleteMigration(ctx, session.Conn, current.Selection); err != nil {
-			return err
+		if current.Cleanup.SetsOfflineMode {
+			stepContext, cancel := context.WithTimeout(ctx, StepTimeout)
+			defer cancel()
+			offlineNote, err = session.setOfflineMode(stepContext, current)
 		}
-		statement = "SET " + GetDurableScope(session.Conn) + " offline_mode = "
-		return session.Execute(ctx, statement+"ON")
+		return err
 	})
-	if err != nil {
-		return "warning: the source stays readable, and its clients get stale rows: " + state.DescribeError(err)
+	if err != nil && current.Cleanup.SetsOfflineMode {
+		offlineNote = "warning: the source stays readable, and its clients get stale rows: " + state.DescribeError(err)
 	}
-	return "The source now accepts only accounts with CONNECTION_ADMIN or SUPER. To undo that, run " + statement + "OFF there."
+	if cause := cmp.Or(fenceError, err); !isFenceStored && !current.Fence.IsExternal {
+		fenceNote = "warning: a restart with other options could make the source writable: " + state.DescribeError(cause)
+	}
+	return strings.TrimSpace(offlineNote + "\n" + fenceNote)
 }
 
-// validateCompleteMigration returns nil if the source has no data outside selection.
-func validateCompleteMigration(ctx context.Context, conn *source.Conn, selection source.Selection) error {
-	if len(selection.ExcludedTables) > 0 {
+func (s Session) setOfflineMode(ctx context.Context, current state.Record) (note string, err error) {
+	if !s.Capabilities().HasServerOptions {
+		return "", errors.New("it has no offline_mode")
+	}
+	if err := s.validateCompleteMigration(ctx, current); err != nil {
+		return "", err
+	}
+	statement := "SET " + GetDurableScope(s.Conn) + " offline_mode = "
+	return "The source now accepts only accounts with CONNECTION_ADMIN or SUPER. To undo that, run " + statement + "OFF there.", s.Execute(ctx, statement+"ON")
+}
+
+// findDatabasesWithOwnTables returns the databases in which the source may have created tables after the cutover. Without
+// transactions of its own, it only has more than the cluster where that has dropped something.
+func (s Session) findDatabasesWithOwnTables(ctx context.Context, current state.Record) (map[string]bool, error) {
+	databases, applied := map[string]bool{}, s.store.Machine.State()
+	executed, err := s.ReadExecutedGTIDSet(ctx)
+	if err != nil || applied.ExecutedGTIDSet().ContainsSet(executed.Subtract(current.ImplicitTruncations)) {
+		return databases, err
+	}
+	selected, err := source.ListMigratedDatabases(ctx, s.Conn, current.Selection)
+	if err != nil || len(selected) == 0 {
+		return databases, err
+	}
+	for _, database := range selected {
+		if applied.Catalog.Database(database) == nil {
+			databases[database] = true
+		}
+	}
+	rows, err := s.Query(ctx, "SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.TABLES WHERE TABLE_TYPE = 'BASE TABLE' AND TABLE_SCHEMA IN ("+source.FormatStringList(selected)+")")
+	for _, row := range rows {
+		if applied.Catalog.Table(row[0], row[1]) == nil {
+			databases[row[0]] = true
+		}
+	}
+	return databases, err
+}
+
+// validateCompleteMigration returns nil if the source has no data that was not migrated.
+func (s Session) validateCompleteMigration(ctx context.Context, current state.Record) error {
+	if len(current.ExcludedTables) > 0 {
 		return errors.New("it has excluded tables")
 	}
-	databases, err := conn.ListDatabases(ctx, nil)
+	databases, err := s.ListDatabases(ctx, nil)
 	if err != nil {
 		return err
 	}
-	if unmigrated := slices.DeleteFunc(databases, selection.IncludesDatabase); len(unmigrated) > 0 {
-		return fmt.Errorf("database %s was not migrated", catalog.QuoteIdentifier(unmigrated[0]))
+	hasOwnTables, err := s.findDatabasesWithOwnTables(ctx, current)
+	if err != nil {
+		return err
+	}
+	for _, database := range databases {
+		if !current.IncludesDatabase(database) {
+			return fmt.Errorf("database %s was not migrated", catalog.QuoteIdentifier(database))
+		} else if hasOwnTables[database] {
+			return fmt.Errorf("database %s has data that was created after the cutover", catalog.QuoteIdentifier(database))
+		}
 	}
 	// Only an account that sees every database is told that one does not exist.
-	if err := conn.Execute(ctx, "SHOW TABLES FROM "+catalog.QuoteIdentifier(rand.Text())); source.IsAccessDenied(err) {
+	if err := s.Execute(ctx, "SHOW TABLES FROM "+catalog.QuoteIdentifier(rand.Text())); source.IsAccessDenied(err) {
 		return errors.New("it may have databases that the migration's account cannot see")
 	} else if source.GetErrorNumber(err) != sqlerror.UnknownDatabase {
 		return err

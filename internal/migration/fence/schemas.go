@@ -80,6 +80,11 @@ func (s Session) AddToSchemaFence(ctx context.Context, current state.Record) err
 	if err := s.ensureSuperReadOnly(ctx, current.Source); err != nil {
 		return err
 	}
+	return s.alterSchemasUnderFence(ctx, current)
+}
+
+// alterSchemasUnderFence makes the databases of the schema fence read-only, and changes no global setting.
+func (s Session) alterSchemasUnderFence(ctx context.Context, current state.Record) error {
 	databases, err := s.listDatabasesToAlter(ctx, current, true)
 	if err != nil || len(databases) == 0 {
 		return err

@@ -18,7 +18,7 @@ type sourceServer interface {
 	// setSuperReadOnly and completeFence, which stops the writes that super_read_only permits, need the connection of a Session.
 	setSuperReadOnly(ctx context.Context, config source.Config) error
 	completeFence(ctx context.Context, session Session, current state.Record) error
-	listUnfenceStatements(scope unfenceScope) []string
+	listUnfenceStatements(scope unfenceScope, original state.PersistedValue) []string
 	// listClients omits the migration's own sessions. getResponses returns what the nodes report of their proxied sessions.
 	listClients(ctx context.Context, ownUser string, getResponses func() map[string]proxy.Response) ([]sourceClient, error)
 	// listNamedLocks returns the pending requests before the granted ones, or errNamedLocksHidden.
@@ -73,11 +73,15 @@ func (s mysqlServer) completeFence(ctx context.Context, session Session, current
 	return session.completeSchemaFence(ctx, current)
 }
 
-func (s mysqlServer) listUnfenceStatements(scope unfenceScope) []string {
-	if scope == untilRestart || s.conn.Dialect() == source.MySQL57 {
+func (s mysqlServer) listUnfenceStatements(scope unfenceScope, original state.PersistedValue) []string {
+	switch {
+	case scope == untilRestart || s.conn.Dialect() == source.MySQL57 || original == state.PersistedOn:
 		return []string{"SET GLOBAL super_read_only = OFF"}
+	case original == state.PersistedOff:
+		return []string{"SET PERSIST super_read_only = OFF"}
+	default:
+		return []string{resetPersistedFence, "SET GLOBAL super_read_only = OFF"}
 	}
-	return []string{"RESET PERSIST IF EXISTS super_read_only", "SET GLOBAL super_read_only = OFF"}
 }
 
 func (s mysqlServer) listClients(ctx context.Context, ownUser string, _ func() map[string]proxy.Response) ([]sourceClient, error) {
@@ -95,7 +99,7 @@ func (s transloadServer) setSuperReadOnly(ctx context.Context, _ source.Config) 
 
 func (transloadServer) completeFence(context.Context, Session, state.Record) error { return nil }
 
-func (transloadServer) listUnfenceStatements(unfenceScope) []string {
+func (transloadServer) listUnfenceStatements(unfenceScope, state.PersistedValue) []string {
 	return []string{"SET PERSIST super_read_only = OFF"}
 }
 

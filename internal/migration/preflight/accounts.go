@@ -3,6 +3,8 @@ package preflight
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
@@ -69,4 +71,19 @@ func (c *checker) checkAccount(ctx context.Context) error {
 
 func (c *checker) formatGrant(privileges, object string) string {
 	return "GRANT " + privileges + " ON " + object + " TO the account " + catalog.QuoteString(c.options.Source.User)
+}
+
+// checkDefiners reports the objects that run as an account which is not carried. It must follow checkAccounts.
+func (c *checker) checkDefiners(schema *catalog.Catalog) {
+	if len(c.accountFailures) == 0 || c.options.HasAccount == nil {
+		return
+	}
+	for _, object := range schema.AllObjects() {
+		definer := accounts.Name{User: object.DefinerUser, Host: strings.ToLower(object.DefinerHost)}
+		if c.accountFailures[definer] != nil && !object.SecurityInvoker && slices.Contains(c.report.Databases, object.Database) && !c.options.HasAccount(definer) {
+			c.addOmission(strings.ToLower(string(object.Kind)), object.Database+"."+object.Name, string(object.Kind)+" "+catalog.QuoteQualifiedName(object.Database, object.Name),
+				"its definer "+definer.String()+" is not carried, so its use gets error 1449 on the cluster",
+				"create it again on the source with another definer, or create that account on the cluster with the privileges that the object needs")
+		}
+	}
 }

@@ -9,14 +9,16 @@ import (
 	"github.com/transload/transload/internal/sql/accounts"
 )
 
+// FirstVersionWithSchemaFence has ALTER SCHEMA ... READ ONLY.
+const FirstVersionWithSchemaFence = 80022
+
 // CheckSchemaFence returns what keeps a cutover from making databases read-only with ALTER SCHEMA, or nil.
 func CheckSchemaFence(ctx context.Context, conn *source.Conn, databases []string) (*Finding, error) {
-	const firstVersion = 80022
 	newFinding := func(pinReason, hint string) *Finding {
 		return &Finding{Severity: SeverityWarning, Subject: "fence", Problem: "the source reads no option file, so a restart may lift super_read_only, " +
 			"and the cutover cannot make its databases read-only " + pinReason, Hint: hint + ", or fence it yourself and cut over with --external-fence"}
 	}
-	if conn.VersionNumber() < firstVersion {
+	if conn.VersionNumber() < FirstVersionWithSchemaFence {
 		return newFinding("before MySQL 8.0.22", "start it with an option file that sets a variable"), nil
 	}
 	access, err := conn.ReadOwnAccess(ctx)

@@ -76,6 +76,7 @@ func (c *checker) checkAccounts(server *load.ServerState) {
 		c.addOmission(kindSchema, "mysql", "accounts", "the account cannot read the mysql database, so no account is carried, "+
 			"and components and loadable functions are not checked", "GRANT SELECT ON mysql.*, or create the accounts on the cluster")
 	}
+	c.accountFailures = server.AccountFailures
 	var administrators []string
 	for _, name := range server.AccountNames {
 		item, subject := name.User+"@"+name.Host, "account "+name.String()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
@@ -94,6 +95,8 @@ type Options struct {
 	MaxConnections int
 	// Definitions is nil to skip the check of expressions, views and stored programs.
 	Definitions DefinitionChecker
+	// HasAccount reports whether the cluster has an account. It is nil to skip the check of definers.
+	HasAccount func(accounts.Name) bool
 	// Statements is nil to skip the check of the statements that the source has executed.
 	Statements StatementChecker
 }
@@ -110,6 +113,8 @@ type checker struct {
 	report  Report
 	// lockedCopyTables is the result of listLockedCopyTables.
 	lockedCopyTables []ddl.Name
+	// accountFailures is load.ServerState.AccountFailures.
+	accountFailures map[accounts.Name]error
 }
 
 // Run checks the source. It changes nothing and takes no lasting lock. An error means that the

@@ -63,6 +63,7 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 func (c *checker) checkDefinitions(ctx context.Context, schema *catalog.Catalog) {
 	c.checkLostCascades(schema)
 	c.checkResultLabels(schema)
+	c.checkDefiners(schema)
 	for _, table := range schema.AllTables() {
 		if c.options.IncludesTable(ddl.GetTableName(table)) {
 			c.checkKeys(table)

@@ -62,9 +62,9 @@ func (e Finished) apply(t *transition) error {
 	t.FollowsAfterRollback, t.Paused, t.Failure = false, false, ""
 	t.Replica, t.Cutover.ReverseStream = nil, false
 	t.forgetReverseStream()
-	if t.Phase == PhaseCompleted && !t.IsFinished && !t.IsDetached && !e.KeepsSourceReadable {
+	if t.Phase == PhaseCompleted && !t.IsFinished && !t.IsDetached && (!e.KeepsSourceReadable || !t.Fence.IsExternal) {
 		t.Cleanup = cmp.Or(t.Cleanup, &SourceCleanup{HasNoChannel: true})
-		t.Cleanup.SetsOfflineMode = true
+		t.Cleanup.StoresFence, t.Cleanup.SetsOfflineMode = !t.Fence.IsExternal, !e.KeepsSourceReadable
 	}
 	if t.IsFinished = true; t.Cleanup != nil {
 		t.Cleanup.IsDue = true

@@ -15,6 +15,8 @@ type Fence struct {
 	IsExternal       bool `json:"is_external,omitempty"`
 	WasReadOnly      bool `json:"was_read_only,omitempty"`
 	WasSuperReadOnly bool `json:"was_super_read_only,omitempty"`
+	// PersistedValue is what SET PERSIST had stored for super_read_only before the fence.
+	PersistedValue PersistedValue `json:"persisted_value,omitempty"`
 	// StopsEventScheduler means that event_scheduler was ON, and is OFF for as long as the source is fenced.
 	StopsEventScheduler bool `json:"stops_event_scheduler,omitempty"`
 	// DisabledEvents has, by qualified name, the earlier source.EventState.AlteredAt of each event that the attempt may have disabled.
@@ -24,6 +26,16 @@ type Fence struct {
 	// Schemas is nil unless the migrated databases are made read-only too.
 	Schemas *SchemaFence `json:"schemas,omitempty"`
 }
+
+// PersistedValue is a value of performance_schema.persisted_variables. It is empty if that was not read.
+type PersistedValue string
+
+// The known values.
+const (
+	NotPersisted PersistedValue = "none"
+	PersistedOn  PersistedValue = "ON"
+	PersistedOff PersistedValue = "OFF"
+)
 
 // SchemaFence is recorded before any database is changed.
 type SchemaFence struct {

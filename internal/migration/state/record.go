@@ -70,7 +70,7 @@ type Record struct {
 	Cleanup *SourceCleanup `json:"cleanup,omitempty"`
 	// CleanupFailure says what Finish has left on the source.
 	CleanupFailure string `json:"cleanup_failure,omitempty"`
-	// OfflineModeNote is the result of takeSourceOffline.
+	// OfflineModeNote is the result of fence.RetireSource.
 	OfflineModeNote string `json:"offline_mode_note,omitempty"`
 	// IsDetached means that the record comes from a backup, and that no operator has resumed it.
 	IsDetached bool `json:"is_detached,omitempty"`
@@ -135,7 +135,8 @@ type SourceCleanup struct {
 	OriginalValues map[string]string `json:"original_values,omitempty"`
 	// IsDue is set by Finish. The record keeps the source's password until CleanupEnded.
 	IsDue bool `json:"is_due,omitempty"`
-	// SetsOfflineMode asks for takeSourceOffline. HasNoChannel means that this is the only work.
+	// StoresFence and SetsOfflineMode ask for fence.RetireSource. HasNoChannel means that this is the only work.
+	StoresFence     bool `json:"stores_fence,omitempty"`
 	SetsOfflineMode bool `json:"sets_offline_mode,omitempty"`
 	HasNoChannel    bool `json:"has_no_channel,omitempty"`
 }

@@ -97,15 +97,15 @@ func applyExclusion(event *catalog.Object, current *state.Record) *catalog.Objec
 	return event
 }
 
-// PromoteEvents replaces the handover if the source is lost. That server may have started any time until now.
-func PromoteEvents(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record) error {
+// PromoteEvents replaces the handover if the source is lost. That server may have started any time until sourceTime.
+func PromoteEvents(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record, sourceTime time.Time) error {
 	change := &catalog.Change{BaseVersion: applied.Catalog.Version}
 	for _, event := range applied.Catalog.ListEvents() {
 		if disabled := applyExclusion(event, current); disabled != event {
 			change.PutObjects, transaction.Catalog = append(change.PutObjects, disabled), change
 		}
 	}
-	writes, err := events.SkipUntil(applied, time.Now().Unix(), current.IncludesDatabase)
+	writes, err := events.SkipUntil(applied, sourceTime.Unix(), current.IncludesDatabase)
 	transaction.Records = append(transaction.Records, writes...)
 	return err
 }

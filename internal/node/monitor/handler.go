@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -106,8 +107,14 @@ func isRebuilt(status admin.Status) bool {
 
 // newHealthCheck answers 200 if the node is ready and isHealthy accepts its status, and otherwise 503 with the reason.
 func newHealthCheck(node Node, reason string, isHealthy func(admin.Status) bool) http.HandlerFunc {
+	var hasTimedOut atomic.Bool
 	return func(writer http.ResponseWriter, request *http.Request) {
-		err := node.CheckReady(request.Context())
+		// A load balancer counts failed checks, so only the first waits for an election.
+		err := errors.New("this node knows no leader")
+		if !hasTimedOut.Load() || node.GetStatus().Leader != "" {
+			err = node.CheckReady(request.Context())
+			hasTimedOut.Store(err != nil && request.Context().Err() != nil)
+		}
 		if status := node.GetStatus(); err != nil && status.Reporter.WaitingFor != "" {
 			err = fmt.Errorf("%w; waiting for: %s", err, status.Reporter.WaitingFor)
 		} else if err == nil && !isHealthy(status) {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -39,5 +40,44 @@ func TestStatusPageNeedsLoopbackOrPassword(t *testing.T) {
 		request.SetBasicAuth("", testCase.givenPassword)
 		NewHandler(readyNode{}, testCase.pagePassword).ServeHTTP(response, request)
 		require.Equal(t, testCase.expectedCode, response.Code, "%+v", testCase)
+	}
+}
+
+// partitionedNode has no quorum while its leader is empty.
+type partitionedNode struct {
+	readyNode
+	leader    string
+	waitCount int
+}
+
+func (n *partitionedNode) GetStatus() admin.Status { return admin.Status{Leader: n.leader} }
+
+func (n *partitionedNode) CheckReady(ctx context.Context) error {
+	if n.leader != "" {
+		return nil
+	}
+	n.waitCount++
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestOnlyTheFirstHealthCheckWithoutALeaderWaits(t *testing.T) {
+	node := &partitionedNode{}
+	handler := NewHandler(node, "")
+	requireCode := func(expected int) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		response := httptest.NewRecorder()
+		handler.ServeHTTP(response, httptest.NewRequestWithContext(ctx, http.MethodGet, "/health/ready", nil))
+		require.Equal(t, expected, response.Code)
+	}
+	for expectedWaitCount := 1; expectedWaitCount <= 2; expectedWaitCount++ {
+		node.leader = ""
+		for range 3 {
+			requireCode(http.StatusServiceUnavailable)
+		}
+		require.Equal(t, expectedWaitCount, node.waitCount)
+		node.leader = "db1:4000"
+		requireCode(http.StatusOK)
 	}
 }

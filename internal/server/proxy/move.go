@@ -276,6 +276,7 @@ func (s *Session) moveTo(destination Side) error {
 		s.source.lastCommandTime = time.Now()
 	} else {
 		s.connection.ResetDiagnostics(s.exportedCounts)
+		s.source.disableIdleTimeout()
 	}
 	s.tracked.hasLostRowCount, s.tracked.hasLostFoundRows = destination == Source, destination == Source
 	s.tracked.hasLostWarnings = s.tracked.hasLostWarnings || destination == Source

@@ -100,6 +100,7 @@ func (p *Proxy) Open(ctx context.Context, connection Connection, login Login) (*
 		if s.source, err = p.connectToSource(standbyContext, &login); err != nil && errors.Is(standbyContext.Err(), context.DeadlineExceeded) {
 			p.standbyFailureTime.Store(new(time.Now()))
 		}
+		s.source.disableIdleTimeout()
 	}
 	s.login.Database, s.login.Credential.RequestPassword = "", nil
 	return s, nil

@@ -22,8 +22,12 @@ import (
 var (
 	// parsingVariables determine, with the database, what the text of a statement means.
 	parsingVariables = []string{"sql_mode", "character_set_client", "collation_connection"}
-	// implicitVariables change through statements that do not name them, or matter too much to depend on equal defaults.
-	implicitVariables = []string{"character_set_results", "autocommit", "time_zone", "transaction_isolation", "transaction_read_only", "last_insert_id"}
+	// implicitVariables change through statements that do not name them, or come from the global values at the login, which differ
+	// between the sides' sessions after SET GLOBAL. Every account may set them.
+	implicitVariables = strings.Fields(`character_set_results autocommit time_zone transaction_isolation transaction_read_only last_insert_id
+		auto_increment_increment auto_increment_offset block_encryption_mode cte_max_recursion_depth default_week_format div_precision_increment
+		explicit_defaults_for_timestamp foreign_key_checks group_concat_max_len innodb_lock_wait_timeout lock_wait_timeout max_execution_time
+		max_sp_recursion_depth net_read_timeout net_write_timeout sql_notes sql_safe_updates sql_select_limit wait_timeout`)
 	// accessModeVariables are restored last, because a read-only session cannot prepare a write.
 	accessModeVariables = []string{"transaction_read_only", "tx_read_only"}
 	// skippedVariables follow from others, or cannot be read back.

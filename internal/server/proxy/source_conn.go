@@ -36,6 +36,8 @@ type sourceConn struct {
 	initialVariables map[string]string
 	// lastCommandTime is when the login or the client's last command ended.
 	lastCommandTime time.Time
+	// hasPendingResponse is set by disableIdleTimeout.
+	hasPendingResponse bool
 }
 
 func (c *sourceConn) close() { c.socket.Close() }
@@ -54,6 +56,10 @@ func (c *sourceConn) quit() {
 // runCommand returns the source's error as a *sqlerror.Error. Any other error is ErrSourceLost.
 func (c *sourceConn) runCommand(payload []byte, visit packetVisitor) error {
 	command := payload[0]
+	if c.hasPendingResponse {
+		c.hasPendingResponse = false
+		_ = c.readResponse(mysql.COM_QUERY, discardPacket) // A broken connection shows in the command.
+	}
 	c.writer.Sequence = 0
 	err := c.sendPacket(payload)
 	if err == nil && hasResponse(command) {
@@ -64,6 +70,17 @@ func (c *sourceConn) runCommand(payload []byte, visit packetVisitor) error {
 		return fmt.Errorf("%w: %w", ErrSourceLost, err)
 	}
 	return err
+}
+
+// disableIdleTimeout keeps the source from closing a connection that waits for a rollback, whose move restores wait_timeout.
+// It does not wait for the response, because the client no longer depends on the source.
+func (c *sourceConn) disableIdleTimeout() {
+	const maximumSeconds = "31536000"
+	if c == nil || c.hasPendingResponse {
+		return
+	}
+	c.writer.Sequence = 0
+	c.hasPendingResponse = c.sendPacket(encodeCommand(mysql.COM_QUERY, "SET SESSION wait_timeout = "+maximumSeconds)) == nil
 }
 
 // exchange implements backend. The end of ctx closes the connection.

@@ -1,0 +1,76 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+)
+
+// After Finish, no leader restores a super_read_only that a restart with other options has lifted. So Finish also stores a fence
+// in the source's data, without a binlog event.
+
+// storeFence returns a sentence about what it has changed, or "".
+func (s Session) storeFence(ctx context.Context, current state.Record) (note string, err error) {
+	switch {
+	case current.Fence.IsExternal || current.Fence.Schemas != nil || !s.Capabilities().HasReplication:
+		return "", nil
+	case s.VersionNumber() >= preflight.FirstVersionWithSchemaFence:
+		return s.storeSchemaFence(ctx, current)
+	case current.Cleanup.SetsOfflineMode && s.validateCompleteMigration(ctx, current) == nil:
+		return s.lockApplicationAccounts(ctx, current)
+	default:
+		return "", errors.New("its version has no read-only databases, and it stays in use; keep super_read_only=ON in its option file")
+	}
+}
+
+// storeSchemaFence spares the databases that have tables which the cluster lacks.
+func (s Session) storeSchemaFence(ctx context.Context, current state.Record) (note string, err error) {
+	spared, err := s.findDatabasesWithOwnTables(ctx, current)
+	if err != nil {
+		return "", err
+	}
+	for _, table := range current.ExcludedTables {
+		spared[table.Database] = true
+	}
+	current.Fence.Schemas = &state.SchemaFence{AlreadyReadOnly: slices.Collect(maps.Keys(spared))}
+	isUnfinished := func(err error) bool { return errors.Is(err, source.ErrRetry) }
+	if err := poll.Retry(ctx, isUnfinished, func(ctx context.Context) error { return s.alterSchemasUnderFence(ctx, current) }); err != nil {
+		return "", err
+	}
+	return "The source's completely migrated databases stay read-only after any restart. To undo that, turn super_read_only off, " +
+		"and run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0.", nil
+}
+
+// lockApplicationAccounts locks the accounts that offline_mode keeps out until a restart.
+func (s Session) lockApplicationAccounts(ctx context.Context, current state.Record) (note string, err error) {
+	query := "SELECT User, Host FROM mysql.user WHERE account_locked = 'N' AND Super_priv = 'N' AND User NOT IN ('root', " + catalog.QuoteString(current.Source.User) + ")"
+	if s.Dialect() == source.MySQL8 {
+		query += " AND (User, Host) NOT IN (SELECT USER, HOST FROM mysql.global_grants WHERE PRIV = 'CONNECTION_ADMIN')"
+	}
+	rows, err := s.Query(ctx, query)
+	if err != nil || len(rows) == 0 {
+		return "", err
+	}
+	var names []string
+	for _, row := range rows {
+		names = append(names, catalog.QuoteIdentifier(row[0])+"@"+catalog.QuoteIdentifier(row[1]))
+	}
+	alteration := "ALTER USER " + strings.Join(names, ", ")
+	if err := s.ExecuteUnderFence(ctx, alteration+" ACCOUNT LOCK"); err != nil {
+		return "", err
+	}
+	if rows, err = s.Query(ctx, query); err == nil && len(rows) > 0 {
+		err = fmt.Errorf("account %s@%s could not be locked", catalog.QuoteIdentifier(rows[0][0]), catalog.QuoteIdentifier(rows[0][1]))
+	}
+	return "The source's application accounts stay locked after any restart. To undo that, turn super_read_only off, and run " +
+		alteration + " ACCOUNT UNLOCK with sql_log_bin = 0.", err
+}
