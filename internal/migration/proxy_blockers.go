@@ -30,7 +30,7 @@ func (c *leaderController) unblockProxiedWrites(ctx context.Context, current sta
 	hasRunningWrite := func(response proxy.Response) bool { return response.HasRunningWrite }
 	for delay := time.Duration(0); slices.ContainsFunc(slices.Collect(maps.Values(responses)), hasRunningWrite) && poll.Sleep(unblockContext, delay) == nil; delay = pollInterval {
 		endDirectBlockers()
-		// The end of unblockContext must not fail listBlockers, because nil Blockers select every old transaction.
+		// A slow source must be able to answer listBlockers once.
 		request := proxy.Request{UnblocksWrites: true, Blockers: c.listBlockers(ctx, current)}
 		callContext, cancelCall := context.WithTimeout(ctx, proxy.UnblockTimeout)
 		responses, _ = c.manager.config.CallProxies(callContext, request)
@@ -38,7 +38,8 @@ func (c *leaderController) unblockProxiedWrites(ctx context.Context, current sta
 	}
 }
 
-// listBlockers inspects the side that accepts writes. It returns nil if that fails.
+// listBlockers inspects the side that accepts writes. It returns nil if that side cannot show its blockers, and selects
+// none after a failure that the next call may not have.
 func (c *leaderController) listBlockers(ctx context.Context, current state.Record) *proxy.Blockers {
 	var blockers proxy.Blockers
 	if current.Phase == PhaseCompleted || current.Phase == PhaseRollingBack {
@@ -51,16 +52,16 @@ func (c *leaderController) listBlockers(ctx context.Context, current state.Recor
 		}
 		return &blockers
 	}
-	const lookupTimeout = time.Second // It includes a login to a busy source.
+	const lookupTimeout = 3 * time.Second // It includes a login to a busy source.
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
-		return nil
+		return &blockers
 	}
 	defer conn.Close()
 	rows, err := conn.Query(ctx, blockersQuery)
-	if err != nil {
+	if source.IsRejection(err) {
 		return nil
 	}
 	for _, row := range rows {

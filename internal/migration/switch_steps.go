@@ -3,6 +3,7 @@ package migration
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,6 +57,12 @@ func (l *switchLeader) OpenSession(ctx context.Context, current state.Record) (s
 func (l *switchLeader) RetryUntilTimeout(ctx context.Context, attempt *state.Attempt, run func(context.Context) error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, min(time.Until(attempt.Deadline), attempt.Timeout), fmt.Errorf("timeout of %s expired", attempt.Timeout))
 	defer cancel()
+	if current, err := l.Read(); err == nil {
+		var monitor sync.WaitGroup
+		monitor.Go(func() { l.controller.monitorFreezeStall(ctx, current.Source) })
+		defer monitor.Wait()
+		defer cancel()
+	}
 	return poll.Retry(ctx, func(err error) bool {
 		l.Logger.Warn("a step of the attempt has failed", "error", err)
 		return stream.IsTransient(err)

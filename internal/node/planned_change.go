@@ -12,12 +12,15 @@ import (
 	"github.com/transload/transload/internal/sql/schemachange"
 )
 
-// transferLeadership is refused while it would cut an event short.
+// transferLeadership is refused while it would cut an event short, or lose transactions of a source.
 func (n *node) transferLeadership(ctx context.Context, address string) error {
 	transfer := func() error { return n.consensus.TransferLeadership(ctx, address) }
 	leader, isKnown := n.consensus.Leader()
 	if !isKnown || address != "" && (address == leader.SQLAddress || address == leader.PeerAddress) {
 		return transfer()
+	}
+	if err := n.migration.ApplyReceivedTransactions(ctx); err != nil {
+		return err
 	}
 	return n.sqlServer.Load().PauseMember(ctx, leader, server.PauseEvents, transfer)
 }
@@ -36,6 +39,9 @@ func (n *node) prepareOptionalTransfer(ctx context.Context, successor consensus.
 		return fmt.Errorf("the migration is in phase %s", phase)
 	}
 	if err := n.validateSourcePath(ctx, successor); err != nil {
+		return err
+	}
+	if err := n.migration.ApplyReceivedTransactions(ctx); err != nil {
 		return err
 	}
 	return sqlServer.PauseLocalEvents(ctx)

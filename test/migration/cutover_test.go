@@ -112,6 +112,30 @@ func TestFrozenWriteIsRejectedWhileTheSourceIsDown(t *testing.T) {
 	k.requireOnlyClusterWritable()
 }
 
+func TestFrozenWriteIsRejectedWhileTheSourceHangs(t *testing.T) {
+	t.Parallel()
+	const failpointName = "cutover-before-fence"
+	upstream := clustertest.StartUpstream(t)
+	k := newTakeover(t, upstream.Endpoint, 1)
+	k.createLedger()
+	k.follow()
+	k.armFailpoint(failpointName, failpoint.WaitAction)
+	waitForCutover := k.startCLI("migrate", "cutover", "--timeout", "10m")
+	k.waitForFailpoint(failpointName)
+	require.NoError(t, upstream.Signal(syscall.SIGSTOP))
+	k.disarmFailpoint(failpointName + failpoint.WaitingSuffix)
+
+	session := k.openSession(k.connect(k.Leader()))
+	defer discardSession(session)
+	clustertest.Execute(t, session, "SET innodb_lock_wait_timeout = 3600")
+	_, err := session.ExecContext(clustertest.NewContext(t), "INSERT INTO entries (note) VALUES ('frozen')")
+	require.NoError(t, upstream.Signal(syscall.SIGCONT))
+	require.EqualValues(t, errorReadOnly, sqlclient.GetErrorNumber(err), err)
+	_, err = waitForCutover()
+	require.NoError(t, err)
+	k.requireOnlyClusterWritable()
+}
+
 // The successor finds the attempt expired, and dies too while it unfences the source.
 func TestExpiredCutoverUnfencesSourceAfterCrashes(t *testing.T) {
 	t.Parallel()

@@ -20,7 +20,7 @@ func TestFinishTakesOnlyACompletelyMigratedSourceOffline(t *testing.T) {
 		expectedReadOnlyDatabases                            []string
 	}{
 		"8.4":               {expectedText: offlineNote, expectedLoginError: errorOfflineMode, expectedReadOnlyDatabases: []string{"shop", "other"}},
-		"5.7":               {mysqldOptions: []string{mysqltest.MySQL57}, expectedText: offlineNote, expectedLoginError: errorAccountLocked},
+		"5.7":               {mysqldOptions: []string{mysqltest.MySQL57}, expectedText: offlineNote, expectedLoginError: errorOfflineMode},
 		"no reverse stream": {startFlags: []string{"--databases", "shop,other"}, cutoverFlags: []string{"--no-reverse-stream"}, expectedText: offlineNote, expectedLoginError: errorOfflineMode, expectedReadOnlyDatabases: []string{"shop", "other"}},
 		"other database":    {startFlags: []string{"--databases", "shop"}, expectedText: "database `other` was not migrated", expectedReadOnlyDatabases: []string{"shop"}},
 		"excluded table":    {startFlags: []string{"--exclude-tables", "other.notes"}, expectedText: "it has excluded tables", expectedReadOnlyDatabases: []string{"shop"}},
@@ -36,7 +36,8 @@ func TestFinishTakesOnlyACompletelyMigratedSourceOffline(t *testing.T) {
 			if scenario.expectedReadOnlyDatabases != nil {
 				k.requireReadOnlyDatabases(scenario.expectedReadOnlyDatabases...)
 			} else {
-				require.Equal(t, "1", queryValue(t, k.source, "SELECT @@global.offline_mode"))
+				k.execute("SET GLOBAL offline_mode = OFF")
+				require.Equal(t, errorAccountLocked, k.tryLoginAt(k.sourceEndpoint, "app", "secret"))
 			}
 		})
 	}

@@ -1,7 +1,6 @@
 """A cutover that times out behind a slow proxied write ends an unrelated idle transaction if the source answers slowly.
 
 Trigger: the link to the source slows down after the drain has begun. Control: it does not.
-Cause: if the source does not list the blockers of the write within 1 s, the proxy ends all old idle transactions.
 """
 import concurrent.futures
 
