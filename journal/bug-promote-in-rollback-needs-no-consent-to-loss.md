@@ -6,6 +6,6 @@
 
 **Cause.** The check that the leader has watched the source ran only while the cluster followed it.
 
-**Fix.** Unless the fence is known to have held, the leader must have reached the source in the running attempt. That covers a restored rollback too.
+**Fix.** Unless the fence is known to have held, the leader must have reached the source in the running attempt. That covers a restored rollback too, unless its fenced source responds and has no further transaction.
 
 **Test.** The script. **Cost.** None.

@@ -15,7 +15,7 @@ func (m *Manager) ApplyReceivedTransactions(ctx context.Context) error {
 	// The stream may need idleTime to read the next transaction from its socket.
 	const probeTimeout, idleTime, applyTimeout = time.Second, 250 * time.Millisecond, 15 * time.Second
 	c, startTime := m.controller.Load(), time.Now()
-	if c == nil {
+	if c == nil || c.ctx.Err() != nil {
 		return nil
 	}
 	hasBacklog := func() bool { return c.streamProgress.IsApplying(c.machine.State().SourceGTIDSet()) }

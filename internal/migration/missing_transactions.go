@@ -67,7 +67,8 @@ func (c *leaderController) recordLoginFailure(err error) {
 }
 
 // validateNoKnownLoss fails if a promotion would drop missing, a prepared XA transaction, or transactions that the leader could not have seen.
-func (c *leaderController) validateNoKnownLoss(current *state.Record, missing gtid.Set) error {
+// isSourceContained is the result of containsFencedSource.
+func (c *leaderController) validateNoKnownLoss(current *state.Record, missing gtid.Set, isSourceContained bool) error {
 	const hint = "If a replica of the source has them, run `transload migrate resume --source URL` with its address; otherwise pass --accept-data-loss"
 	applied := c.machine.State()
 	var findings []string
@@ -77,7 +78,7 @@ func (c *leaderController) validateNoKnownLoss(current *state.Record, missing gt
 	if xids := stream.ListPreparedXIDs(applied); len(xids) > 0 {
 		findings = append(findings, "the source has prepared XA transactions that the cluster would discard: "+strings.Join(xids, " and "))
 	}
-	if !c.hasWatchedSource(current, applied) {
+	if !isSourceContained && !c.hasWatchedSource(current, applied) {
 		findings = append(findings, "this leader was not following the source when it was lost, so the cluster may lack any number of its transactions")
 	}
 	if len(findings) == 0 {

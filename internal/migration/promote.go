@@ -75,12 +75,13 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 		if err := c.waitForReceivedTransactions(ctx, request.AcceptsDifferences); err != nil {
 			return fmt.Errorf("cannot promote: %w", err)
 		}
+		isSourceContained := checked.HasUnfinishedRollback && c.containsFencedSource(ctx, checked)
 		mayHaveProxiedSessions := c.mayHaveProxiedSessions(ctx, checked)
 		return c.store.CommitRecord(&checked, func(current state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
 			promoted := state.Promoted{Request: request, CheckedRunNumber: checked.RunNumber, MayHaveProxiedSessions: mayHaveProxiedSessions, Notes: c.listPromotionNotes(applied)}
 			promoted.LostGTIDSet, _, promoted.LossError = c.readMissingGTIDs(applied)
 			if !request.AcceptsDataLoss {
-				promoted.LossError = errors.Join(promoted.LossError, c.validateNoKnownLoss(&current, promoted.LostGTIDSet))
+				promoted.LossError = errors.Join(promoted.LossError, c.validateNoKnownLoss(&current, promoted.LostGTIDSet, isSourceContained))
 			}
 			if !request.AcceptsDifferences {
 				promoted.LossError = errors.Join(promoted.LossError, c.comparer.CheckTablesForPromotion(&current), rejectAmbiguousRows(applied), checkAccountsForPromotion(applied))
@@ -99,6 +100,15 @@ func rejectAmbiguousRows(applied *statemachine.State) error {
 			strings.Join(backlog.AmbiguousTables, ", "))
 	}
 	return nil
+}
+
+// containsFencedSource reports whether the source responds, is fenced, and has no transaction that the cluster lacks.
+func (c *leaderController) containsFencedSource(ctx context.Context, current state.Record) bool {
+	if !fence.IsSourceFenced(ctx, current.Source) {
+		return false
+	}
+	executed, err := source.ReadExecutedGTIDSet(ctx, current.Source)
+	return err == nil && c.machine.State().ExecutedGTIDSet().ContainsSet(executed.Subtract(current.ImplicitTruncations))
 }
 
 // checkSourceIsUnreachable cannot prove that the source has stopped, but it catches a wrong confirmation.

@@ -25,6 +25,13 @@ func (n *node) transferLeadership(ctx context.Context, address string) error {
 	return n.sqlServer.Load().PauseMember(ctx, leader, server.PauseEvents, transfer)
 }
 
+// applyReceivedTransactions precedes a leader change that cannot be refused.
+func (n *node) applyReceivedTransactions(ctx context.Context) {
+	if err := n.migration.ApplyReceivedTransactions(ctx); err != nil {
+		n.Logger.Warn("the leader change discards received transactions", "error", err)
+	}
+}
+
 // prepareOptionalTransfer implements consensus.Config.PrepareOptionalTransfer.
 func (n *node) prepareOptionalTransfer(ctx context.Context, successor consensus.Member) error {
 	sqlServer := n.sqlServer.Load()
