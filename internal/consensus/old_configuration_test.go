@@ -45,7 +45,11 @@ func TestRunningNodeStopsWhenALeaderLacksItsCommittedEntries(t *testing.T) {
 	oldDisk := restored.copyDisk()
 	cluster.startNodes(restored)
 	cluster.requireConverged(cluster.nodes...)
+	require.NoError(t, restored.node().TransferLeadership(cluster.ctx, restored.config.PeerAddress))
+	cluster.requireConverged(cluster.nodes...)
 	lagging.kill()
+	// The lost entries get the term that follows the last one that lagging knows.
+	require.NoError(t, restored.node().TransferLeadership(cluster.ctx, holder.config.PeerAddress))
 	cluster.writeValues(20, 0)
 	cluster.requireConverged(holder, restored)
 
@@ -54,14 +58,7 @@ func TestRunningNodeStopsWhenALeaderLacksItsCommittedEntries(t *testing.T) {
 	restored.disk = oldDisk
 	restored.startWithTrust()
 	cluster.startNodes(lagging)
-	holderTerm := holder.node().Term()
-	cluster.waitUntil("the leader has a later term than the holder", func() bool {
-		leader, running, term := findLeader([]*testNode{restored, lagging})
-		if leader != nil && term <= holderTerm {
-			_ = running.TransferLeadership(cluster.ctx, "") // The next attempt repeats it.
-		}
-		return term > holderTerm
-	})
+	cluster.waitForLeader(restored, lagging)
 	cluster.setPartition()
 	require.ErrorIs(t, holder.waitForFault(), errLostCommit)
 }
