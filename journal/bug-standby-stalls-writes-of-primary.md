@@ -1,6 +1,6 @@
 # Snapshots of a primary take locks, or lack rows
 
-This also covers `frozen_standby_blocks_ddl_on_primary` and `copy_from_primary_with_local_reads_loses_rows`.
+This also covers `frozen_standby_blocks_ddl_on_primary`, `standby_lag_stays_zero_behind_local_reads` and `copy_from_primary_with_local_reads_loses_rows`.
 
 **Found by** an independent model's test.
 
@@ -16,4 +16,4 @@ The readers start again until their sets agree. After 100 ms, the snapshot keeps
 
 **Cost.** A primary that commits without pause may be read on fewer connections. DDL no longer waits for a scan, which starts again instead.
 
-**Tests.** The three scripts.
+**Tests.** The four scripts.

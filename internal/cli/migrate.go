@@ -30,7 +30,7 @@ type sourceFlags struct{ url, loadFromURL, passwordPath string }
 
 func (f *sourceFlags) register(command *cobra.Command) {
 	command.Flags().StringVar(&f.url, "source", "", "`URL` of the source: mysql://USER[:PASSWORD]@HOST:PORT[?ssl-mode=MODE&ssl-ca=FILE]")
-	command.Flags().StringVar(&f.loadFromURL, "load-from", "", "`URL` of a replica or restored backup to copy and verify from, or "+migration.NoReplica+
+	command.Flags().StringVar(&f.loadFromURL, "load-from", "", "`URL` of a replica or restored backup to copy from, or "+migration.NoReplica+
 		"; its password defaults to that of the source's file or variable")
 	command.Flags().StringVar(&f.passwordPath, "source-password-file", "", "`file` with the source's password, in place of $"+sourcePasswordVariable)
 }
@@ -209,7 +209,7 @@ func newRecopyCommand() *cobra.Command {
 
 func newVerifyCommand() *cobra.Command {
 	command, request := &cobra.Command{Use: "verify", Short: "Compare every row with the source, while both keep running"}, comparison.NewVerifyRequest()
-	command.Flags().BoolVar(&request.FromSource, "from-source", false, "read the source even if the migration has --load-from")
+	command.Flags().Bool("from-source", false, "has no effect, because the source is always read")
 	return newRemoteCommand(command,
 		func(ctx context.Context, session *remote) error {
 			report, err := admin.VerifyMigration.Call(ctx, session.client, request)

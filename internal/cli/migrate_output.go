@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -160,7 +159,7 @@ func printVerifyReport(output io.Writer, report *verify.Report) {
 		fmt.Fprintln(output, "To copy those tables again, run:", report.RecopyCommand)
 	}
 	if report.IsEqual {
-		fmt.Fprintf(output, "The cluster equals %s.\n", cmp.Or(report.Replica, "the source"))
+		fmt.Fprintln(output, "The cluster equals the source.")
 	}
 }
 

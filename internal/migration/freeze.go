@@ -73,6 +73,9 @@ func (c *leaderController) drainStream(ctx context.Context, session fence.Sessio
 	if err := c.identifySource(ctx, session.Conn, current.Source.Address); err != nil {
 		return err
 	}
+	if err := c.comparer.ValidateSchemaInFreeze(ctx, session.Conn, current); err != nil {
+		return err
+	}
 	if err := c.comparer.RequestUnversionedChecks(ctx, session.Conn, current); err != nil {
 		return err
 	}

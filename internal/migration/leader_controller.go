@@ -72,7 +72,7 @@ func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Ep
 	c.comparer = comparison.New(c.store, comparison.Config{
 		Throttle: c.throttle, Evaluator: config.Evaluator, ReadFreeBytes: config.ReadFreeBytes, Members: config.Members, IdentifySource: c.identifySource,
 		OpenViewAt: c.openViewAt, OpenReverseViewAt: c.reverse.OpenViewAt, WaitUntilApplied: c.waitUntilApplied, WaitForRecopy: c.waitForRecopy,
-		WaitForReplica: waitForReplica, ChangeCatalog: c.changeCatalog, RejectBlockedTables: manager.rejectBlockedTables,
+		ChangeCatalog: c.changeCatalog, RejectBlockedTables: manager.rejectBlockedTables,
 		FormatRecopyCommand: manager.formatRecopyCommand, ReportRetry: c.checkTask.setRetryError,
 	})
 	return c

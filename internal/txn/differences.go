@@ -24,6 +24,19 @@ func MarkDifferingTable(table *catalog.Table, isDiffering bool) logentry.RecordW
 	return write
 }
 
+// uncomparedMark is the record of a table whose rows come from a dump or a replica, until its first comparison.
+const uncomparedMark = "uncompared"
+
+// MarkUncomparedTable returns the write after which table counts as differing, until MarkDifferingTable.
+func MarkUncomparedTable(table *catalog.Table) logentry.RecordWrite {
+	return logentry.RecordWrite{Name: getDifferingTableRecordName(table), Value: []byte(uncomparedMark)}
+}
+
+// IsUncomparedTable reports whether MarkUncomparedTable is in effect.
+func IsUncomparedTable(state *statemachine.State, table *catalog.Table) bool {
+	return string(state.Record(getDifferingTableRecordName(table))) == uncomparedMark
+}
+
 // IsDifferingTable reports whether the last comparison of table has found a difference.
 func IsDifferingTable(state *statemachine.State, table *catalog.Table) bool {
 	return state.Record(getDifferingTableRecordName(table)) != nil
@@ -50,6 +63,9 @@ func (s *Session) rejectDifferingTable(state *statemachine.State, table *catalog
 	switch {
 	case !state.AccessPolicy.Mode.AcceptsSource() || s == nil || s.ReadsDifferingTables:
 		return nil
+	case IsUncomparedTable(state, table):
+		return sqlerror.New(sqlerror.OptionPrevents, "Table %s was loaded from a dump or a replica, so only root can read it until it has been "+
+			"compared with its source; see `transload migrate status`", table.QualifiedName())
 	case IsDifferingTable(state, table):
 		return sqlerror.New(sqlerror.OptionPrevents, "Table %s differs from its source, so only root can read it; see `transload migrate status`", table.QualifiedName())
 	case HasAmbiguousRows(state, table):

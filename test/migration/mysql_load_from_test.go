@@ -43,25 +43,25 @@ func TestLoadFromAReplica(t *testing.T) {
 	clustertest.Execute(t, replicaPool, "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = ()", "SET GLOBAL replica_preserve_commit_order = ON", "START REPLICA")
 	waitForReplica()
 
-	// The load spans two positions of the replica, and neither it nor the verification reads the source's rows.
+	// The load spans two positions of the replica, and does not read the source's rows.
 	resumeScans := k.suspendBackgroundScans()
 	startThrottledLoad()
 	k.writeEntries(k.source, 20)
 	k.execute("UPDATE notes SET body = 'changed' WHERE id % 2")
 	waitForReplica()
 	k.RunCLI("migrate", "resume")
-	k.RunCLI("migrate", "wait")
-	k.writeEntries(k.source, 20)
-	require.Contains(t, k.RunCLI("migrate", "verify"), replica.Address)
+	k.waitForStatus(func(status migration.Status) bool { return status.IsCaughtUp() && status.UnreadableTableCount > 0 })
 	const listReads = "SELECT IFNULL(GROUP_CONCAT(DIGEST_TEXT), '') FROM performance_schema.events_statements_summary_by_digest WHERE DIGEST_TEXT LIKE 'SELECT%`notes`%ORDER BY%'"
 	require.Empty(t, queryValue(t, k.source, listReads))
 	require.NotEmpty(t, queryValue(t, replicaPool, listReads))
+	k.writeEntries(k.source, 20)
+	k.RunCLI("migrate", "verify")
 	resumeScans()
+	k.RunCLI("migrate", "wait")
 	require.Equal(t, "mysql://root@"+replica.Address, k.Status().Migration.LoadFrom)
 
-	// An equal replica does not clear a difference from the source.
+	// The verification reads the source, and not the equal replica.
 	k.executeUnlogged("UPDATE notes SET body = 'drifted' WHERE id = 2")
-	k.requireRejection("differs", "migrate", "verify", "--from-source")
 	k.requireRejection("differs", "migrate", "verify")
 	k.executeUnlogged("UPDATE notes SET body = REPEAT('x', 1000) WHERE id = 2")
 	k.RunCLI("migrate", "abort", "--discard")
@@ -71,7 +71,6 @@ func TestLoadFromAReplica(t *testing.T) {
 	k.writeEntries(k.source, 20)
 	k.execute("ALTER TABLE notes ADD title INT", "DELETE FROM notes WHERE id > 900")
 	k.follow(loadFrom)
-	k.requireRejection("behind the source", "migrate", "verify")
 	k.RunCLI("migrate", "verify", "--from-source")
 	k.RunCLI("migrate", "abort", "--discard")
 

@@ -47,10 +47,9 @@ type Config struct {
 	IdentifySource func(ctx context.Context, conn *source.Conn, address string) error
 	// OpenViewAt serves while the cluster follows the source, and OpenReverseViewAt while the source follows the cluster.
 	OpenViewAt, OpenReverseViewAt verify.ViewOpener
-	// WaitUntilApplied, WaitForRecopy and WaitForReplica fail if what they wait for has stopped.
+	// WaitUntilApplied and WaitForRecopy fail if what they wait for has stopped.
 	WaitUntilApplied func(context.Context, gtid.Set) error
 	WaitForRecopy    func(context.Context, state.Record) error
-	WaitForReplica   func(ctx context.Context, primary, replica source.Config) error
 	// ChangeCatalog commits the result of a builder that changes definitions.
 	ChangeCatalog func(context.Context, state.Record, recordstore.Builder) error
 	// RejectBlockedTables fails while a table waits for an operator's recopy.
@@ -71,6 +70,8 @@ type Comparer struct {
 	checkLock *semaphore.Weighted
 	// verificationCount is the number of running verifications of the source. Their results replace the background scans.
 	verificationCount atomic.Int32
+	// definitionsProof is the source's from before the last successful ValidateSchema, or nil.
+	definitionsProof atomic.Pointer[string]
 }
 
 // New returns the Comparer of the term of store.

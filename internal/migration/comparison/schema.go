@@ -36,7 +36,33 @@ func GetSchemaTimeout(schema *catalog.Catalog) time.Duration {
 }
 
 // ValidateSchema rejects a cutover if a definition differs. It omits events, which the freeze copies.
-func (c *Comparer) ValidateSchema(ctx context.Context, current state.Record) error {
+func (c *Comparer) ValidateSchema(ctx context.Context, conn *source.Conn, current state.Record) error {
+	if !conn.Capabilities().HasReplication { // A cluster logs all DDL.
+		return c.rejectMismatches(ctx, current)
+	}
+	proof, err := conn.ReadDefinitionsProof(ctx)
+	if err == nil {
+		err = c.rejectMismatches(ctx, current)
+	}
+	if err == nil {
+		c.definitionsProof.Store(&proof)
+	}
+	return err
+}
+
+// ValidateSchemaInFreeze repeats ValidateSchema, unless the fenced source of conn has executed no DDL since that began.
+func (c *Comparer) ValidateSchemaInFreeze(ctx context.Context, conn *source.Conn, current state.Record) error {
+	if !conn.Capabilities().HasReplication {
+		return nil
+	}
+	proof, err := conn.ReadDefinitionsProof(ctx)
+	if earlier := c.definitionsProof.Load(); err != nil || proof != "" && earlier != nil && *earlier == proof {
+		return err
+	}
+	return c.rejectMismatches(ctx, current)
+}
+
+func (c *Comparer) rejectMismatches(ctx context.Context, current state.Record) error {
 	startTime := time.Now()
 	mismatches, _, err := c.reconcileSchema(ctx, current, func(definition source.Definition) bool { return definition.Kind != string(catalog.ObjectEvent) })
 	if err != nil {

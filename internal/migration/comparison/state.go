@@ -19,6 +19,7 @@ import (
 	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/txn"
 )
 
 // A copy can be wrong, and each side executes DDL separately, so a table counts as equal only after a comparison. No writer
@@ -42,6 +43,8 @@ const (
 type CheckStatus struct {
 	// UncheckedTables have not been compared with the source since their copy or their last DDL.
 	UncheckedTables []string `json:"unchecked_tables,omitempty"`
+	// UnreadableTableCount is the number of those that only root can read until then, because they come from a dump or a replica.
+	UnreadableTableCount int `json:"unreadable_table_count,omitempty"`
 	// ComparedRows is the number of their rows that an unfinished comparison has covered.
 	ComparedRows int64 `json:"compared_rows,omitempty"`
 	// Differences were found by such a comparison, or by the last verification.
@@ -282,6 +285,9 @@ func GetStatus(applied *statemachine.State, current *state.Record) (status Check
 	}
 	for _, check := range summary.pending {
 		status.UncheckedTables = append(status.UncheckedTables, check.table.QualifiedName())
+		if txn.IsUncomparedTable(applied, check.table) && !check.needsFreeze() {
+			status.UnreadableTableCount++
+		}
 	}
 	if len(summary.pending) > 0 {
 		status.ComparedRows = verify.CountComparedRows(applied.Record(checkProgressRecordName))

@@ -32,17 +32,8 @@ func (c *Comparer) Verify(ctx context.Context, request VerifyRequest) (result *v
 		}
 	}
 	progress := readVerifyProgress(initial, request)
-	replica := ""
-	if !request.FromSource && shouldVerifyReplica(initial, &current) {
-		replica = current.Replica.String()
-	} else {
-		current.Replica = nil
-		c.verificationCount.Add(1)
-		defer c.verificationCount.Add(-1)
-	}
-	if progress.Replica != replica {
-		progress.Replica, progress.Comparison = replica, nil
-	}
+	c.verificationCount.Add(1)
+	defer c.verificationCount.Add(-1)
 	revisions := listRowsRevisions(c.store.Machine.State(), &current)
 	if result, err = c.runResumableVerification(ctx, current, &progress, revisions); err != nil {
 		return nil, err
@@ -50,7 +41,6 @@ func (c *Comparer) Verify(ctx context.Context, request VerifyRequest) (result *v
 	if err := c.resolveInconclusiveObjects(ctx, current, result); err != nil {
 		return nil, err
 	}
-	result.Replica = replica
 	if current.Reverse == nil {
 		result.RecopyCommand = c.config.FormatRecopyCommand(result.DifferingTables)
 	}
@@ -68,9 +58,7 @@ func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32
 		if err := recordEqualRows(transaction, applied, &current, revisions, report); err != nil {
 			return err
 		}
-		if report.Replica == "" || len(report.DifferingObjects) > 0 {
-			transaction.Records = append(transaction.Records, txn.MarkDifferingObjects(applied, report.DifferingObjects)...)
-		}
+		transaction.Records = append(transaction.Records, txn.MarkDifferingObjects(applied, report.DifferingObjects)...)
 		if differences := report.ListDifferences(); len(differences) > 0 {
 			for _, name := range report.UnreadableTables {
 				if table := applied.Catalog.Table(name.Database, name.Name); table != nil {
@@ -81,9 +69,6 @@ func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32
 				Revision: strconv.FormatUint(applied.AppliedIndex, 10), Differences: differences,
 				Tables: report.DifferingTables, HasDifferingRoutine: report.HasDifferingRoutine,
 			}.encode(verifyRecordName))
-			return nil
-		}
-		if report.Replica != "" {
 			return nil
 		}
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: checkProgressRecordName})
@@ -107,7 +92,7 @@ func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32
 func recordEqualRows(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record, revisions map[uint32]string, report *verify.Report) error {
 	for _, result := range report.Tables {
 		table := applied.Catalog.TableByID(result.ID)
-		if report.Replica != "" || result.DifferenceCount > 0 || table == nil || !table.HasTransactionalEngine() && !current.SourceIsCluster {
+		if result.DifferenceCount > 0 || table == nil || !table.HasTransactionalEngine() && !current.SourceIsCluster {
 			continue
 		}
 		last, err := readCheckRecord(applied, getCheckRecordName(table))

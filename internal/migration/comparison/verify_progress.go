@@ -22,8 +22,6 @@ const (
 type VerifyRequest struct {
 	// ID lets a repeated request continue an unfinished verification. Any other request compares all rows.
 	ID string `json:"id,omitempty"`
-	// FromSource compares with the source although the migration has a StartRequest.LoadFromURL.
-	FromSource bool `json:"from_source,omitempty"`
 }
 
 // NewVerifyRequest returns a request with a new ID.
@@ -32,8 +30,6 @@ func NewVerifyRequest() VerifyRequest { return VerifyRequest{ID: rand.Text()} }
 type verifyProgress struct {
 	Version   int    `json:"version"`
 	RequestID string `json:"request_id"`
-	// Replica is verify.Report.Replica.
-	Replica string `json:"replica,omitempty"`
 	// InitialResult is the value of verifyRecordName when the verification began.
 	InitialResult []byte          `json:"initial_result,omitempty"`
 	Comparison    json.RawMessage `json:"comparison"`
@@ -49,9 +45,6 @@ func readVerifyProgress(applied *statemachine.State, request VerifyRequest) (pro
 
 func (c *Comparer) runResumableVerification(ctx context.Context, current state.Record, progress *verifyProgress, revisions map[uint32]string) (*verify.Report, error) {
 	options := c.newVerifyOptions(current)
-	if current.Replica != nil {
-		c.redirectToReplica(&options, *current.Replica)
-	}
 	options.Progress, options.Revisions = progress.Comparison, revisions
 	options.SaveProgress = func(comparison []byte) {
 		progress.Comparison = comparison

@@ -18,11 +18,11 @@ var (
 	// UUIDs continues on the next line after a comma.
 	metadataGTIDPattern = regexp.MustCompile(`(?mi)^[#\t ]*(?:GTID:|executed_gtid_set\s*=)[ "]*((?:[-\w:]+,\s*)*[-\w:]*)`)
 	// The groups are the database, the table, and the kind of a schema file.
-	fileNamePattern = regexp.MustCompile(`^([^.]+?)(?:\.(.+?))?(?:-(schema(?:-create|-view|-post|-triggers)?)|(?:\.\d+)*)\.sql(?:\.gz|\.zst)?$`)
+	fileNamePattern = regexp.MustCompile(`^([^.]+?)(?:\.(.+?))?(?:-(schema(?:-[a-z]+)?)|(?:\.\d+)*)\.sql(?:\.gz|\.zst)?$`)
 )
 
 // schemaFileOrder lists the kinds of schema files in the order of their execution. The files of
-// routines and triggers are not read: their statements cannot be told apart by SQL's rules.
+// routines, events and triggers are not read: their statements cannot be told apart by SQL's rules.
 var schemaFileOrder = []string{"schema-create", "schema", "schema-view"}
 
 type mydumperFile struct{ path, database, table, kind string }

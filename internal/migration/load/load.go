@@ -341,6 +341,7 @@ func (l *loader) publishIfComplete(ctx context.Context, gtidSet gtid.Set) error 
 		AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing, Databases: state.AccessPolicy.Databases},
 		Records:      DeleteRecords(state),
 	}
+	l.markUncomparedTables(transaction, listTables(state))
 	if err := l.epoch.Commit(ctx, transaction); err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/txn"
 )
 
 // SchemaPlan is a catalog with the objects of a source.
@@ -149,6 +150,24 @@ func keepCompleteTables(state *statemachine.State) (*catalog.Catalog, error) {
 	return state.Catalog.Apply(change)
 }
 
+// dropTablesWithOtherColumns removes the tables of dumped that schema defines with other columns. A dump omits
+// hidden defaults, and may omit a generated invisible primary key.
+func dropTablesWithOtherColumns(dumped *catalog.Catalog, schema *source.Schema) (*catalog.Catalog, error) {
+	empty, err := catalog.New().Apply(&catalog.Change{NameCase: &dumped.NameCase})
+	if err != nil {
+		return nil, err
+	}
+	change := &catalog.Change{BaseVersion: dumped.Version}
+	for _, expected := range PlanSchema(empty, schema).Catalog.AllTables() {
+		if table := dumped.Table(expected.Database, expected.Name); table != nil && !slices.EqualFunc(table.Columns, expected.Columns, func(a, b catalog.Column) bool {
+			return a.Name == b.Name && (a.HasHiddenDefault || !b.HasHiddenDefault)
+		}) {
+			change.DropTables = append(change.DropTables, table.ID)
+		}
+	}
+	return dumped.Apply(change)
+}
+
 // dropReplacedObjects removes the views and programs of current that schema also has.
 func dropReplacedObjects(current *catalog.Catalog, schema *source.Schema) (*catalog.Catalog, error) {
 	change := &catalog.Change{BaseVersion: current.Version}
@@ -196,7 +215,9 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 	state := l.epoch.State()
 	base, err := dropReplacedObjects(state.Catalog, schema)
 	if currentStage == stageReconcile {
-		base, err = keepCompleteTables(state)
+		if base, err = keepCompleteTables(state); err == nil {
+			base, err = dropTablesWithOtherColumns(base, schema)
+		}
 	}
 	if err != nil {
 		return err
@@ -225,7 +246,22 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 			transaction.Records = append(transaction.Records, record.encode(table))
 		}
 	}
+	// The load may continue from the source, and keep the replica's rows.
+	l.markUncomparedTables(transaction, transaction.Catalog.PutTables)
 	return l.commitSchema(ctx, transaction)
+}
+
+// markUncomparedTables keeps clients from reading rows that may never have been the source's. It omits the
+// tables outside InnoDB, which only a freeze can compare.
+func (l *loader) markUncomparedTables(transaction *logentry.Transaction, tables []*catalog.Table) {
+	if l.options.Replica == nil && l.options.DumpPath == "" || l.epoch.State().AccessPolicy.Mode != logentry.AccessLoading {
+		return
+	}
+	for _, table := range tables {
+		if table.HasTransactionalEngine() {
+			transaction.Records = append(transaction.Records, txn.MarkUncomparedTable(table))
+		}
+	}
 }
 
 // selectLockedCopies returns source.SnapshotOptions.NeedsLockedCopy: the tables that were outside InnoDB when the load began

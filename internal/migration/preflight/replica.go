@@ -43,7 +43,7 @@ func CheckReplica(ctx context.Context, options Options, nameCase catalog.NameCas
 		c.addError(replicaSubject, err.Error(), "use a replica or a recent physical backup of the source that has no writes of its own")
 	}
 	c.addWarning(replicaSubject, "rows in which "+replica.String()+" has drifted from the source are copied as they are there",
-		"run `transload migrate verify --from-source` before the cutover, unless you check the replica in another way")
+		"only root can read a table until it has been compared with the source; run `transload migrate recopy` for one that differs")
 	return &c.report, nil
 }
 

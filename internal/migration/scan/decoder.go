@@ -101,6 +101,10 @@ func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 			d.row[columnIndex] = cell
 			continue
 		}
+		if d.forms[i] == formTypedJSON && len(cell) == 0 {
+			return nil, fmt.Errorf("read column %s of %s: the source sent no text for a document of %s bytes, because that text exceeds "+
+				"its max_allowed_packet; raise that global variable, and run `transload migrate resume`", catalog.QuoteIdentifier(column.Name), d.table.QualifiedName(), columnCells[1])
+		}
 		start := len(d.buffer)
 		var err error
 		switch d.forms[i] {

@@ -14,6 +14,9 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
+// limitCheckInterval is how soon a throttled read notices a higher limit.
+const limitCheckInterval = 100 * time.Millisecond
+
 // throttleStepBytes is the amount that is requested from the limiter at once.
 const throttleStepBytes = 64 << 10
 
@@ -196,13 +199,16 @@ func (p *RangeQuery) countRow(cells [][]byte) (rowBytes int64) {
 // throttle waits until the limiter has granted the bytes read so far.
 func (p *RangeQuery) throttle(ctx context.Context) error {
 	for p.limiter != nil && p.limiter.Limit() != rate.Inf && p.throttledByteCount < p.byteCount {
-		// Small steps keep each wait short, so that a higher limit takes effect soon.
+		// Small steps let the readers take turns.
 		const stepsPerSecond = 64
-		step := int64(max(1, min(float64(p.byteCount-p.throttledByteCount), throttleStepBytes, float64(p.limiter.Burst()), float64(p.limiter.Limit())/stepsPerSecond)))
+		limit := p.limiter.Limit()
+		step := int64(max(1, min(float64(p.byteCount-p.throttledByteCount), throttleStepBytes, float64(p.limiter.Burst()), float64(limit)/stepsPerSecond)))
 		// A reservation fails only if the burst was lowered meanwhile; the step is then not waited for.
-		if reservation := p.limiter.ReserveN(time.Now(), int(step)); reservation.OK() {
+		reservation := p.limiter.ReserveN(time.Now(), int(step))
+		// A reservation keeps its delay when the limit rises.
+		for reservation.OK() && reservation.Delay() > 0 && p.limiter.Limit() <= limit {
 			select {
-			case <-time.After(reservation.Delay()):
+			case <-time.After(min(reservation.Delay(), limitCheckInterval)):
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			}

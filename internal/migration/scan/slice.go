@@ -47,17 +47,23 @@ func (s tableSlice) formatClauses(table *catalog.Table, conn *source.Conn, filte
 	return text + keyword + filter
 }
 
+// canReadSlices reports whether the table is large and not ordered, and several connections may read it at once.
+func (p *RangeQuery) canReadSlices() bool {
+	table := p.Table
+	return p.isLargeTable && !IsOrdered(table) && (!table.HasRowID() || table.Partitioning != nil) && table.HasTransactionalEngine() &&
+		p.SkippedRowCount == 0 && p.estimatedRowBytes <= maximumSlicedRowBytes && len(assignColumns(table)) == 0 &&
+		len(p.snapshot.Connections) > 1 && p.snapshot.Connections[0].Capabilities().HasStorageEngines
+}
+
 // planSlices returns slices that have each row once, or fewer than two if one query should read the table.
 func (p *RangeQuery) planSlices(ctx context.Context) (planned []tableSlice, err error) {
 	table := p.Table
-	if !p.isLargeTable || IsOrdered(table) || (table.HasRowID() && table.Partitioning == nil) || !table.HasTransactionalEngine() ||
-		p.SkippedRowCount > 0 || p.estimatedRowBytes > maximumSlicedRowBytes || len(assignColumns(table)) > 0 ||
-		len(p.snapshot.Connections) == 1 || !p.snapshot.Connections[0].Capabilities().HasStorageEngines {
+	if !p.canReadSlices() {
 		return nil, nil
 	}
 	err = p.conns.use(ctx, table, func(conn *source.Conn) (err error) {
 		if table.Partitioning != nil {
-			planned, err = listPartitionSlices(ctx, conn, table)
+			planned, err = listPartitionSlices(ctx, conn, table, "IFNULL(SUBPARTITION_NAME, PARTITION_NAME)")
 		} else {
 			planned, err = p.listKeySlices(ctx, conn)
 		}
@@ -69,8 +75,8 @@ func (p *RangeQuery) planSlices(ctx context.Context) (planned []tableSlice, err 
 	return planned, err
 }
 
-func listPartitionSlices(ctx context.Context, conn *source.Conn, table *catalog.Table) (planned []tableSlice, _ error) {
-	rows, err := conn.Query(ctx, "SELECT TABLE_SCHEMA, TABLE_NAME, IFNULL(SUBPARTITION_NAME, PARTITION_NAME) FROM information_schema.PARTITIONS"+
+func listPartitionSlices(ctx context.Context, conn *source.Conn, table *catalog.Table, nameExpression string) (planned []tableSlice, _ error) {
+	rows, err := conn.Query(ctx, "SELECT TABLE_SCHEMA, TABLE_NAME, "+nameExpression+" FROM information_schema.PARTITIONS"+
 		" WHERE TABLE_SCHEMA = "+catalog.QuoteString(table.Database)+" AND TABLE_NAME = "+catalog.QuoteString(table.Name))
 	for _, row := range rows {
 		// MySQL 5.7 compares these names without regard to case.
@@ -148,14 +154,21 @@ func (p *RangeQuery) readSlices(ctx context.Context, planned []tableSlice, visit
 	} else if !isCovered {
 		return p.readOnOneConnection(ctx, visit)
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(2, len(p.snapshot.Connections)/2))
 	var mutex sync.Mutex
 	visitAlone := func(key []byte, row rowcodec.Row) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		return visit(key, row)
 	}
+	return p.readEachSlice(ctx, planned, func(ctx context.Context, _ int, query *RangeQuery) error {
+		return query.readOnOneConnection(ctx, visitAlone)
+	})
+}
+
+// readEachSlice calls read concurrently, with a copy of p for each of planned. It then adds their totals to p.
+func (p *RangeQuery) readEachSlice(ctx context.Context, planned []tableSlice, read func(ctx context.Context, index int, query *RangeQuery) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(2, len(p.snapshot.Connections)/2))
 	queries := make([]RangeQuery, len(planned))
 	for i, slice := range planned {
 		query := &queries[i]
@@ -165,7 +178,7 @@ func (p *RangeQuery) readSlices(ctx context.Context, planned []tableSlice, visit
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			if err := query.readOnOneConnection(ctx, visitAlone); err != nil {
+			if err := read(ctx, i, query); err != nil {
 				return err
 			}
 			return query.throttle(ctx)

@@ -149,7 +149,7 @@ func (s *snapshotStarter) tryLock(ctx context.Context, statement string, timeout
 			case err != nil:
 				return err
 			case errors.Is(result, ErrNoPosition):
-				return s.startUnderLock(ctx)
+				return s.startUnderLock(ctx, timeout)
 			default:
 				return errors.Join(result, s.locker.Execute(ctx, "UNLOCK TABLES"))
 			}

@@ -62,7 +62,8 @@ func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn
 		}
 		return nil, fmt.Errorf("connect to source %s: %w", config, err)
 	}
-	stop := context.AfterFunc(ctx, func() { socket.Close() })
+	closeSocket := socket.Close
+	stop := context.AfterFunc(ctx, func() { _ = closeSocket() })
 	defer func() {
 		// The library indexes a greeting without checking its length.
 		if cause := recover(); cause != nil {
@@ -70,6 +71,9 @@ func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn
 			err = fmt.Errorf("connect to source %s: malformed handshake: %v: %w", config, cause, ErrRetry)
 		}
 	}()
+	if tlsConfig == nil {
+		socket = &nonceSocket{Conn: socket}
+	}
 	network, librarySocket, handshake := "tcp", socket, &handshakeSocket{Conn: socket, tlsConfig: tlsConfig}
 	if isCompressed {
 		if librarySocket = handshake; tlsConfig != nil {

@@ -34,6 +34,9 @@ func (c *Conn) ListEvents(ctx context.Context, databases []string) (states []Eve
 		"CHARACTER_SET_CLIENT, COLLATION_CONNECTION, DATABASE_COLLATION IN (SELECT DEFAULT_COLLATION_NAME FROM information_schema.SCHEMATA WHERE SCHEMA_NAME = EVENT_SCHEMA) "+
 		"FROM information_schema.EVENTS WHERE EVENT_SCHEMA IN ("+FormatStringList(databases)+")")
 	for _, row := range rows {
+		if !slices.Contains(databases, row[0]) { // MySQL 5.7 compares the names without regard to case.
+			continue
+		}
 		state := EventState{Database: row[0], Name: row[1], Definer: row[2], TimeZone: row[3], Status: catalog.EventStatus(row[4])}
 		state.ClientCharacterSet, state.Collation, state.HasPresentDatabaseCollation = row[6], row[7], row[8] == "1"
 		if _, err := fmt.Sscan(row[5], &state.CreatedAt, &state.AlteredAt, &state.LastExecuted); err != nil {

@@ -208,16 +208,19 @@ func (c *Conn) listObjects(ctx context.Context, schema *Schema) ([]Definition, e
 	}
 	for _, database := range schema.Databases {
 		for _, query := range []string{
-			"SELECT ROUTINE_TYPE, ROUTINE_NAME, '' FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = %s",
-			"SELECT 'TRIGGER', TRIGGER_NAME, EVENT_OBJECT_TABLE FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = %s ORDER BY ACTION_ORDER",
-			"SELECT 'EVENT', EVENT_NAME, '' FROM information_schema.EVENTS WHERE EVENT_SCHEMA = %s",
+			"SELECT ROUTINE_TYPE, ROUTINE_NAME, '', ROUTINE_SCHEMA FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = %s",
+			"SELECT 'TRIGGER', TRIGGER_NAME, EVENT_OBJECT_TABLE, TRIGGER_SCHEMA FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = %s ORDER BY ACTION_ORDER",
+			"SELECT 'EVENT', EVENT_NAME, '', EVENT_SCHEMA FROM information_schema.EVENTS WHERE EVENT_SCHEMA = %s",
 		} {
 			rows, err := c.Query(ctx, fmt.Sprintf(query, catalog.QuoteString(database)))
 			if err != nil {
 				return nil, err
 			}
 			for _, row := range rows {
-				definitions = append(definitions, Definition{Kind: row[0], Database: database, Name: row[1], Table: row[2]})
+				// MySQL 5.7 compares the name without regard to case.
+				if row[3] == database {
+					definitions = append(definitions, Definition{Kind: row[0], Database: database, Name: row[1], Table: row[2]})
+				}
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,7 +81,46 @@ func (s *snapshotStarter) startTransactions(ctx context.Context) error {
 	return s.executeOnReaders(ctx, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY")
 }
 
-func (s *snapshotStarter) startUnderLock(ctx context.Context) error {
+// startUnderLock requires the locker to hold its lock, and releases that. It waits up to timeout for a pause between XA statements.
+func (s *snapshotStarter) startUnderLock(ctx context.Context, timeout time.Duration) error {
+	err := s.startBetweenXAStatements(ctx)
+	for deadline := time.Now().Add(timeout); errors.Is(err, ErrNoPosition) && time.Now().Before(deadline); {
+		if err = poll.Sleep(ctx, positionPollInterval); err == nil {
+			err = s.startBetweenXAStatements(ctx)
+		}
+	}
+	if err != nil && !errors.Is(err, ErrNoPosition) {
+		return err
+	}
+	// The session never reconnects, so success proves that the lock was held throughout.
+	return cmp.Or(s.locker.Execute(ctx, "UNLOCK TABLES"), err)
+}
+
+// startBetweenXAStatements returns ErrNoPosition if a commit may have passed the lock. In MySQL 5.7, a prepared
+// transaction whose client has disconnected holds no metadata lock.
+func (s *snapshotStarter) startBetweenXAStatements(ctx context.Context) error {
+	if s.locker.Dialect() != MySQL57 {
+		return s.startAtFixedSet(ctx)
+	}
+	const countQuery = "SHOW GLOBAL STATUS LIKE 'Com\\_xa\\_commit'"
+	before, err := s.locker.Query(ctx, countQuery)
+	if err == nil {
+		err = rejectXAStatement(ctx, s.locker)
+	}
+	if err == nil {
+		err = s.startAtFixedSet(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	after, err := s.locker.Query(ctx, countQuery)
+	if err == nil && !slices.EqualFunc(before, after, slices.Equal) {
+		return ErrNoPosition
+	}
+	return err
+}
+
+func (s *snapshotStarter) startAtFixedSet(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { return s.startTransactions(ctx) })
 	group.Go(func() (err error) {
@@ -89,14 +129,22 @@ func (s *snapshotStarter) startUnderLock(ctx context.Context) error {
 		}
 		return s.rejectPreparedXA(ctx, s.locker)
 	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	// The session never reconnects, so success proves that the lock was held throughout.
-	return s.locker.Execute(ctx, "UNLOCK TABLES")
+	return group.Wait()
 }
 
 var xaEndPattern = regexp.MustCompile(`(?i)\bXA\s+(?:PREPARE|COMMIT|ROLLBACK)\b`)
+
+// rejectXAStatement returns ErrNoPosition while an XA statement runs. Its rows may become visible before it owns a GTID,
+// or after that has entered gtid_executed.
+func rejectXAStatement(ctx context.Context, observer *Conn) error {
+	sessions, err := observer.listSessions(ctx)
+	for _, running := range sessions {
+		if xaEndPattern.MatchString(running.statement) {
+			return ErrNoPosition
+		}
+	}
+	return err
+}
 
 // startBetweenCommits returns ErrNoPosition if a commit was in progress at any time.
 //
@@ -113,21 +161,19 @@ func (s *snapshotStarter) startBetweenCommits(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sessions, err := observer.listSessions(ctx)
-	if err != nil {
+	if err := rejectXAStatement(ctx, observer); err != nil {
 		return err
-	}
-	for _, running := range sessions {
-		// An XA statement may take effect after its GTID has entered gtid_executed.
-		if xaEndPattern.MatchString(running.statement) {
-			return ErrNoPosition
-		}
 	}
 	if err := s.rejectPreparedXA(ctx, observer); err != nil {
 		return err
 	}
 	if err := s.startTransactions(ctx); err != nil {
 		return err
+	}
+	if observer.Dialect() == MySQL57 {
+		if err := rejectXAStatement(ctx, observer); err != nil {
+			return err
+		}
 	}
 	if err := s.rejectCommitInProgress(ctx, observer); err != nil {
 		return err

@@ -32,7 +32,7 @@ type DefinitionComparison struct {
 var counterOptionPattern = regexp.MustCompile(`(\n\) ENGINE=\w+) AUTO_INCREMENT=\d+`)
 
 // CompareDefinition returns the differences between table and the source's current table of that name: in columns,
-// indexes, foreign keys, checks, the default collation and partition names. The caller rules out concurrent DDL.
+// indexes, foreign keys, checks, the default collation and partitions. The caller rules out concurrent DDL.
 func CompareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Table) (none DefinitionComparison, _ error) {
 	prefix := table.QualifiedName() + ": "
 	sourceSQL, err := conn.ReadTableDefinition(ctx, table)
@@ -74,6 +74,9 @@ func CompareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Ta
 		}
 	}
 	comparison := compareClauses(prefix, onSource, inCluster)
+	if differences := listBoundDifferences(prefix, onSource, inCluster); len(differences) > 0 {
+		comparison.Differences, comparison.AffectsReads = append(comparison.Differences, differences...), true
+	}
 	comparison.unmarkedColumns = unmarkedColumns
 	return comparison, nil
 }
@@ -134,7 +137,7 @@ func parseDefinition(database, sql string, serverVersion int) (*catalog.Table, e
 	return table, nil
 }
 
-// listClauses returns the lines of SHOW CREATE TABLE. It omits the bounds of partitions, which MySQL prints evaluated.
+// listClauses returns the lines of SHOW CREATE TABLE. It leaves the bounds of partitions to listBoundDifferences.
 func listClauses(table *catalog.Table) (clauses []string) {
 	unpartitioned := *table
 	unpartitioned.Partitioning = nil
@@ -200,10 +203,37 @@ func normalizeExpression(ctx context.Context, conn *source.Conn, table *catalog.
 	for _, warning := range warnings {
 		_, selected, _ := strings.Cut(warning[2], " select ")
 		if end := strings.LastIndex(selected, " AS `e` from "); warning[1] == rewrittenQueryNote && end >= 0 {
-			return strings.ReplaceAll(selected[:end], table.QualifiedName()+".", ""), nil
+			return removeConversions(strings.ReplaceAll(selected[:end], table.QualifiedName()+".", ""), table), nil
 		}
 	}
 	return expression, err
+}
+
+// removeConversions returns expression without each CONVERT to Unicode or to the character set of table. MySQL adds
+// those around functions that have the table's character set, and stores them as if the client had written them.
+func removeConversions(expression string, table *catalog.Table) string {
+	// openOffsets has the offset of the name before each open parenthesis if that is CONVERT, and otherwise -1.
+	var openOffsets []int
+	for cursor := lexer.NewCursor(expression, lexer.Mode{}); !cursor.IsAtEnd(); {
+		offset := cursor.Token.Offset
+		switch {
+		case cursor.Accept("CONVERT", "("):
+			openOffsets = append(openOffsets, offset)
+		case cursor.Accept("("):
+			openOffsets = append(openOffsets, -1)
+		case len(openOffsets) > 0 && cursor.Accept(")"):
+			openOffsets = openOffsets[:len(openOffsets)-1]
+		case len(openOffsets) > 0 && openOffsets[len(openOffsets)-1] >= 0 && cursor.Accept("USING"):
+			if name := cursor.Advance().Text; cursor.IsAt(")") && (strings.HasPrefix(name, "utf8") || name == table.Collation.CharsetName()) {
+				start := openOffsets[len(openOffsets)-1]
+				_, operand, _ := strings.Cut(expression[start:offset], "(")
+				return removeConversions(expression[:start]+strings.TrimSpace(operand)+expression[cursor.Token.Offset+1:], table)
+			}
+		default:
+			cursor.Advance()
+		}
+	}
+	return expression
 }
 
 // convertLiterals returns text with its text literals in UTF-8 and without introducers. MySQL prints a literal in the

@@ -19,10 +19,10 @@ import (
 // splitIntervalBytes is how much a scan reads between two attempts to hand half of its remainder to an idle worker.
 const splitIntervalBytes = 1 << 20
 
-// entrySummer adds the hashes that one stored key and value contribute to the balance of each secondary index.
+// entrySummer adds what one stored key and value contribute to each of balances.
 type entrySummer func(balances []uint64, key, value []byte) error
 
-// indexSums has, for each secondary index, the sum of the hashes of the entries that the rows imply, minus that of the stored entries.
+// indexSums computes sums over the entries of indexes, in parallel.
 type indexSums struct {
 	reader   storage.Reader
 	workers  *semaphore.Weighted
@@ -31,22 +31,14 @@ type indexSums struct {
 }
 
 // listDifferingIndexes returns the names of the secondary indexes of table whose entries do not match its rows.
+// The balance of an index is the sum of the hashes of the entries that the rows imply, minus that of the stored entries.
 // Each of its goroutines holds one unit of workers.
 func listDifferingIndexes(ctx context.Context, reader storage.Reader, table *catalog.Table, workers *semaphore.Weighted) (names []string, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	s := &indexSums{reader: reader, workers: workers, group: group, balances: make([]atomic.Uint64, len(table.Indexes))}
-	startScan := func(index *catalog.Index, newSummer func() entrySummer) {
-		group.Go(func() error {
-			if workers.Acquire(ctx, 1) != nil {
-				return context.Cause(ctx)
-			}
-			lower, upper := rowcodec.IndexBounds(index.ID)
-			return s.sumRange(ctx, lower, upper, newSummer)
-		})
-	}
-	startScan(table.Primary, func() entrySummer { return newRowSummer(table) })
+	s.startScan(ctx, table.Primary, func() entrySummer { return newRowSummer(table) })
 	for ordinal, index := range table.Indexes {
-		startScan(index, func() entrySummer {
+		s.startScan(ctx, index, func() entrySummer {
 			return func(balances []uint64, key, value []byte) error {
 				balances[ordinal] -= hashIndexEntry(key, value)
 				return nil
@@ -62,6 +54,17 @@ func listDifferingIndexes(ctx context.Context, reader storage.Reader, table *cat
 		}
 	}
 	return names, nil
+}
+
+// startScan adds the entries of index to s.balances, in goroutines of s.group.
+func (s *indexSums) startScan(ctx context.Context, index *catalog.Index, newSummer func() entrySummer) {
+	s.group.Go(func() error {
+		if s.workers.Acquire(ctx, 1) != nil {
+			return context.Cause(ctx)
+		}
+		lower, upper := rowcodec.IndexBounds(index.ID)
+		return s.sumRange(ctx, lower, upper, newSummer)
+	})
 }
 
 func hashIndexEntry(key, value []byte) uint64 {

@@ -110,6 +110,10 @@ func compareObject(ctx context.Context, queryConn *source.Conn, definition sourc
 		marked, _ := ddl.ParseProgram(session, object.SQL)
 		inCluster = cmp.Or(marked, inCluster)
 	}
+	comparison.addPart("collation_connection", hasCollation(definition.Collation, object.Collation, definition.ServerVersion), false)
+	if object.Kind != catalog.ObjectView {
+		comparison.addPart("database collation", hasCollation(definition.DatabaseCollation, databaseCollation, definition.ServerVersion), false)
+	}
 	// ALTER EVENT replaces the definer.
 	comparison.addPart("definer", hasDefiner(onSource, object), object.Kind != catalog.ObjectEvent)
 	comparison.addPart("SQL SECURITY", (onSource.Security == "INVOKER") == object.SecurityInvoker, true)
@@ -134,6 +138,12 @@ func compareObject(ctx context.Context, queryConn *source.Conn, definition sourc
 		comparison.addPart("schedule", slices.Equal(sourceSchedule, clusterSchedule), isOtherInterval(sourceSchedule, clusterSchedule))
 	}
 	return comparison, nil
+}
+
+// hasCollation reports whether sourceName, which is empty if it has no effect, names inCluster. It accepts any substitute for a collation that MySQL 5.7 lacks.
+func hasCollation(sourceName string, inCluster catalog.Collation, serverVersion int) bool {
+	onSource, _ := catalog.LookupCollation(sourceName)
+	return sourceName == "" || onSource == inCluster || ddl.IsMySQL57(serverVersion) && strings.Contains(inCluster.Name(), "_0900_")
 }
 
 // hasDefiner accepts the account that the binlog has in place of the cluster's root.

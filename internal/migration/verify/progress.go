@@ -33,9 +33,18 @@ type tableProgress struct {
 	// Revision is the table's value in Options.Revisions.
 	Revision string `json:"revision,omitempty"`
 	// Segments together are the compared keys.
-	Segments []scan.RangeSet `json:"segments,omitempty"`
-	Prefix   equalPrefix     `json:"prefix,omitzero"`
+	Segments   []scan.RangeSet `json:"segments,omitempty"`
+	Prefix     equalPrefix     `json:"prefix,omitzero"`
+	Partitions equalPartitions `json:"partitions,omitzero"`
 	indexProgress
+}
+
+func (p *tableProgress) countComparedRows() int64 {
+	rowCount := p.Result.SourceRows + p.Prefix.RowCount
+	for _, partitionRowCount := range p.Partitions.RowCounts {
+		rowCount += partitionRowCount
+	}
+	return rowCount
 }
 
 // indexProgress is the state of the check of a table's secondary indexes.
@@ -65,7 +74,7 @@ func CountComparedRows(progress []byte) (rowCount int64) {
 	v := &verifier{options: Options{Progress: progress}}
 	v.restoreProgress()
 	for _, comparison := range v.comparisons {
-		rowCount += comparison.Result.SourceRows + comparison.Prefix.RowCount
+		rowCount += comparison.countComparedRows()
 	}
 	return rowCount
 }
@@ -74,7 +83,7 @@ func (v *verifier) encodeProgress() (_ []byte, err error) {
 	saved := savedProgress{progressVersion, v.report.SnapshotCount, time.Since(v.startTime).Seconds(), map[uint32]json.RawMessage{}}
 	for _, comparison := range v.comparisons {
 		comparison.mutex.Lock()
-		if len(comparison.Segments) > 0 || comparison.Prefix.LastKey != nil {
+		if len(comparison.Segments) > 0 || comparison.Prefix.LastKey != nil || len(comparison.Partitions.RowCounts) > 0 {
 			saved.Tables[comparison.indexID], err = json.Marshal(&comparison.tableProgress)
 		}
 		comparison.mutex.Unlock()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -29,11 +30,14 @@ func (f *findings) addDifference(describe func() Difference) {
 // rangeQueryComparison compares one range query. Its findings count only if the range query is read without an error.
 type rangeQueryComparison struct {
 	findings
-	reader storage.Reader
-	table  *catalog.Table
-	// prefix is what earlier snapshots have compared of a table that is not ordered.
-	prefix     equalPrefix
-	savePrefix func(equalPrefix)
+	reader    storage.Reader
+	table     *catalog.Table
+	evaluator schemachange.Evaluator
+	// prefix and partitions are what earlier snapshots have compared of a table that is not ordered.
+	prefix         equalPrefix
+	partitions     equalPartitions
+	savePartitions func(equalPartitions)
+	savePrefix     func(equalPrefix)
 }
 
 func (c *rangeQueryComparison) addRowDifference(kind DifferenceKind, row rowcodec.Row, columns []string) {
@@ -100,6 +104,9 @@ func (c *rangeQueryComparison) compareDigests(ctx context.Context, rangeQuery *s
 
 func (c *rangeQueryComparison) compareRows(ctx context.Context, rangeQuery *scan.RangeQuery) error {
 	if !scan.IsOrdered(c.table) {
+		if isEqual, err := c.matchPartitions(ctx, rangeQuery); isEqual || err != nil {
+			return err
+		}
 		return c.compareMultisets(ctx, rangeQuery)
 	}
 	local, err := openLocalRows(c.reader, c.table, rangeQuery.Range)

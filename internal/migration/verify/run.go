@@ -85,7 +85,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 // measureProgress returns a number that grows with the compared rows and tables.
 func (v *verifier) measureProgress() (progress int64) {
 	for _, comparison := range v.comparisons {
-		progress += comparison.Result.SourceRows + comparison.Prefix.RowCount
+		progress += comparison.countComparedRows()
 		if comparison.compared.IsComplete() {
 			progress++
 		}
@@ -291,7 +291,7 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 	group.Go(func() error {
 		defer closeSnapshot()
 		return scan.Run(ctx, snapshot, jobs, scanOptions, func(ctx context.Context, rangeQuery *scan.RangeQuery) error {
-			return comparisonByIndexID[rangeQuery.Table.Primary.ID].compareRangeQuery(ctx, rangeQuery, v.checkFollowedRows)
+			return comparisonByIndexID[rangeQuery.Table.Primary.ID].compareRangeQuery(ctx, rangeQuery, v.options.Evaluator, v.checkFollowedRows)
 		})
 	})
 	if err := group.Wait(); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/storage"
 )
 
@@ -37,8 +38,11 @@ func (c *tableComparison) beginSnapshot(reader storage.Reader, table *catalog.Ta
 }
 
 // compareRangeQuery discards its findings if confirmUnchanged fails after the reads.
-func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery, confirmUnchanged func(*catalog.Table) error) error {
-	comparison := rangeQueryComparison{reader: c.reader, table: c.table, prefix: c.Prefix, savePrefix: c.savePrefix}
+func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery, evaluator schemachange.Evaluator, confirmUnchanged func(*catalog.Table) error) error {
+	comparison := rangeQueryComparison{
+		reader: c.reader, table: c.table, evaluator: evaluator,
+		prefix: c.Prefix, savePrefix: c.savePrefix, partitions: c.Partitions, savePartitions: c.savePartitions,
+	}
 	readError := comparison.compare(ctx, rangeQuery)
 	if readError == nil && comparison.Result.DifferenceCount == 0 {
 		readError = comparison.compareInferredIndexes(ctx, rangeQuery)
@@ -53,7 +57,7 @@ func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *sca
 	}
 	c.Result.DifferenceCount += comparison.Result.DifferenceCount - int64(len(comparison.Result.Differences))
 	if !scan.IsOrdered(c.table) {
-		c.Prefix = equalPrefix{}
+		c.Prefix, c.Partitions = equalPrefix{}, equalPartitions{}
 	}
 	c.Result.SourceRows += comparison.Result.SourceRows
 	c.Result.ClusterRows += comparison.Result.ClusterRows
@@ -71,6 +75,12 @@ func (c *tableComparison) savePrefix(prefix equalPrefix) {
 	if c.table.Partitioning == nil {
 		c.Prefix = prefix
 	}
+}
+
+func (c *tableComparison) savePartitions(partitions equalPartitions) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.Partitions = partitions
 }
 
 func (c *tableComparison) addIndexDifferences() {

@@ -147,8 +147,6 @@ type Report struct {
 	InconclusiveNames map[string]bool `json:"-"`
 	// ReplacedObjects, which Run leaves to its caller, were inconclusive and have got the source's definition.
 	ReplacedObjects []string `json:"replaced_objects,omitempty"`
-	// Replica, which Run leaves to its caller, names the server that was read if that is not the migration's source.
-	Replica string `json:"replica,omitempty"`
 	// RecopyCommand, which Run leaves to its caller, repairs DifferingTables.
 	RecopyCommand string `json:"recopy_command,omitempty"`
 	// DifferingTables are the tables and views with a difference, in their triggers too.

@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"fmt"
 	"math"
 	"strings"
 
@@ -89,12 +88,7 @@ func (b *tableBuilder) planNumberingByPartition() {
 	case partitioning.Method == "KEY" || partitioning.Subpartitioning != nil || b.sources[b.table.FindAutoIncrementColumn()] != NewColumn:
 		b.work.NumberingError = sqlerror.NewUnsupported("numbering the rows of the partitioned table %s with KEY, subpartitions or an existing column", b.old.QualifiedName())
 	default:
-		var branches strings.Builder
-		for index, partition := range listNamedPartitions(partitioning) {
-			condition := formatPartitionCondition(b.old, func(other catalog.Partition) bool { return other.Name == partition.Name })
-			fmt.Fprintf(&branches, " when %s then %d", condition, index)
-		}
-		b.work.PartitionIndexExpression, b.result.binlogComment = "(case"+branches.String()+" else 0 end)", partitionOrderComment
+		b.work.PartitionIndexExpression, b.result.binlogComment = FormatPartitionIndex(b.old), partitionOrderComment
 	}
 }
 

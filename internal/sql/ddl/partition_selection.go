@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -22,6 +24,44 @@ func FormatPartitionSelection(table *catalog.Table, names []string) (membership,
 		alternatives = append(alternatives, r.formatCondition(catalog.QuoteIdentifier(table.Columns[findPartitionColumn(table)].Name)))
 	}
 	return formatPartitionCondition(table, isSelected), strings.Join(alternatives, " or "), nil
+}
+
+// ListSelectablePartitions returns the names of the partitions of table, or nil if it has none or is partitioned by KEY.
+func ListSelectablePartitions(table *catalog.Table) (names []string) {
+	if table.Partitioning == nil || table.Partitioning.Method == "KEY" {
+		return nil
+	}
+	for _, partition := range listNamedPartitions(table.Partitioning) {
+		names = append(names, partition.Name)
+	}
+	return names
+}
+
+// FormatPartitionIndex returns an expression for the index in ListSelectablePartitions of the partition of a stored row.
+func FormatPartitionIndex(table *catalog.Table) string {
+	partitions := listNamedPartitions(table.Partitioning)
+	switch table.Partitioning.Method {
+	case "HASH":
+		return formatHashFunction(table.Partitioning, len(partitions))
+	case "RANGE":
+		return formatBinarySearch(table, 0, len(partitions)-1)
+	}
+	var branches strings.Builder
+	for index, partition := range partitions {
+		condition := formatPartitionCondition(table, func(other catalog.Partition) bool { return other.Name == partition.Name })
+		fmt.Fprintf(&branches, " when %s then %d", condition, index)
+	}
+	return "(case" + branches.String() + " else 0 end)"
+}
+
+// formatBinarySearch is FormatPartitionIndex for a row in the RANGE partitions from first to last.
+func formatBinarySearch(table *catalog.Table, first, last int) string {
+	if first == last {
+		return strconv.Itoa(first)
+	}
+	middle := (first + last) / 2
+	isBelow := formatLessThan(listComparedOperands(table), convertBounds(table, table.Partitioning.Partitions[middle].Values[0]))
+	return fmt.Sprintf("if(%s, %s, %s)", isBelow, formatBinarySearch(table, first, middle), formatBinarySearch(table, middle+1, last))
 }
 
 // checkPartitionNames returns nil if formatPartitionCondition can describe the partitions with names.

@@ -1,7 +1,6 @@
-"""MIG-6: the comparison of a table with partitions and without a key saves no progress, so index DDL or a leader change restarts it.
+"""The comparison of a table with partitions and without a key saves progress, so index DDL or a leader change does not restart it.
 
-The throttle stalls the comparison after 32 MiB. Control: no partitions.
-Cause: the source inserts into each partition, so an equal prefix of the rows does not stay one.
+The throttle stalls the comparison after a partition or 32 MiB. Control: no partitions.
 """
 from harness import IS_CONTROL, Cluster, MySQL, Violation, run_scenario, wait_until
 

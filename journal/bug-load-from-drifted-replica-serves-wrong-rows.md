@@ -1,0 +1,20 @@
+# Rows from a replica or a dump are trusted
+
+This also covers `verify_passes_against_drifted_replica` and `dump_without_generated_key_loads_other_definition`.
+
+**Found by** independent models' tests.
+
+**Symptom.** After `migrate wait`, clients read a row in which the `--load-from` replica had drifted. `verify` read the same replica and passed.
+A dump with `--skip-generated-invisible-primary-key` gave a table without its key.
+
+**Cause.** Tables were readable before their first comparison, and the definition in a dump was never checked against the source's.
+
+**Fix.**
+
+- Such a load marks each InnoDB table as uncompared. Only root can read it until a comparison finds it equal, and `migrate wait` waits for that. A member of an earlier release takes the mark for a difference, with the same effect.
+- `verify` always reads the source. `--from-source` is still accepted.
+- A dumped table is copied from the source if that has other columns, or a hidden default.
+
+**Limit.** A table outside InnoDB stays readable, because only the freeze can compare it.
+
+**Cost.** Reads start one scan of the source later, and a verification can no longer be moved to a replica. **Tests.** The three scripts.
