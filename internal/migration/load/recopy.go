@@ -98,6 +98,9 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 	} else if readError != nil {
 		return nil, readError
 	}
+	if err := snapshot.Connections[0].ProbeHiddenDefaults(ctx, schema); err != nil {
+		return nil, err
+	}
 	plan := PlanSchema(base, schema)
 	for _, view := range views {
 		if err := plan.replaceView(ctx, snapshot, view); err != nil {

@@ -205,6 +205,9 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 		snapshot.CollectRedefinedObjects(l.redefinedObjects)
 		return err
 	}
+	if err := conn.ProbeHiddenDefaults(ctx, schema); err != nil {
+		return err
+	}
 	transaction := &logentry.Transaction{
 		ResetGTIDs: &snapshot.GTIDSet,
 		Records:    []logentry.RecordWrite{encodeStage(stageCopy)},

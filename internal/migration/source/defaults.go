@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -77,4 +78,55 @@ func (c *Conn) readHiddenDefaults(ctx context.Context, definition *Definition) e
 		definition.HiddenDefaults = append(definition.HiddenDefaults, row[0])
 	}
 	return err
+}
+
+// ProbeHiddenDefaults sets the HiddenDefaults of the tables of a MySQL 5.7 server, which only an insert reveals. It leaves a table that
+// has no temporary copy, as one with partitions or a FULLTEXT index, or for an account without CREATE TEMPORARY TABLES and SUPER.
+func (c *Conn) ProbeHiddenDefaults(ctx context.Context, schema *Schema) error {
+	if c.Dialect() != MySQL57 {
+		return nil
+	}
+	conn, err := c.ConnectAgain(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	// MySQL 5.7 would log the removal of the temporary tables.
+	if err := conn.Execute(ctx, "SET SESSION sql_log_bin = 0, sql_mode = '', lock_wait_timeout = 1"); IsAccessDenied(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for index := range schema.Definitions {
+		if err := conn.probeTimeDefaults(ctx, &schema.Definitions[index]); err != nil && !IsRejection(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Conn) probeTimeDefaults(ctx context.Context, definition *Definition) (err error) {
+	matches := timeWithoutDefaultPattern.FindAllStringSubmatch(definition.SQL, -1)
+	if definition.Kind != KindTable || len(matches) == 0 {
+		return nil
+	}
+	probe := catalog.QuoteQualifiedName(definition.Database, "transload_default_probe")
+	if err := c.Execute(ctx, "CREATE TEMPORARY TABLE "+probe+" LIKE "+catalog.QuoteQualifiedName(definition.Database, definition.Name)); err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(c.Execute(ctx, "DROP TEMPORARY TABLE "+probe), err) }()
+	if err := c.Execute(ctx, "INSERT IGNORE INTO "+probe+" () VALUES ()"); err != nil {
+		return err
+	}
+	for _, match := range matches {
+		quotedName := match[1]
+		rows, err := c.Query(ctx, "SELECT 1 FROM "+probe+" WHERE YEAR("+quotedName+") > 0")
+		if err != nil {
+			return err
+		}
+		if len(rows) > 0 {
+			definition.HiddenDefaults = append(definition.HiddenDefaults, strings.ReplaceAll(quotedName[1:len(quotedName)-1], "``", "`"))
+		}
+	}
+	return nil
 }

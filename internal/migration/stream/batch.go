@@ -51,7 +51,9 @@ type batch struct {
 
 // addTransaction completes a transaction whose row changes are already in b.
 func (b *batch) addTransaction(transaction *binlog.Transaction, records []logentry.RecordWrite) {
-	b.gtids.Add(transaction.GTID)
+	for id := range transaction.ScanGTIDs {
+		b.gtids.Add(id)
+	}
 	b.lastEvent, b.lastDigest = transaction.GTIDEvent, transaction.Digest
 	b.transactionCount++
 	b.firstCommitTime = cmp.Or(b.firstCommitTime, transaction.CommitTime)

@@ -29,6 +29,7 @@ func (j *partJoiner) addPart(part *binlog.Transaction) []*binlog.Transaction {
 		return released
 	}
 	joined := *released[0]
+	joined.GTIDEvent, joined.Digest, joined.JoinedCount = part.GTIDEvent, part.Digest, part.JoinedCount
 	joined.Kind, joined.HasMore, joined.RowsEvents, joined.StatementWrites, joined.Size = part.Kind, false, nil, nil, 0
 	for _, part := range released {
 		joined.RowsEvents = append(joined.RowsEvents, part.RowsEvents...)

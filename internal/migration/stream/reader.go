@@ -43,6 +43,7 @@ type groupReader struct {
 	queuedSize      *semaphore.Weighted
 	goroutines      sync.WaitGroup
 	current         *group
+	commitJoiner    commitJoiner
 	joiner          partJoiner
 }
 
@@ -104,6 +105,12 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 			r.options.Progress.lastReceivedGTID.Store(id)
 			if transaction.Statement == nil || !transaction.Statement.IsTemporaryTableDrop() {
 				r.options.Progress.lastChangeGTID.Store(id)
+			}
+		}
+		// A replay has no readers, and checks its target between the GTIDs of a commit.
+		if r.options.replay == nil {
+			if transaction = r.commitJoiner.addPart(transaction); transaction == nil {
+				continue
 			}
 		}
 		for _, joined := range r.joiner.addPart(transaction) {

@@ -180,7 +180,7 @@ func (r *resolver) resolveGroup(ctx context.Context, reader *groupReader, resolv
 				return err
 			}
 		}
-		if err := r.finishTransaction(ctx, transaction.GTID); err != nil || r.hasReachedUntil() {
+		if err := r.finishTransaction(ctx, transaction.Transaction); err != nil || r.hasReachedUntil() {
 			return err
 		}
 	}
@@ -220,12 +220,16 @@ func (r *resolver) decodeAgain(transaction *decodedTransaction) {
 	*transaction = decoded[0]
 }
 
-func (r *resolver) finishTransaction(ctx context.Context, id gtid.GTID) (err error) {
-	if r.options.Until != nil && r.options.Until.Contains(id) {
-		r.remainingCount--
+func (r *resolver) finishTransaction(ctx context.Context, transaction *binlog.Transaction) (err error) {
+	isViewDue := false
+	for id := range transaction.ScanGTIDs {
+		if r.options.Until != nil && r.options.Until.Contains(id) {
+			r.remainingCount--
+		}
+		isViewDue = r.viewRequest != nil && r.viewRequest.advance(id)
 	}
 	switch {
-	case r.viewRequest != nil && r.viewRequest.advance(id):
+	case isViewDue:
 		return r.serveViewRequest(ctx)
 	case len(r.pending.batches) > maxRetainedBatchCount:
 		return r.resetPending(ctx)

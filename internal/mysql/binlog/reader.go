@@ -55,6 +55,16 @@ type Transaction struct {
 	// IsContinuation says that an earlier part exists. HasMore says that a later
 	// one does: nothing may be committed before the last part has been read.
 	IsContinuation, HasMore bool
+	// JoinedCount is the number of GTIDs directly before GTID whose transactions a consumer has joined with this one. Only the last part has it.
+	JoinedCount uint64
+}
+
+// ScanGTIDs yields the GTIDs that commit with the last part t, in ascending order.
+func (t *Transaction) ScanGTIDs(yield func(gtid.GTID) bool) {
+	id := t.GTID
+	for id.Number -= t.JoinedCount; id.Number <= t.GTID.Number && yield(id); {
+		id.Number++
+	}
 }
 
 // IncompleteError is an error within a transaction.
