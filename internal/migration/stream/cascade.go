@@ -145,6 +145,9 @@ func (r *rowResolver) executeAction(action referentialAction, before, after rowc
 			catalog.QuoteIdentifier(action.ForeignKey.Name)))
 	}
 	r.recordAction(action, before, after)
+	if action.changedColumns != nil && slices.ContainsFunc(child.Primary.Parts, func(part catalog.IndexPart) bool { return action.changedColumns(part.Column) }) {
+		r.recordMovedRows(child)
+	}
 	search := rowcodec.NewCascadeSearch(child, index, action.parent, action.parentColumns, before)
 	for _, prefix := range search.Prefixes {
 		err := r.visitCandidateRows(&indexRange{table: child, index: index, prefix: prefix, start: prefix}, func(key, stored []byte) error {

@@ -324,6 +324,9 @@ func (r *rowResolver) resolveCopiedRow(row *decodedRow) error {
 			return err
 		}
 	}
+	if row.before.partial != nil && after.key != nil && !bytes.Equal(after.key, key) {
+		r.recordMovedRows(row.table)
+	}
 	if err := cmp.Or(r.recordLoggedChange(row.table, stored, after.encoded), r.replaceRow(row.table, key, stored, after)); err != nil {
 		return err
 	}

@@ -9,8 +9,10 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -95,6 +97,14 @@ func (r *rowResolver) recordLoggedChange(table *catalog.Table, stored, after []b
 		}
 	}
 	return nil
+}
+
+// recordMovedRows adds the verify.NewMovedRowsRecord of table to the current transaction.
+func (r *rowResolver) recordMovedRows(table *catalog.Table) {
+	record := verify.NewMovedRowsRecord(table)
+	if r.unconfirmed != nil && !slices.ContainsFunc(r.cascadeRecords, func(other logentry.RecordWrite) bool { return other.Name == record.Name }) {
+		r.cascadeRecords = append(r.cascadeRecords, record)
+	}
 }
 
 // hasUnconfirmedRows also counts the transaction whose resolution has just failed. Nothing else may be pending.

@@ -140,10 +140,10 @@ func compareObject(ctx context.Context, queryConn *source.Conn, definition sourc
 	return comparison, nil
 }
 
-// hasCollation reports whether sourceName, which is empty if it has no effect, names inCluster. It accepts any substitute for a collation that MySQL 5.7 lacks.
+// hasCollation reports whether sourceName, which is empty if it has no effect, names inCluster. It accepts any substitute for a collation that either side lacks.
 func hasCollation(sourceName string, inCluster catalog.Collation, serverVersion int) bool {
-	onSource, _ := catalog.LookupCollation(sourceName)
-	return sourceName == "" || onSource == inCluster || ddl.IsMySQL57(serverVersion) && strings.Contains(inCluster.Name(), "_0900_")
+	onSource, isSupported := catalog.LookupCollation(sourceName)
+	return !isSupported || onSource == inCluster || ddl.IsMySQL57(serverVersion) && strings.Contains(inCluster.Name(), "_0900_")
 }
 
 // hasDefiner accepts the account that the binlog has in place of the cluster's root.

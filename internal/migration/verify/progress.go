@@ -36,7 +36,14 @@ type tableProgress struct {
 	Segments   []scan.RangeSet `json:"segments,omitempty"`
 	Prefix     equalPrefix     `json:"prefix,omitzero"`
 	Partitions equalPartitions `json:"partitions,omitzero"`
+	// MovedRowsMark is the table's record of NewMovedRowsRecord at the last snapshot, and NeedsSingleSnapshot is set once that has changed.
+	MovedRowsMark       string `json:"moved_rows_mark,omitempty"`
+	NeedsSingleSnapshot bool   `json:"needs_single_snapshot,omitempty"`
 	indexProgress
+}
+
+func (p *tableProgress) hasProgress() bool {
+	return len(p.Segments) > 0 || p.Prefix.LastKey != nil || len(p.Partitions.RowCounts) > 0
 }
 
 func (p *tableProgress) countComparedRows() int64 {
@@ -83,7 +90,7 @@ func (v *verifier) encodeProgress() (_ []byte, err error) {
 	saved := savedProgress{progressVersion, v.report.SnapshotCount, time.Since(v.startTime).Seconds(), map[uint32]json.RawMessage{}}
 	for _, comparison := range v.comparisons {
 		comparison.mutex.Lock()
-		if len(comparison.Segments) > 0 || comparison.Prefix.LastKey != nil || len(comparison.Partitions.RowCounts) > 0 {
+		if comparison.hasProgress() {
 			saved.Tables[comparison.indexID], err = json.Marshal(&comparison.tableProgress)
 		}
 		comparison.mutex.Unlock()

@@ -263,9 +263,10 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 			comparisonByIndexID[table.Primary.ID] = comparison
 		}
 		comparison.beginSnapshot(view, table, summary.DataBytes+summary.IndexBytes)
+		comparison.restartIfRowsMoved(view)
 		v.comparisons = append(v.comparisons, comparison)
 		if isOrdered := scan.IsOrdered(table); !comparison.compared.IsComplete() {
-			jobsByIsOrdered[isOrdered] = append(jobsByIsOrdered[isOrdered], &scan.Job{IsAtomic: !isOrdered, Targets: []*scan.Target{
+			jobsByIsOrdered[isOrdered] = append(jobsByIsOrdered[isOrdered], &scan.Job{IsAtomic: !isOrdered || comparison.NeedsSingleSnapshot, Targets: []*scan.Target{
 				{Table: table, Ranges: comparison.compared.Complement(), EstimatedRows: summary.RowCount, EstimatedBytes: summary.DataBytes},
 			}})
 		}
