@@ -9,7 +9,7 @@
 **Fix.** `finish` stores a fence in the data, through the applier and without a binlog event: read-only databases from MySQL 8.0.22 on, and otherwise locks on the accounts that `offline_mode` keeps out.
 The locks also end the stale reads from a restarted MySQL 5.7.
 
-**Still open.** Before `finish`, such a restart is writable until the leader reconnects. The stored fence is not set earlier, because it kills long reads, and `promote --source-is-stopped` relies on a fence that returns at a restart.
+**Still open.** Before `finish`, such a restart is writable until the leader reconnects (`source_without_defaults_accepts_writes_before_finish.py`). The stored fence is not set earlier, because it kills long reads at the cutover and in a rollback's freeze, and makes an administrator's repairs on the old source fail. That was weighed, not built.
 Before 8.0.22, accounts with `SUPER` and a source that stays readable have no stored fence. Nor has a database with excluded tables.
 Triggers that reject writes would cover those. They were not built, because every dump of the old source would carry them.
 

@@ -104,7 +104,7 @@ func (s Session) EndClientSessions(ctx context.Context, heldLock, query string) 
 	return nil
 }
 
-// EndDirectBlockers ends the idle unproxied sessions whose row locks block a proxied statement that is older than the
+// EndDirectBlockers ends the idle or reading unproxied sessions whose row locks block a proxied statement that is older than the
 // drain timeout. They could commit no write after the fence. Only MySQL 8 shows them.
 func (s Session) EndDirectBlockers(ctx context.Context, current state.Record) error {
 	if current.Proxy == nil || s.Dialect() == source.MySQL57 || s.Dialect() == source.Transload {
@@ -117,7 +117,10 @@ SELECT DISTINCT holder.PROCESSLIST_ID FROM performance_schema.data_lock_waits
   JOIN performance_schema.threads waiter ON waiter.THREAD_ID = REQUESTING_THREAD_ID
   JOIN performance_schema.events_statements_current statement ON statement.THREAD_ID = REQUESTING_THREAD_ID
   JOIN performance_schema.threads holder ON holder.THREAD_ID = BLOCKING_THREAD_ID
-WHERE holder.PROCESSLIST_COMMAND = 'Sleep' AND statement.TIMER_WAIT >= %d
+WHERE statement.TIMER_WAIT >= %d AND (holder.PROCESSLIST_COMMAND = 'Sleep' OR holder.THREAD_ID IN (
+    SELECT THREAD_ID FROM performance_schema.events_statements_current JOIN performance_schema.events_transactions_current open USING (THREAD_ID)
+    WHERE events_statements_current.EVENT_NAME IN ('statement/sql/select', 'statement/sql/do') AND events_statements_current.END_EVENT_ID IS NULL
+      AND events_statements_current.TIMER_WAIT >= %[1]d AND open.STATE = 'ACTIVE' AND open.AUTOCOMMIT = 'NO'))
   AND waiter.PROCESSLIST_ID IN %[2]s AND holder.PROCESSLIST_ID NOT IN %[2]s`, timeoutPicoseconds, proxiedIDs))
 }
 

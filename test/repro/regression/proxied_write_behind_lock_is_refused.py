@@ -1,12 +1,11 @@
-"""PROXY-1: a proxied autocommit UPDATE that waits for the lock of a direct client's long statement gets error 1317 at a cutover.
+"""PROXY-1: a proxied autocommit UPDATE that waits for the lock of a direct client's long read gets error 1317 at a cutover.
 
-Cause: the fence interrupts the statement, and the proxy cannot repeat it safely. Control: no lock.
+The cutover must end that client's transaction before the fence. Control: no lock.
 """
 
 import concurrent.futures
-import time
 
-from harness import IS_CONTROL, Cluster, MySQL, expect, query, run_scenario
+from harness import IS_CONTROL, Cluster, MySQL, expect, query, run_scenario, wait_until
 
 
 def check_writes():
@@ -19,9 +18,9 @@ def check_writes():
     holder = source.connect(database="shop")
     if not IS_CONTROL:
         query(holder, "BEGIN", "SELECT * FROM t FOR UPDATE")
-        pool.submit(query, holder, "DO SLEEP(5)")
+        pool.submit(query, holder, "DO SLEEP(100)")
     write = pool.submit(query, node.connect(user="admin", database="shop"), "UPDATE t SET n = n + 1")
-    time.sleep(0.1)
+    wait_until(lambda: IS_CONTROL or source.query("TABLE performance_schema.data_lock_waits"), "the row lock wait")
     cluster.run("migrate", "cutover")
     expect(not write.exception(), f"the write failed: {write.exception()}")
 
