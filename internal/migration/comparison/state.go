@@ -252,6 +252,14 @@ func RemoveVerifiedDifferences(transaction *logentry.Transaction, applied *state
 	return nil
 }
 
+// addFindings returns a verification's record with the findings of another one.
+func (r checkRecord) addFindings(other checkRecord) checkRecord {
+	added := slices.DeleteFunc(slices.Clone(other.Differences), func(line string) bool { return slices.Contains(r.Differences, line) })
+	r.Differences, r.Tables = slices.Concat(r.Differences, added), r.Tables.Union(other.Tables...)
+	r.HasDifferingRoutine = r.HasDifferingRoutine || other.HasDifferingRoutine
+	return r
+}
+
 // removeTables returns a verification's record without the tables names. The record has only the first lines of
 // the report, so each remaining finding that has no line gets one.
 func (r checkRecord) removeTables(names source.TableNames) checkRecord {

@@ -90,3 +90,10 @@ func TestRecopyRemovesOnlyItsTablesFromAVerification(t *testing.T) {
 	last.HasDifferingRoutine = true
 	require.Equal(t, []string{"a stored routine differs"}, last.removeTables(last.Tables).Differences)
 }
+
+func TestRecopyKeepsTheFindingsOfAConcurrentVerification(t *testing.T) {
+	first, second := source.TableNames{{Database: "d", Name: "first"}}, source.TableNames{{Database: "d", Name: "second"}}
+	earlier := checkRecord{Tables: first, Differences: []string{"`d`.`first`: row (id=1) differs"}}
+	later := checkRecord{Tables: second, Differences: []string{"`d`.`second`: row (id=2) differs"}}
+	require.Equal(t, earlier, later.addFindings(earlier).removeTables(second))
+}

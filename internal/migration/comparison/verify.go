@@ -65,10 +65,19 @@ func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32
 					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(table, true))
 				}
 			}
-			transaction.Records = append(transaction.Records, checkRecord{
+			result := checkRecord{
 				Revision: strconv.FormatUint(applied.AppliedIndex, 10), Differences: differences,
 				Tables: report.DifferingTables, HasDifferingRoutine: report.HasDifferingRoutine,
-			}.encode(verifyRecordName))
+			}
+			latest, err := readCheckRecord(applied, verifyRecordName)
+			if err != nil {
+				return err
+			}
+			// A concurrent verification may have read a table later than this one.
+			if !bytes.Equal(applied.Record(verifyRecordName), initialResult) {
+				result = result.addFindings(latest)
+			}
+			transaction.Records = append(transaction.Records, result.encode(verifyRecordName))
 			return nil
 		}
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: checkProgressRecordName})
