@@ -69,6 +69,7 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 	}
 	var resumeEvents func()
 	if err == nil {
+		c.reverse.PrepareCounters(checkContext, checked)
 		resumeEvents, err = c.pauseEvents(ctx, checkContext)
 	}
 	if err != nil {

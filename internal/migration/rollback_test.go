@@ -158,8 +158,8 @@ func TestLaggingSourceIsRelaxedUntilItIsUnfenced(t *testing.T) {
 		appliedCount = min(appliedCount+1, 1400)
 		return mysqlfake.FormatRows([]string{fmt.Sprintf("%s,%s:1-%d", final, clusterUUID, appliedCount)})
 	})
-	k.waitForVariable("sync_binlog", "1000")
 	k.waitForVariable("replica_parallel_workers", "32")
+	require.Empty(t, k.mysql.ListStatements(`sync_binlog = (0|\d\d)`))
 
 	retryCount := 0
 	k.mysql.Handle("COUNT_TRANSACTIONS_RETRIES", func(*mysqlfake.State, []string) string {

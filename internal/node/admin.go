@@ -28,6 +28,7 @@ func (n *node) newAdminServer(binlog *binlogserver.Server) (*admin.Server, error
 	admin.AbortMigration.Handle(server, n.migration.Abort)
 	admin.RollBack.Handle(server, n.migration.Rollback)
 	admin.RecopyTables.Handle(server, n.migration.Recopy)
+	admin.ResendTables.Handle(server, n.migration.Resend)
 	admin.SetProxy.Handle(server, n.migration.SetProxy)
 	admin.Promote.Handle(server, n.migration.Promote)
 	admin.FinishMigration.Handle(server, n.migration.Finish)

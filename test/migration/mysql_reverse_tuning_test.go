@@ -47,7 +47,7 @@ func (k *takeover) relaxSource() {
 	k.waitForStatus(func(status migration.Status) bool {
 		return status.ReverseStream != nil && *status.ReverseStream == reverse.Status{Running: true, IsRelaxed: true}
 	})
-	require.Equal(k.t, "1000,1", queryValue(k.t, k.source, syncSettingsQuery))
+	require.Equal(k.t, "1,1", queryValue(k.t, k.source, syncSettingsQuery))
 }
 
 func TestLaggingSourceIsRelaxedUntilRollbackOrFinish(t *testing.T) {
@@ -56,7 +56,7 @@ func TestLaggingSourceIsRelaxedUntilRollbackOrFinish(t *testing.T) {
 	k.RunCLI("migrate", "cutover")
 	require.Equal(t, durableSettings, queryValue(t, k.source, settingsQuery))
 	k.relaxSource()
-	require.Equal(t, "1000,1,1,32", queryValue(t, k.source, settingsQuery))
+	require.Equal(t, "1,1,1,32", queryValue(t, k.source, settingsQuery))
 	clustertest.Restart(t, k.Nodes[0])
 	k.armFailpoint("before-unfence", failpoint.StopAction)
 	waitForRollback := k.startCLI("migrate", "rollback")

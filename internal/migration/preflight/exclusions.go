@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/transload/transload/internal/sql/accounts"
 )
 
 // An exclusion names one item that the cluster will lack, as KIND:NAME. It is the value of the flag --exclude.
@@ -32,6 +34,16 @@ var unsafeCharacters = regexp.MustCompile(`[^A-Za-z0-9_.%@/:-]`)
 // formatExclusion writes each unsafe character of name as "+" and its bytes in hexadecimal.
 func formatExclusion(kind, name string) string {
 	return kind + ":" + unsafeCharacters.ReplaceAllStringFunc(name, func(character string) string { return fmt.Sprintf("+%X", character) })
+}
+
+// IsAccountExcluded reports whether exclusions name the account.
+func IsAccountExcluded(exclusions []string, account accounts.Name) bool {
+	return slices.Contains(exclusions, formatExclusion(kindAccount, account.User+"@"+account.Host))
+}
+
+// AreAllAccountsExcluded reports whether exclusions accept that the source's accounts are unknown.
+func AreAllAccountsExcluded(exclusions []string) bool {
+	return slices.Contains(exclusions, formatExclusion(kindSchema, "mysql"))
 }
 
 // MergeExclusions returns the recorded exclusions with those of a request, or an error for one that is malformed.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
@@ -48,7 +49,7 @@ func PrepareReplica(applied *statemachine.State, user string) (convertEvent func
 }
 
 // routeAccountChange changes the transaction of a client's account statement, and reports whether the source will execute it.
-func routeAccountChange(r *state.ReverseStream, applied *statemachine.State, session accounts.Session, transaction *logentry.Transaction) (reachesSource bool, err error) {
+func routeAccountChange(current *state.Record, applied *statemachine.State, session accounts.Session, transaction *logentry.Transaction) (reachesSource bool, err error) {
 	write := &transaction.Records[slices.IndexFunc(transaction.Records, func(write logentry.RecordWrite) bool { return write.Name == accounts.RecordName })]
 	before, err := accounts.Decode(applied.Record(accounts.RecordName))
 	if err != nil {
@@ -58,22 +59,30 @@ func routeAccountChange(r *state.ReverseStream, applied *statemachine.State, ses
 	if err != nil {
 		return false, err
 	}
-	isLocal := func(account *accounts.Account) bool { return account.IsLocal }
-	var named []*accounts.Account
-	if r.HasExactLocalAccounts && slices.ContainsFunc(before.List(), isLocal) {
-		if named, err = before.ListNamedAccounts(session, transaction.Statement.SQL); err != nil {
+	// An excluded account of the source is not the cluster's account of that name.
+	isLocal := func(name accounts.Name) bool {
+		if account := before.Lookup(name); account != nil {
+			return account.IsLocal && current.Reverse.HasExactLocalAccounts
+		}
+		return preflight.IsAccountExcluded(current.Exclusions, name) || after.Lookup(name) == nil && preflight.AreAllAccountsExcluded(current.Exclusions)
+	}
+	var names []accounts.Name
+	if len(current.Exclusions) > 0 || slices.ContainsFunc(before.List(), func(account *accounts.Account) bool { return isLocal(account.Name) }) {
+		if names, err = before.ListNames(session, transaction.Statement.SQL); err != nil {
 			return false, err
 		}
 	}
-	index := slices.IndexFunc(named, isLocal)
+	index := slices.IndexFunc(names, isLocal)
 	if index < 0 {
 		write.Value, err = after.MarkLocal(false, func(account *accounts.Account) bool { return before.Lookup(account.Name) == nil }).Encode()
 		return true, err
 	}
-	if localName := named[index].Name; len(slices.DeleteFunc(named, isLocal)) > 0 || len(after.List()) > len(before.List()) {
-		return false, sqlerror.NewUnsupported("one statement on both %s, which the old source lacks, and another account before `transload migrate finish`", localName)
+	// A local account may get any new name.
+	addsAccount := len(after.List()) > len(before.List())
+	if slices.ContainsFunc(names, func(name accounts.Name) bool { return !isLocal(name) && (addsAccount || before.Lookup(name) != nil) }) {
+		return false, sqlerror.NewUnsupported("one statement on both %s, which the old source lacks or does not share, and another account before `transload migrate finish`", names[index])
 	}
-	transaction.Statement.SQL = formatLocalMarker(r) + transaction.Statement.SQL
+	transaction.Statement.SQL = formatLocalMarker(current.Reverse) + transaction.Statement.SQL
 	return false, nil
 }
 

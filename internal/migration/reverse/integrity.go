@@ -3,6 +3,7 @@ package reverse
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -17,7 +18,7 @@ import (
 
 // A GTID on the old source does not prove that it has the transaction's rows. An applier that fails halfway can record the GTID,
 // a restart empties MEMORY tables, and a power loss can take rows that were not synced. Each such event therefore makes
-// every table pending, so that a rollback compares it first.
+// every table pending, and so does an applier that someone else has stopped, perhaps to skip a transaction, so that a rollback compares it first.
 
 // detectSourceRestart must precede any use of the GTID set of a new session.
 func (s *Stream) detectSourceRestart(ctx context.Context, session fence.Session) error {
@@ -50,14 +51,56 @@ func (s *Stream) detectSourceRestart(ctx context.Context, session fence.Session)
 // statement that starts the applier or removes the channel, which clears that error.
 func (s *Stream) readReverseChannel(ctx context.Context, channel fence.Channel) (fence.ChannelState, error) {
 	threads, err := channel.ReadState(ctx)
+	if err == nil && !s.isRestartingApplier.Load() {
+		err = s.recordApplierThread(ctx, channel, false)
+	}
 	if err != nil || threads.ApplierError == "" {
 		return threads, err
 	}
 	return threads, s.store.CommitEvent(nil, state.ApplierFailed{ErrorDigest: xxhash.Sum64String(threads.ApplierError)})
 }
 
+// recordApplierThread commits a change of the applier's thread. The coordinator of parallel workers starts before those.
+func (s *Stream) recordApplierThread(ctx context.Context, channel fence.Channel, isCausedByLeader bool) error {
+	rows, err := channel.Conn.Query(ctx, fmt.Sprintf("SELECT THREAD_ID FROM performance_schema.replication_applier_status_by_coordinator WHERE CHANNEL_NAME = %s AND THREAD_ID > 0 "+
+		"UNION SELECT THREAD_ID FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = %[1]s AND THREAD_ID > 0 ORDER BY 1 LIMIT 1", catalog.QuoteString(channel.Name)))
+	if err != nil {
+		return err
+	}
+	threadID := strings.Join(slices.Concat(rows...), "")
+	if current, err := s.store.Read(); err != nil || current.Reverse == nil || current.Reverse.ApplierThreadID == threadID {
+		return err
+	}
+	return s.store.CommitEvent(nil, state.ApplierThreadChanged{ThreadID: threadID, IsCausedByLeader: isCausedByLeader})
+}
+
+// beginApplierRestart precedes each statement with which the leader stops the applier.
+func (s *Stream) beginApplierRestart(ctx context.Context, channel fence.Channel) error {
+	if s.isRestartingApplier.Load() {
+		return nil
+	}
+	err := s.recordApplierThread(ctx, channel, false)
+	s.isRestartingApplier.Store(err == nil)
+	return err
+}
+
+// startApplier runs statement, which is a form of START REPLICA.
+func (s *Stream) startApplier(ctx context.Context, channel fence.Channel, statement string) error {
+	if err := channel.Execute(ctx, statement); err != nil {
+		return err
+	}
+	err := s.recordApplierThread(ctx, channel, s.isRestartingApplier.Load())
+	if err == nil {
+		s.isRestartingApplier.Store(false)
+	}
+	return err
+}
+
 // stopApplier returns once the applier has ended its transactions, and an error in them is recorded.
 func (s *Stream) stopApplier(ctx context.Context, channel fence.Channel) error {
+	if err := s.beginApplierRestart(ctx, channel); err != nil {
+		return err
+	}
 	if err := channel.Execute(ctx, "STOP REPLICA SQL_THREAD"); err != nil {
 		return err
 	}
@@ -69,7 +112,7 @@ func (s *Stream) restartApplier(ctx context.Context, channel fence.Channel) erro
 	if err := s.stopApplier(ctx, channel); err != nil {
 		return err
 	}
-	return channel.Execute(ctx, "START REPLICA SQL_THREAD")
+	return s.startApplier(ctx, channel, "START REPLICA SQL_THREAD")
 }
 
 // confirmReverseStreamEnd follows the moment at which the source has the GTID of each transaction of the fenced cluster.
@@ -95,6 +138,9 @@ func (s *Stream) confirmReverseStreamEnd(ctx context.Context, session fence.Sess
 		if err := s.compareAccounts(ctx, session); err != nil {
 			return err
 		}
+	}
+	if err := s.carryCounters(ctx, session, current); err != nil {
+		return err
 	}
 	return restoreDurability(ctx, session, current.GetOriginalValues())
 }

@@ -1,16 +1,15 @@
 package reverse
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
-	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/server/binlogserver"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -27,17 +26,21 @@ func readSourceRestrictions(ctx context.Context, conn *source.Conn, selection so
 	if err != nil {
 		return state.SourceRestrictions{}, err
 	}
+	grantRules, err := readGrantRules(ctx, conn)
+	if err != nil {
+		return state.SourceRestrictions{}, err
+	}
 	limits, err := readSourceLimits(ctx, conn, selection)
 	return state.SourceRestrictions{
 		DisabledEngines: strings.Fields(strings.ReplaceAll(row[0], ",", " ")), LacksNativePassword: row[1] == "0", ValidatesPasswords: row[2] == "1",
-		SourceLimits: limits,
+		GrantRules: grantRules, SourceLimits: limits,
 	}, err
 }
 
 func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.Selection) (ddl.SourceLimits, error) {
 	limits := ddl.SourceLimits{DivisionScaleIncrement: new(int), DefaultWeekFormat: new(int)}
 	row, err := conn.QueryRow(ctx, "SELECT @@innodb_page_size, @@global.max_heap_table_size, @@global.div_precision_increment, "+
-		"@@global.default_week_format, @@global.block_encryption_mode", 5)
+		"@@global.default_week_format, @@global.block_encryption_mode, @@global.innodb_file_per_table = 0", 6)
 	if err != nil {
 		return limits, err
 	}
@@ -46,9 +49,13 @@ func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.S
 	if rows, err := conn.Query(ctx, "SELECT Name FROM mysql.time_zone_name"); err == nil && len(rows) <= maxListedZoneCount {
 		limits.TimeZones = new(append([]string{}, slices.Concat(rows...)...))
 	}
-	_, err = fmt.Sscan(strings.Join(row, " "), &limits.PageSize, &limits.MaxHeapTableSize, limits.DivisionScaleIncrement, limits.DefaultWeekFormat, &limits.BlockEncryptionMode)
+	_, err = fmt.Sscan(strings.Join(row, " "), &limits.PageSize, &limits.MaxHeapTableSize, limits.DivisionScaleIncrement, limits.DefaultWeekFormat, &limits.BlockEncryptionMode,
+		&limits.UsesSystemTablespace)
 	if err == nil {
-		err = readUnavailableWords(ctx, conn, &limits)
+		err = cmp.Or(readUnavailableWords(ctx, conn, &limits), readAccountLimits(ctx, conn, &limits))
+	}
+	if err == nil {
+		limits.ExternalObjects, err = readExternalObjects(ctx, conn, selection.ExcludedTables)
 	}
 	if err != nil || len(selection.Databases)+len(selection.ExcludedTables) == 0 {
 		return limits, err
@@ -62,6 +69,31 @@ func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.S
 		}
 	}
 	return limits, err
+}
+
+// readAccountLimits sets GrantsRoutinePrivileges of limits, and RootHosts if the account may read them.
+func readAccountLimits(ctx context.Context, conn *source.Conn, limits *ddl.SourceLimits) error {
+	if rows, err := conn.Query(ctx, "SELECT LOWER(Host) FROM mysql.user WHERE User = 'root'"); err == nil {
+		limits.RootHosts = new(append([]string{}, slices.Concat(rows...)...))
+	}
+	value, err := conn.ReadVariable(ctx, "automatic_sp_privileges")
+	limits.GrantsRoutinePrivileges = new(value == "1")
+	return err
+}
+
+func readExternalObjects(ctx context.Context, conn *source.Conn, excludedTables source.TableNames) (objects []ddl.ExternalObject, err error) {
+	var queries []string
+	for _, table := range excludedTables {
+		queries = append(queries, fmt.Sprintf("SELECT 'TRIGGER', TRIGGER_SCHEMA, TRIGGER_NAME FROM information_schema.TRIGGERS WHERE EVENT_OBJECT_SCHEMA = %s AND EVENT_OBJECT_TABLE = %s",
+			catalog.QuoteString(table.Database), catalog.QuoteString(table.Name)),
+			fmt.Sprintf("SELECT CONSTRAINT_TYPE, TABLE_SCHEMA, CONSTRAINT_NAME FROM information_schema.TABLE_CONSTRAINTS WHERE TABLE_SCHEMA = %s AND TABLE_NAME = %s "+
+				"AND CONSTRAINT_TYPE IN ('FOREIGN KEY', 'CHECK')", catalog.QuoteString(table.Database), catalog.QuoteString(table.Name)))
+	}
+	rowSets, err := conn.QueryAll(ctx, queries)
+	for _, row := range slices.Concat(rowSets...) {
+		objects = append(objects, ddl.ExternalObject{Kind: row[0], Name: ddl.Name{Database: row[1], Name: row[2]}})
+	}
+	return objects, err
 }
 
 // readUnavailableWords sets ReservedWords and MissingFunctions of limits.
@@ -95,7 +127,7 @@ func CheckAccountChange(applied *statemachine.State, session accounts.Session, t
 	if current.SourceIsMySQL57 {
 		return sqlerror.NewUnsupported("account statements before `transload migrate finish`, because the old source is MySQL 5.7")
 	}
-	if reachesSource, err := routeAccountChange(current.Reverse, applied, session, transaction); err != nil || !reachesSource {
+	if reachesSource, err := routeAccountChange(&current, applied, session, transaction); err != nil || !reachesSource {
 		return err
 	}
 	const reason = "before `transload migrate finish`, because the old source would refuse it"
@@ -105,6 +137,9 @@ func CheckAccountChange(applied *statemachine.State, session accounts.Session, t
 	}
 	if strings.Contains(transaction.Statement.SQL, binlogserver.ReverseUser) {
 		return sqlerror.NewUnsupported("a statement on the account %s before `transload migrate finish`, because the old source connects with it", binlogserver.ReverseUser)
+	}
+	if cause := findRejectedGrantClause(restrictions.GrantRules, transaction.Statement.SQL, session.Mode); cause != "" {
+		return sqlerror.NewUnsupported("%s %s", cause, reason)
 	}
 	if !restrictions.ValidatesPasswords {
 		return nil
@@ -133,30 +168,4 @@ func addsEmptyPassword(encodedBefore, encodedAfter []byte) (bool, error) {
 		isRole := account.Locked && account.PasswordExpired
 		return len(account.Credential) == 0 && !isRole
 	}), nil
-}
-
-// CheckSourceSyntax refuses a view or stored program that the old source cannot parse.
-// A source that does not answer in time refuses nothing, so that the cluster does not depend on it.
-func CheckSourceSyntax(ctx context.Context, applied *statemachine.State, sqlMode, text string) error {
-	const timeout, errorParseInDigest = 3 * time.Second, 3676
-	current, err := state.Read(applied)
-	if err != nil || current.Reverse == nil || current.SourceIsMySQL57 || current.ServerUUID != gtid.FormatUUID(applied.ServerUUID) {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	conn, err := source.Connect(ctx, current.Source)
-	if err == nil {
-		defer conn.Close()
-		// The parser needs some default database, and the source may not have created the statement's yet.
-		err = conn.Execute(ctx, "USE mysql", "SET sql_mode = "+catalog.QuoteString(sqlMode), fmt.Sprintf("SET @digest = STATEMENT_DIGEST(_utf8mb4 x'%x')", text))
-	}
-	if source.GetErrorNumber(err) == errorParseInDigest {
-		_, cause, _ := strings.Cut(err.Error(), "digest function: ")
-		// The parser's other errors may depend on the default database.
-		if strings.Contains(cause, "error in your SQL syntax") || strings.Contains(cause, "Unknown system variable") {
-			return ddl.NewReplayError("a statement that MySQL cannot parse (%s)", cause)
-		}
-	}
-	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
@@ -26,7 +27,7 @@ import (
 )
 
 // A restart empties the old source's MEMORY tables, and a crash can damage its MyISAM tables. While ReverseStream.NeedsResync is set,
-// each leader repeats these steps:
+// which an operator can also request for other tables, each leader repeats these steps:
 //
 //  1. The applier becomes idempotent, since the backlog may change rows that the source has lost.
 //  2. The cluster logs each such table again, as TRUNCATE and its rows. Its own rows do not change.
@@ -37,7 +38,7 @@ const (
 	maxHeapLimit = 1 << 50
 )
 
-var errResyncing = errors.New("the source's MEMORY or MyISAM tables are being refilled")
+var errResyncing = errors.New("the source's MEMORY, MyISAM or resent tables are being refilled")
 
 // errResyncIsDue ends the session, so that the next one begins the refill.
 var errResyncIsDue = fmt.Errorf("%w: %w", errResyncing, source.ErrRetry)
@@ -52,6 +53,24 @@ func (s *Stream) checkResyncHasEnded() error {
 		return errResyncing
 	}
 	return err
+}
+
+// WaitForResync returns once the source has applied each table that is due to be logged again, or the stream stays stopped.
+func (s *Stream) WaitForResync(ctx context.Context) error {
+	for lastRunningTime := time.Now(); ; {
+		err, status := s.checkResyncHasEnded(), s.status.Load()
+		if err != errResyncing { //nolint:errorlint // Its wrapped form needs an operator.
+			return err
+		}
+		if status != nil && status.Running {
+			lastRunningTime = time.Now()
+		} else if time.Since(lastRunningTime) > 2*fence.StepTimeout {
+			return fmt.Errorf("%w, but %w", err, checkReverseStatus(status))
+		}
+		if err := poll.Sleep(ctx, poll.MinimumRetryDelay); err != nil {
+			return err
+		}
+	}
 }
 
 // listMemoryTables returns the migrated MEMORY tables by their names on the source, which may lag, and in the cluster.
@@ -76,6 +95,8 @@ type memoryResync struct {
 	session         fence.Session
 	isRunning       bool
 	pendingTableIDs []uint32
+	// resentTableIDs is ReverseStream.ResentTableIDs at begin.
+	resentTableIDs []uint32
 	// tableNames are those of the source's MEMORY tables at begin.
 	tableNames source.TableNames
 	// heapLimit is the max_heap_table_size of the applier.
@@ -111,6 +132,8 @@ func (r *memoryResync) begin(ctx context.Context, expected state.Record) error {
 		return err
 	}
 	r.pendingTableIDs = append(r.pendingTableIDs, current.Reverse.CrashedTableIDs...)
+	r.resentTableIDs = current.Reverse.ResentTableIDs
+	r.pendingTableIDs = append(r.pendingTableIDs, r.resentTableIDs...)
 	return r.setVariables(ctx, map[string]string{state.ApplierModeVariable: "IDEMPOTENT"})
 }
 
@@ -264,7 +287,7 @@ func (r *memoryResync) advance(ctx context.Context, expected state.Record) error
 		return r.resumeDeferred(expected, current.Reverse)
 	}
 	for ; len(r.pendingTableIDs) > 0; r.pendingTableIDs = r.pendingTableIDs[1:] {
-		if err := r.stream.logTableAgain(ctx, r.pendingTableIDs[0], r.heapLimit); err != nil {
+		if err := r.stream.logTableAgain(ctx, r.pendingTableIDs[0], r.heapLimit, slices.Contains(r.resentTableIDs, r.pendingTableIDs[0])); err != nil {
 			// The error would restart the channel, which is not its cause.
 			r.stream.config.ReportRetry(fmt.Errorf("%w: %w", errResyncing, err))
 			return nil
@@ -289,7 +312,7 @@ func (r *memoryResync) advance(ctx context.Context, expected state.Record) error
 }
 
 // logTableAgain commits a transaction that replaces the rows of a table on a replica. The table's writers wait meanwhile.
-func (s *Stream) logTableAgain(ctx context.Context, id uint32, heapLimit uint64) error {
+func (s *Stream) logTableAgain(ctx context.Context, id uint32, heapLimit uint64, isRequested bool) error {
 	const lockTimeout = 200 * time.Millisecond
 	locked := s.store.Machine.State().Catalog.TableByID(id)
 	if locked == nil {
@@ -308,16 +331,15 @@ func (s *Stream) logTableAgain(ctx context.Context, id uint32, heapLimit uint64)
 	if table == nil || table.ID != id {
 		return fmt.Errorf("table %s: %w", locked.QualifiedName(), source.ErrDefinitionChanged)
 	}
-	if len(view.Catalog.ReferencingForeignKeys(table)) > 0 {
-		return nil // TRUNCATE would stop the applier. The comparison reports the missing rows.
-	}
 	submit := func(ctx context.Context, transaction *logentry.Transaction) (*commit.Future, error) {
 		transaction.Statement = &logentry.Statement{SQL: "TRUNCATE TABLE " + table.QualifiedName(), Database: table.Database}
+		transaction.Statement.DisableForeignKeyChecks = true // MySQL truncates no parent table otherwise.
 		return s.store.Epoch.Submit(ctx, transaction)
 	}
 	var future *commit.Future
 	rowCount, err := s.store.Epoch.CountRows(ctx, table)
-	if err == nil && table.Engine != myISAMEngine && exceedsHeapLimit(table, rowCount, heapLimit) {
+	mayBeInMemory := table.Engine == source.MemoryEngine || table.Engine != myISAMEngine && !isRequested
+	if err == nil && mayBeInMemory && exceedsHeapLimit(table, rowCount, heapLimit) {
 		s.store.Logger.Error("a MEMORY table is not refilled, because it exceeds the old source's max_heap_table_size", "table", table.QualifiedName())
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/go-mysql-org/go-mysql/mysql"
@@ -65,6 +66,9 @@ func (s *Stream) ValidateSettingsForSource(ctx context.Context, current state.Re
 	}
 	defer conn.Close()
 	planned, err := planSettingsForSource(ctx, conn, changed)
+	if err := rejectMigrationBlockingSettings(planned); err != nil {
+		return err
+	}
 	invalidValueErrors := []uint16{mysql.ER_WRONG_VALUE_FOR_VAR, mysql.ER_UNKNOWN_TIME_ZONE, mysql.ER_UNKNOWN_COLLATION}
 	for name, value := range planned {
 		if err := conn.Execute(ctx, "SET SESSION "+formatAssignment(name, value)); slices.Contains(invalidValueErrors, source.GetErrorNumber(err)) {
@@ -72,6 +76,19 @@ func (s *Stream) ValidateSettingsForSource(ctx context.Context, current state.Re
 		}
 	}
 	return err
+}
+
+// rejectMigrationBlockingSettings refuses the values under which the migration's own connections to the source would fail.
+func rejectMigrationBlockingSettings(planned map[string]string) error {
+	const minConnectionLimit = 16
+	const format = "the migration could not follow the source with the cluster's global %s; run SET GLOBAL %s on the cluster"
+	if limit, _ := strconv.Atoi(planned["max_user_connections"]); limit > 0 && limit < minConnectionLimit {
+		return fmt.Errorf(format, fmt.Sprint("max_user_connections = ", limit), fmt.Sprint("max_user_connections = ", minConnectionLimit))
+	}
+	if value := planned["transaction_read_only"]; value == "1" || value == "ON" {
+		return fmt.Errorf(format, "transaction_read_only = ON", "transaction_read_only = OFF")
+	}
+	return nil
 }
 
 // CopyChangedSettings precedes the unfencing. It persists the values, as the cluster does, and returns a warning for each that the source rejects.

@@ -42,7 +42,7 @@ func (s *workerStalls) addMeasurement(retryCount string, now time.Time) bool {
 func (r *reverseTuner) adaptWorkerCount(ctx context.Context, current state.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()
-	settings := getRelaxedSettings(r.session.Conn, current.GetOriginalValues())
+	settings := getRelaxedSettings(current.GetOriginalValues())
 	var next workerStalls
 	if r.stalls.singleWorkerEnd.IsZero() {
 		variable, singleValue := replicaWorkerCountVariable, "1"

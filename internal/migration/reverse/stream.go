@@ -59,7 +59,10 @@ type Stream struct {
 	rollbackWaiterCount atomic.Int32
 	// needsLowerReverseLag is true while a rollback waits for that.
 	needsLowerReverseLag atomic.Bool
-	sessionRequests      chan func(context.Context, fence.Session) error
+	// isRestartingApplier is true from beginApplierRestart until startApplier.
+	isRestartingApplier atomic.Bool
+	counters            counterCache
+	sessionRequests     chan func(context.Context, fence.Session) error
 }
 
 // New returns a Stream that has not connected to the source.
@@ -153,7 +156,7 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 	if _, err := s.readReverseChannel(ctx, channel); err != nil {
 		return err
 	}
-	if err := channel.Execute(ctx, "START REPLICA"); err != nil {
+	if err := s.startApplier(ctx, channel, "START REPLICA"); err != nil {
 		return err
 	}
 	if err := s.clearUntilCondition(ctx, channel); err != nil {
@@ -203,7 +206,7 @@ func (s *Stream) measureLag(ctx context.Context, session fence.Session) (*Status
 type Status struct {
 	Running         bool   `json:"running"`
 	LagTransactions uint64 `json:"lag_transactions"`
-	// IsRelaxed says that the source has more applier workers and syncs its binlog less often, in order to keep up.
+	// IsRelaxed says that the source may have more applier workers, in order to keep up.
 	IsRelaxed bool   `json:"relaxed,omitempty"`
 	Error     string `json:"error,omitempty"`
 }

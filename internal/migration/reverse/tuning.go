@@ -31,9 +31,8 @@ import (
 //   - The original values are committed before the first change, and restored and synced before the source is unfenced.
 //   - The commit order stays, because a client can read the old source at any time.
 //   - No change is persisted, so a restart undoes them all.
-//   - The redo log, which has the rows and their GTIDs, is synced as before. So a power loss costs only transactions that
-//     the source then requests again. MySQL 5.7 has its GTIDs only in the binlog, and keeps all syncs. While a rollback
-//     waits for it, parallel workers share them.
+//   - The redo log and the binlog are synced as before, and more workers share each sync. MySQL 5.7 gets those only while
+//     a rollback waits for it.
 
 const (
 	// maxReverseLag is the number of transactions above which a rollback does not begin, and the source is relaxed.
@@ -58,12 +57,9 @@ const (
 )
 
 // getRelaxedSettings returns the global variables of originalValues with the values for a source that lags.
-func getRelaxedSettings(conn *source.Conn, originalValues map[string]string) map[string]string {
-	// redoSyncVariable and commitOrderVariable keep their original values, which also restores them after a leader of an earlier release.
+func getRelaxedSettings(originalValues map[string]string) map[string]string {
+	// The syncs and commitOrderVariable keep their original values, which also restores them after a leader of an earlier release.
 	settings := maps.Clone(originalValues)
-	if conn.VersionNumber() >= firstVersionWithGTIDsInRedoLog {
-		settings[binlogSyncVariable] = "1000"
-	}
 	if settings[state.WorkerCountVariable] == "0" {
 		settings[state.WorkerCountVariable], settings[parallelTypeVariable] = strconv.Itoa(relaxedWorkerCount), "LOGICAL_CLOCK"
 		if _, canRestore := settings[workerOrderVariable]; canRestore {
@@ -144,9 +140,12 @@ func (s *Stream) detectUnsyncedCommits(ctx context.Context, session fence.Sessio
 	return s.store.CommitEvent(&expected, state.UnsyncedCommitsDetected{ServerStart: start})
 }
 
-// restoreDurability returns once a relaxed source has originalValues, except for those of its applier, and has synced
-// its redo log. Its next commit syncs the binlog.
+// restoreDurability returns once the source has synced its redo log, which its own settings may not do at each commit.
+// A relaxed source then has originalValues, except for those of its applier.
 func restoreDurability(ctx context.Context, session fence.Session, originalValues map[string]string) error {
+	if originalValues == nil {
+		return session.Execute(ctx, formatLogFlush(session.Conn))
+	}
 	values := maps.Clone(originalValues)
 	for _, name := range []string{commitOrderVariable, state.WorkerCountVariable, parallelTypeVariable, workerOrderVariable} {
 		delete(values, name)
@@ -158,11 +157,16 @@ func applySettings(ctx context.Context, session fence.Session, values map[string
 	if values == nil {
 		return nil
 	}
+	return session.Execute(ctx, FormatSetGlobal(values), formatLogFlush(session.Conn))
+}
+
+// formatLogFlush returns a statement that makes the source's commits and their GTIDs durable.
+func formatLogFlush(conn *source.Conn) string {
 	flush := "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS"
-	if session.VersionNumber() < firstVersionWithGTIDsInRedoLog {
+	if conn.VersionNumber() < firstVersionWithGTIDsInRedoLog {
 		flush += ", BINARY LOGS"
 	}
-	return session.Execute(ctx, FormatSetGlobal(values), flush)
+	return flush
 }
 
 // EndReverseStream removes the channel, and gives a relaxed source its originalValues.
@@ -278,7 +282,7 @@ func (r *reverseTuner) relaxSettings(ctx context.Context, expected state.Record,
 	if err != nil {
 		return err
 	}
-	relaxedSettings := getRelaxedSettings(r.session.Conn, originalValues)
+	relaxedSettings := getRelaxedSettings(originalValues)
 	if maps.Equal(values, relaxedSettings) {
 		return nil
 	}
@@ -298,5 +302,5 @@ func (r *reverseTuner) restartApplierWith(ctx context.Context, values map[string
 	if err := r.stream.stopApplier(ctx, channel); err != nil {
 		return err
 	}
-	return errors.Join(applySettings(ctx, r.session, values), channel.Execute(ctx, "START REPLICA SQL_THREAD"))
+	return errors.Join(applySettings(ctx, r.session, values), r.stream.startApplier(ctx, channel, "START REPLICA SQL_THREAD"))
 }

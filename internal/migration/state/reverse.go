@@ -25,6 +25,8 @@ type ReverseStream struct {
 	IsUnlogged bool `json:"is_unlogged,omitempty"`
 	// ApplierErrorDigest identifies the last error of the source's applier that has caused a comparison.
 	ApplierErrorDigest uint64 `json:"applier_error_digest,omitempty"`
+	// ApplierThreadID identifies the last applier that a leader has started or seen. It is empty if that is unknown.
+	ApplierThreadID string `json:"applier_thread_id,omitempty"`
 	// NeedsAccountComparison means that the source may have lost changes of accounts.
 	NeedsAccountComparison bool `json:"needs_account_comparison,omitempty"`
 	// NeedsResync means that a restart has emptied the source's MEMORY tables, and that its applier may be idempotent.
@@ -33,6 +35,8 @@ type ReverseStream struct {
 	IsResyncDeferred bool `json:"is_refill_deferred,omitempty"`
 	// CrashedTableIDs are the tables outside MEMORY that the refill includes.
 	CrashedTableIDs []uint32 `json:"crashed_table_ids,omitempty"`
+	// ResentTableIDs are the tables that an operator has added to the next refill.
+	ResentTableIDs []uint32 `json:"resent_table_ids,omitempty"`
 	// OriginalHeapLimit is the source's max_heap_table_size if the refill may have raised that, and otherwise 0.
 	OriginalHeapLimit uint64 `json:"original_heap_limit,omitempty"`
 	// HasExactLocalAccounts means that the source has no account that is marked IsLocal.
@@ -57,8 +61,17 @@ type SourceRestrictions struct {
 	DisabledEngines     []string `json:"disabled_engines,omitempty"`
 	LacksNativePassword bool     `json:"lacks_native_password,omitempty"`
 	// ValidatesPasswords affects only empty passwords, because the binlog has hashes of the others.
-	ValidatesPasswords bool `json:"validates_passwords,omitempty"`
+	ValidatesPasswords bool       `json:"validates_passwords,omitempty"`
+	GrantRules         GrantRules `json:"grant_rules,omitzero"`
 	ddl.SourceLimits
+}
+
+// GrantRules decide which GRANT and REVOKE statements the source accepts.
+type GrantRules struct {
+	// Privileges are those of SHOW PRIVILEGES that have an underscore, or empty if they are unknown.
+	Privileges             []string `json:"privileges,omitempty"`
+	HasPartialRevokes      bool     `json:"has_partial_revokes,omitempty"`
+	LacksConditionalRevoke bool     `json:"lacks_conditional_revoke,omitempty"`
 }
 
 // The source's global variables that a resync changes.

@@ -2,6 +2,8 @@ package state
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 
 	"github.com/transload/transload/internal/mysql/gtid"
 )
@@ -72,7 +74,7 @@ func (e SourceRestarted) apply(t *transition) error {
 	}
 	reverse.addCrashedTables(e.CrashedTableIDs)
 	reverse.ServerStart, reverse.OriginalHeapLimit = e.ServerStart, 0
-	reverse.NeedsResync, reverse.IsResyncDeferred = e.HasMemoryTables || len(reverse.CrashedTableIDs) > 0, false
+	reverse.NeedsResync, reverse.IsResyncDeferred = e.HasMemoryTables || len(reverse.CrashedTableIDs)+len(reverse.ResentTableIDs) > 0, false
 	return nil
 }
 
@@ -84,6 +86,24 @@ func (e ApplierFailed) apply(t *transition) error {
 		return ErrNoChange
 	}
 	t.Reverse.ApplierErrorDigest, t.effects.ComparisonCause = e.ErrorDigest, "the old source's applier has failed"
+	return nil
+}
+
+// ApplierThreadChanged has the thread of the old source's applier, or "" if that has stopped. Unless the leader has caused the change,
+// an administrator may have skipped a transaction meanwhile.
+type ApplierThreadChanged struct {
+	ThreadID         string
+	IsCausedByLeader bool
+}
+
+func (e ApplierThreadChanged) apply(t *transition) error {
+	if t.Reverse == nil || t.Reverse.ApplierThreadID == e.ThreadID {
+		return ErrNoChange
+	}
+	if !e.IsCausedByLeader && t.Reverse.ApplierThreadID != "" {
+		t.effects.ComparisonCause = "the old source's applier has stopped or restarted"
+	}
+	t.Reverse.ApplierThreadID = e.ThreadID
 	return nil
 }
 
@@ -156,6 +176,17 @@ func (ResyncResumed) apply(t *transition) error {
 	return nil
 }
 
+// ResendRequested adds TableIDs to a resync that has not begun yet.
+type ResendRequested struct{ TableIDs []uint32 }
+
+func (e ResendRequested) apply(t *transition) error {
+	if t.Phase != PhaseCompleted || t.Reverse == nil {
+		return errors.New("cannot resend tables: the old source does not follow the cluster; before a cutover, use `transload migrate recopy`")
+	}
+	t.Reverse.ResentTableIDs, t.Reverse.IsResyncDeferred = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Reverse.ResentTableIDs, e.TableIDs)))), true
+	return nil
+}
+
 // ResyncCompleted says that the source has applied each table that the cluster has logged again.
 type ResyncCompleted struct{}
 
@@ -163,7 +194,10 @@ func (ResyncCompleted) apply(t *transition) error {
 	if t.Reverse == nil {
 		return ErrSuperseded
 	}
-	t.Reverse.NeedsResync, t.effects.ComparisonCause = false, "the old source's MEMORY tables were refilled"
+	if !t.Reverse.IsResyncDeferred { // Otherwise a request has arrived during this resync.
+		t.Reverse.ResentTableIDs = nil
+	}
+	t.Reverse.NeedsResync, t.effects.ComparisonCause = false, "tables of the old source were refilled"
 	return nil
 }
 

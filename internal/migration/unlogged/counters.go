@@ -97,3 +97,17 @@ func (c *Counters) readValues(ctx context.Context, conn *source.Conn, changed, u
 	}
 	return err
 }
+
+// ReadNextValues returns the next AUTO_INCREMENT value of each of names, or 0. conn must have executed source.DisableStatisticsCache.
+func ReadNextValues(ctx context.Context, conn *source.Conn, names []ddl.Name) ([]uint64, error) {
+	counters := Counters{byName: make(map[ddl.Name]sourceCounter, len(names))}
+	for _, name := range names {
+		counters.byName[name] = sourceCounter{}
+	}
+	err := counters.readValues(ctx, conn, names, nil)
+	values := make([]uint64, len(names))
+	for index, name := range names {
+		values[index] = counters.byName[name].nextValue
+	}
+	return values, err
+}

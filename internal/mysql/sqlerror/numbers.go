@@ -495,6 +495,8 @@ const (
 	CurrentPasswordCannotBeRetained                       = 3895
 	RegexpInvalidFlag                                     = 3900
 	InvalidJSONValueForFunctionIndex                      = 3903
+	ExceededMultiValuedKeysNumber                         = 3905
+	ExceededMultiValuedKeysSpace                          = 3906
 	FunctionalIndexDataIsTooLong                          = 3907
 	WrongMultiValuedIndexValue                            = 3908
 	MultipleConstraintsWithSameName                       = 3939

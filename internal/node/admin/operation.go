@@ -51,6 +51,7 @@ var (
 	CutOver           = Operation[migration.CutoverRequest, migration.CutoverResult]{"migrate_cutover", true}
 	// AbortMigration is not idempotent: the first call may abort a cutover and the second the migration.
 	AbortMigration  = Operation[migration.AbortRequest, migration.Status]{"migrate_abort", false}
+	ResendTables    = Operation[migration.RecopyRequest, migration.Status]{"migrate_resend", true}
 	RollBack        = Operation[migration.RollbackRequest, migration.Status]{"migrate_rollback", true}
 	Promote         = Operation[migration.PromoteRequest, migration.Status]{"migrate_promote", true}
 	FinishMigration = Operation[migration.FinishRequest, migration.Status]{"migrate_finish", true}

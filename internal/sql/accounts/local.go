@@ -3,7 +3,6 @@ package accounts
 import (
 	"bytes"
 	"maps"
-	"slices"
 )
 
 // MarkLocal returns s with IsLocal set to isLocal in the accounts that isSelected accepts.
@@ -18,8 +17,8 @@ func (s *Set) MarkLocal(isLocal bool, isSelected func(*Account) bool) *Set {
 	return newSet(byName)
 }
 
-// ListNamedAccounts returns the accounts of s that text names. It is the logged text of an account statement that s accepts.
-func (s *Set) ListNamedAccounts(session Session, text string) (named []*Account, err error) {
+// ListNames returns the accounts, existing or not, that text names. It is the logged text of an account statement that s accepts.
+func (s *Set) ListNames(session Session, text string) ([]Name, error) {
 	statement, _, err := Parse(session, text)
 	if err != nil || statement == nil {
 		return nil, err
@@ -29,11 +28,16 @@ func (s *Set) ListNamedAccounts(session Session, text string) (named []*Account,
 		return nil, err
 	}
 	for _, account := range s.accounts {
-		if slices.Contains(e.names, account.Name) || e.accounts[account.Name] == nil {
-			named = append(named, account)
+		if e.accounts[account.Name] == nil {
+			e.names = append(e.names, account.Name)
 		}
 	}
-	return named, nil
+	for name := range e.accounts {
+		if s.byName[name] == nil {
+			e.names = append(e.names, name)
+		}
+	}
+	return e.names, nil
 }
 
 // HasSameAccess reports whether a and other have the same password, lock and grants.

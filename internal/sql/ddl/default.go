@@ -36,7 +36,7 @@ func (b *tableBuilder) resolveDefault(column *catalog.Column, written *syntax.De
 			b.failInvalidDefault(column)
 		}
 		return &catalog.Default{}
-	case column.AutoIncrement:
+	case column.AutoIncrement, literal != nil && literal.IsTemporal() && b.session.isClient():
 		b.failInvalidDefault(column)
 	case written.Expression != nil:
 		return &catalog.Default{Expression: written.Expression.Text}

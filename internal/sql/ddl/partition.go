@@ -246,6 +246,11 @@ func (b *tableBuilder) reorganizePartitions(isNamed func(catalog.Partition) bool
 	}
 	old := *partitioning
 	partitioning.Partitions = slices.Insert(slices.DeleteFunc(slices.Clone(old.Partitions), isNamed), first, added...)
+	last := first + len(old.Partitions) - (len(partitioning.Partitions) - len(added)) - 1
+	if slices.ContainsFunc(old.Partitions[last+1:], isNamed) && (partitioning.Method == "RANGE" || partitioning.Method == "LIST" && b.session.isClient()) {
+		b.fail(sqlerror.ConsecutiveReorganizePartitions, "When reorganizing a set of partitions they must be in consecutive order")
+		return
+	}
 	switch partitioning.Method {
 	case "LIST":
 		// MySQL silently drops the rows whose value is no longer listed.
@@ -253,11 +258,8 @@ func (b *tableBuilder) reorganizePartitions(isNamed func(catalog.Partition) bool
 			b.work.DeleteCondition, b.isRemovedPartition = "(not("+GetPartitionCondition(b.table)+"))", isNamed
 		}
 	case "RANGE":
-		last := first + len(old.Partitions) - (len(partitioning.Partitions) - len(added)) - 1
 		order, isKnown := b.compareBounds(added[len(added)-1].Values[0], old.Partitions[last].Values[0])
-		if slices.ContainsFunc(old.Partitions[last+1:], isNamed) {
-			b.fail(sqlerror.ConsecutiveReorganizePartitions, "When reorganizing a set of partitions they must be in consecutive order")
-		} else if !isKnown && b.session.isClient() {
+		if !isKnown && b.session.isClient() {
 			b.reject("REORGANIZE PARTITION to the bound %s, which cannot be compared with the earlier one", strings.Join(added[len(added)-1].Values[0], ","))
 		} else if order < 0 || order > 0 && last < len(old.Partitions)-1 {
 			b.failForClient(sqlerror.ReorganizeOutsideRange, "Reorganize of range partitions cannot change total ranges except for last partition where it can extend the range")

@@ -48,6 +48,16 @@ func (b *tableBuilder) checkReplayable() {
 	b.checkReplayableOptions()
 	b.checkReplayableIndexes()
 	b.checkReplayablePartitioning()
+	b.checkReplayableStorage()
+	b.checkReplayableSelfReferences()
+	if !b.isCreate() && b.session.hasMode("NO_BACKSLASH_ESCAPES") && strings.Contains(strings.Join(listExpressions(b.old), ""), `\`) {
+		b.rejectIfReplayed("changing a table whose expressions have escaped characters, under NO_BACKSLASH_ESCAPES,")
+	}
+	for _, definition := range b.change.Columns {
+		if definition.HasRepeatedCollation {
+			b.rejectIfReplayed("a second COLLATE clause for column %s", definition.Name)
+		}
+	}
 	for _, expression := range listExpressions(b.table) {
 		b.checkReplayableComparisons(expression)
 	}
@@ -71,6 +81,12 @@ func (b *tableBuilder) planReplayableRows() {
 	}
 	if b.work.NumbersRows && (b.old.HasRowID() || b.old.Partitioning != nil || b.old.Engine != innoDB || b.change.OrderColumns != nil) {
 		b.rejectRowsIfReplayed("numbering the rows of %s, whose physical order there is unknown,", b.old.QualifiedName())
+	}
+	for _, key := range b.table.ForeignKeys {
+		isSelfReference := key.ReferencedDatabase == b.table.Database && key.ReferencedTable == b.table.Name
+		if b.isCopied && !b.session.DisableForeignKeyChecks && !isSelfReference && b.catalog.Table(key.ReferencedDatabase, key.ReferencedTable) == nil {
+			b.rejectRowsIfReplayed("copying a table whose foreign key %s has no parent table, with foreign_key_checks = 1,", key.Name)
+		}
 	}
 	for _, index := range b.table.DeclaredIndexes {
 		ordinal := findIndex(b.old.DeclaredIndexes, index.Name)
@@ -160,6 +176,48 @@ func (b *tableBuilder) checkReplayableOptions() {
 	}
 	if size >= limit && (len(b.change.Columns)+len(b.change.Indexes)+len(b.change.Options) > 0 || b.change.ConvertTo != nil) {
 		b.rejectIfReplayed("a row or key that may exceed the limit of the table's ROW_FORMAT")
+	}
+}
+
+// checkReplayableStorage refuses what a shared tablespace or page compression rules out.
+func (b *tableBuilder) checkReplayableStorage() {
+	isShared := !containsName([]string{"", "innodb_file_per_table"}, strings.Trim(b.getOption("TABLESPACE"), "`"))
+	if isShared && b.table.Partitioning != nil && b.change.Partitioning != nil {
+		b.rejectIfReplayed("partitioning a table in a shared tablespace")
+	}
+	hasPageCompression := !containsName([]string{"", "none"}, strings.Trim(b.getOption("COMPRESSION"), "'"))
+	if isShared && isCompressed(b.table) != isCompressed(b.old) || hasPageCompression && isCompressed(b.table) && !isCompressed(b.old) {
+		b.rejectIfReplayed("changing the compression of a table in a shared tablespace or with page compression")
+	}
+}
+
+// isCompressed reports whether table, which may be nil, has InnoDB's compressed row format.
+func isCompressed(table *catalog.Table) bool {
+	return table != nil && table.Engine == innoDB && (getTableOption(table, "ROW_FORMAT") == "COMPRESSED" || getTableOption(table, "KEY_BLOCK_SIZE") != "")
+}
+
+// checkReplayableSelfReferences refuses what InnoDB checks against the old definition of a table that references itself.
+func (b *tableBuilder) checkReplayableSelfReferences() {
+	if b.isCreate() {
+		return
+	}
+	isSelfReference := func(key *catalog.ForeignKey) bool {
+		return key.ReferencedDatabase == b.old.Database && key.ReferencedTable == b.old.Name
+	}
+	for _, key := range b.old.ForeignKeys {
+		_, hasColumns := b.table.FindColumns(b.renameColumns(key.ReferencedColumns))
+		if isSelfReference(key) && hasUniqueKey(b.old, key.ReferencedColumns) && (!hasColumns || !hasUniqueKey(b.table, b.renameColumns(key.ReferencedColumns))) {
+			b.rejectIfReplayed("dropping the foreign key %s in one statement with the key that it references", key.Name)
+		}
+	}
+	for _, key := range b.table.ForeignKeys {
+		changesType := slices.ContainsFunc(key.ReferencedColumns, func(name string) bool {
+			oldIndex, columnIndex := b.old.FindColumn(name), b.table.FindColumn(name)
+			return oldIndex >= 0 && columnIndex >= 0 && !areCompatible(&b.table.Columns[columnIndex].Type, &b.old.Columns[oldIndex].Type, false)
+		})
+		if isSelfReference(key) && changesType && !b.session.DisableForeignKeyChecks {
+			b.rejectIfReplayed("adding the foreign key %s in one statement with a new type of the column that it references", key.Name)
+		}
 	}
 }
 

@@ -31,6 +31,14 @@ type SourceLimits struct {
 	MissingFunctions []string `json:"missing_functions,omitempty"`
 	// ExternalReferences are the foreign keys of the tables that only the source has.
 	ExternalReferences []ExternalReference `json:"external_references,omitempty"`
+	// ExternalObjects are the triggers and constraints of the excluded tables. Their names are unique in a database.
+	ExternalObjects []ExternalObject `json:"external_objects,omitempty"`
+	// UsesSystemTablespace is innodb_file_per_table = OFF.
+	UsesSystemTablespace bool `json:"uses_system_tablespace,omitempty"`
+	// RootHosts are the hosts of the source's accounts with the name root.
+	RootHosts *[]string `json:"root_hosts,omitempty"`
+	// GrantsRoutinePrivileges is automatic_sp_privileges.
+	GrantsRoutinePrivileges *bool `json:"automatic_sp_privileges,omitempty"`
 }
 
 // ExternalReference is one referenced column of a foreign key.
@@ -86,6 +94,16 @@ func keepsReferencedColumn(old, table *catalog.Table, name string) bool {
 	}
 	return columnIndex >= 0 && table.Columns[columnIndex].Type.Equal(&old.Columns[oldOrdinal].Type) && GetTableName(old) == GetTableName(table) &&
 		old.Engine == table.Engine && table.Partitioning == nil && !slices.ContainsFunc(old.ListStoredIndexes(), isIndexLost)
+}
+
+// CheckRowFormats refuses a change that compresses a table, if the source would store that in its system tablespace.
+func (l *SourceLimits) CheckRowFormats(before *catalog.Catalog, change *catalog.Change) error {
+	for _, table := range change.PutTables {
+		if l.UsesSystemTablespace && isCompressed(table) && !isCompressed(before.TableByID(table.ID)) && getTableOption(table, "TABLESPACE") == "" {
+			return NewReplayError("ROW_FORMAT=COMPRESSED, which innodb_file_per_table = OFF rules out,")
+		}
+	}
+	return nil
 }
 
 // CheckExpressions refuses a plan whose values the source would compute under other settings.

@@ -6,10 +6,12 @@ import "slices"
 // would copy the table for a client, it evaluates all of them, so that the statement fails on the same rows.
 func (b *tableBuilder) planVirtualColumns() {
 	expressions := b.work.ListExpressions()
+	// MySQL also copies a table to change a virtual column while it renames any column.
+	evaluatesAll := b.isCopied && b.session.isClient() || b.session.IsReplayed && len(b.changedVirtualColumns) > 0 && b.renamesColumn()
 	var columnIndexes []int
 	for columnIndex := range b.table.Columns {
 		column := &b.table.Columns[columnIndex]
-		if column.IsVirtual() && (b.isCopied && b.session.isClient() || slices.ContainsFunc(expressions, column.MayBeReadBy)) {
+		if column.IsVirtual() && (evaluatesAll || slices.ContainsFunc(expressions, column.MayBeReadBy)) {
 			columnIndexes = append(columnIndexes, columnIndex)
 		}
 	}
@@ -20,4 +22,13 @@ func (b *tableBuilder) planVirtualColumns() {
 			b.planNullHandling(column, source)
 		}
 	}
+}
+
+func (b *tableBuilder) renamesColumn() bool {
+	for columnIndex, source := range b.sources {
+		if source != NewColumn && b.old.Columns[source].Name != b.table.Columns[columnIndex].Name {
+			return true
+		}
+	}
+	return false
 }

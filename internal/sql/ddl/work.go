@@ -388,6 +388,9 @@ func (b *tableBuilder) planNewColumn(column *catalog.Column) ColumnSource {
 			b.fail(sqlerror.BinlogUnsafeSystemFunction, "Statement is unsafe because it uses a system function that may return a different value on the replica.")
 		}
 		b.planNullHandling(column, &source)
+		if t.Kind == catalog.KindGeometry && !column.Nullable && column.Generated == nil && b.session.isClient() {
+			b.work.RowError = sqlerror.New(sqlerror.InvalidUseOfNull, "Invalid use of NULL value")
+		}
 	case column.Default != nil && column.Default.CurrentTimestamp:
 		zone := b.session.GetConversionMode().TimeZone
 		if t.Kind == catalog.KindTimestamp {

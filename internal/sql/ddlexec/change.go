@@ -28,18 +28,20 @@ func (e *Executor) changeSchema(ctx *expression.Context, statement schemachange.
 	if err != nil {
 		return nil, err
 	}
-	if limits, err := e.Host.GetSourceLimits(); err != nil {
+	limits, err := e.Host.GetSourceLimits()
+	if err != nil {
 		return nil, err
 	} else if limits != nil {
 		statement.Session.CheckTimeZone = limits.CheckTimeZone
 	}
-	checkSourceSyntax := e.newSourceSyntaxCheck(ctx, epoch, classification.Object)
+	checkSourceSyntax := e.newSourceSyntaxCheck(ctx, epoch, statement.Session, classification)
 	request := schemachange.Request{
 		Session: statement.Session, SQL: statement.SQL, InsertRows: statement.InsertRows, Evaluator: e.Evaluator, Locks: SchemaLocks{e.Locks, e.MetadataLockTimeout},
 		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records}, IsResumable: true, ConnectionID: e.ConnectionID,
 		Extend: func(transaction *logentry.Transaction, state *statemachine.State) error {
 			access, err := e.Host.GetAccess()
-			return cmp.Or(err, e.checkChangedObjects(classification, state.Catalog), AddRoutineGrants(transaction, state, e.Account, access))
+			return cmp.Or(err, e.checkChangedObjects(classification, state.Catalog), checkRoutineGrants(transaction, state, limits, e.Account, access),
+				AddRoutineGrants(transaction, state, e.Account, access))
 		},
 		WaitForReaders: func(ctx context.Context, tables []ddl.Name) error {
 			return e.Locks.WaitForReaders(ctx, newExclusiveLocks(tables), e.MetadataLockTimeout)

@@ -68,8 +68,8 @@ type Executor struct {
 	Pipeline     *commit.Pipeline
 	Transactions *txn.Manager
 	Evaluator    schemachange.Evaluator
-	// CheckSourceSyntax rejects a view or stored program that the old source cannot parse. It may be nil.
-	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, sqlMode, text string) error
+	// CheckSourceSyntax rejects DDL that the old source rejects. It may be nil.
+	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, trial ddl.Trial) error
 
 	ConnectionID uint32
 	Account      accounts.Name

@@ -109,10 +109,26 @@ func checkDDLTarget(access *accounts.Access, statement *ddl.Classification, targ
 	return access.CheckTable(required, target.Database, target.Name)
 }
 
+func grantsRoutinePrivileges(state *statemachine.State) bool {
+	return string(state.Record(sessionvar.RecordPrefix+"automatic_sp_privileges")) != "0"
+}
+
+// checkRoutineGrants refuses a transaction for which only one of the cluster and the old source would change grants. limits may be nil.
+func checkRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, limits *ddl.SourceLimits, creator accounts.Name, access *accounts.Access) error {
+	if limits == nil || limits.GrantsRoutinePrivileges == nil || *limits.GrantsRoutinePrivileges == grantsRoutinePrivileges(state) {
+		return nil
+	}
+	trial := logentry.Transaction{Catalog: transaction.Catalog}
+	if err := accounts.AddRoutineGrants(&trial, state, creator, access); err != nil || len(trial.Records) == 0 {
+		return err
+	}
+	return ddl.NewReplayError("creating or dropping this routine with another automatic_sp_privileges than the source's")
+}
+
 // AddRoutineGrants is accounts.AddRoutineGrants unless automatic_sp_privileges is off.
 func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.State, creator accounts.Name, access *accounts.Access) (err error) {
 	recordCount := len(transaction.Records)
-	if string(state.Record(sessionvar.RecordPrefix+"automatic_sp_privileges")) != "0" {
+	if grantsRoutinePrivileges(state) {
 		err = accounts.AddRoutineGrants(transaction, state, creator, access)
 	}
 	// A replay knows neither that variable nor the session's roles, so it grants exactly if the binlog names the creator.

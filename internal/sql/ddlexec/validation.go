@@ -24,14 +24,15 @@ func (e *Executor) CheckColumnDefinitions(session ddl.Session, text string) erro
 }
 
 // newSourceSyntaxCheck returns a check that asks the old source only once, since later plans are made under locks.
-func (e *Executor) newSourceSyntaxCheck(ctx context.Context, epoch *commit.Epoch, kind catalog.ObjectKind) func(*ddl.Result) error {
+func (e *Executor) newSourceSyntaxCheck(ctx context.Context, epoch *commit.Epoch, session ddl.Session, statement *ddl.Classification) func(*ddl.Result) error {
 	check, isChecked := e.CheckSourceSyntax, false
 	return func(result *ddl.Result) error {
-		if check == nil || !result.IsReplayed || isChecked || kind != catalog.ObjectView && !kind.IsStoredProgram() {
+		if check == nil || !result.IsReplayed || isChecked || result.IsUnlogged || len(result.Change.PutTables) == 0 && statement.Object != catalog.ObjectView && !statement.Object.IsStoredProgram() {
 			return nil
 		}
 		isChecked = true
-		return check(ctx, epoch.State(), e.SQLMode, result.BinlogSQL)
+		state := epoch.State()
+		return check(ctx, state, ddl.NewTrial(state.Catalog, &session, statement, result))
 	}
 }
 

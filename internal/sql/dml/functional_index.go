@@ -87,7 +87,26 @@ func (c *indexedExpression) checkRow(ctx *expression.Context, before, row rowcod
 	for i := 0; i < len(document.Children) && err == nil; i++ {
 		err = c.checkElement(&document.Children[i])
 	}
-	return err
+	return cmp.Or(err, c.checkArraySize(document.Children))
+}
+
+// checkArraySize enforces InnoDB's limits for the values of one row, which must fit in an undo record. They are those for a short primary key.
+func (c *indexedExpression) checkArraySize(elements []binaryjson.Node) error {
+	const maxIntegerCount, maxTextBytes = 1606, 5354
+	newError := func(number uint16, quantity string, excess int, unit string) error {
+		return sqlerror.New(number, "Exceeded max %s of values per record for multi-valued index '%s' by %d %s.", quantity, c.index.Name, excess, unit)
+	}
+	if excess := len(elements) - maxIntegerCount; c.typeName != "char" && excess > 0 {
+		return newError(sqlerror.ExceededMultiValuedKeysNumber, "number", excess, "value(s)")
+	}
+	excess := -maxTextBytes
+	for i := 0; i < len(elements) && c.typeName == "char"; i++ {
+		excess += len(elements[i].Bytes)
+	}
+	if excess > 0 {
+		return newError(sqlerror.ExceededMultiValuedKeysSpace, "total length", excess, "bytes")
+	}
+	return nil
 }
 
 // validateStoredKeys evaluates the functional indexes for a row that is about to be updated or deleted. MySQL computes them when it

@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plancache"
@@ -38,8 +39,8 @@ type Config struct {
 	CheckReadOnlyChange func(*statemachine.State) (logentry.Conditions, error)
 	// HasMySQL57Source selects the default of transload_mysql_version in a state. It may be nil.
 	HasMySQL57Source func(*statemachine.State) bool
-	// CheckSourceSyntax refuses a view or stored program that the old source cannot parse. It may be nil.
-	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, sqlMode, text string) error
+	// CheckSourceSyntax refuses DDL that the old source rejects. It may be nil.
+	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, trial ddl.Trial) error
 	BinlogRetention   time.Duration
 	// Port and MaxConnections are the values of the variables of those names.
 	Port, MaxConnections int

@@ -91,7 +91,9 @@ func (r *Rules) GetSourceLimits() (*ddl.SourceLimits, error) {
 // CheckRow implements txn.ReplicaRules.
 func (r *Rules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logging txn.RowLogging, err error) {
 	dependencies, isKeylessUpdate := r.host.GetRowDependencies(table), table.HasRowID() && before != nil && after != nil
-	if !dependencies.HasExpressions && !dependencies.MayExceedPage && !dependencies.IsInsertOnly && !isKeylessUpdate {
+	// MySQL takes rows for equal that differ only in the type of a JSON number, and deletes the first that it finds.
+	hasAmbiguousImage := table.HasRowID() && before != nil && isIdentifiedByJSON(table, before)
+	if !hasAmbiguousImage && !dependencies.HasExpressions && !dependencies.MayExceedPage && !dependencies.IsInsertOnly && !isKeylessUpdate {
 		return logging, nil
 	}
 	limits, err := r.GetSourceLimits()
@@ -110,10 +112,21 @@ func (r *Rules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logg
 			}
 		}
 	}
+	if limits != nil && dependencies.HasExpressions && before != nil && after != nil && hasCascadingForeignKey(table) {
+		if logging.After, err = r.findCascadeSettings(table, after, logging.After, limits); err != nil {
+			return logging, err
+		}
+		if !dependencies.EvaluatesBeforeImage {
+			logging.Before = logging.After
+		}
+	}
 	// Without a key, MySQL updates the first row whose 32-bit hash equals that of the before image. For a delete it compares the rows.
 	logging.SplitsUpdate = logging.Before != logging.After || isKeylessUpdate && limits != nil
 	if limits != nil {
 		err = cmp.Or(limits.CheckRow(dependencies, r.settings, before, after), limits.CheckTimeZone(logging.Before.TimeZone), limits.CheckTimeZone(logging.After.TimeZone))
+	}
+	if limits != nil && err == nil && logging.SplitsUpdate && before != nil && after != nil {
+		err = cmp.Or(limits.CheckRow(dependencies, r.settings, before, nil), limits.CheckRow(dependencies, r.settings, nil, after))
 	}
 	if limits != nil && err == nil && after != nil && dependencies.ConvertsTimeZone && limits.TimeZones != nil {
 		err = r.checkConvertedZones(table, after, limits)
@@ -122,7 +135,9 @@ func (r *Rules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logg
 		before != nil && dependencies.FindsRowByGeneratedValue && r.dependsOnTableCache(table, dependencies, before)) {
 		err = ddl.NewReplayError("a zero or invalid date for which an expression of %s depends on sql_mode", table.QualifiedName())
 	}
-	if limits != nil && err == nil && after != nil && r.isUncertain(table, dependencies, after) {
+	if limits != nil && err == nil && hasAmbiguousImage {
+		logging.Record = newUncertainTableRecord(table)
+	} else if limits != nil && err == nil && after != nil && r.isUncertain(table, dependencies, after) {
 		logging.Record = r.newUncertainRecord(table, after)
 	}
 	return logging, err

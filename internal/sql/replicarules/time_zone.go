@@ -33,7 +33,7 @@ func (r *Rules) selectTimeZones(table *catalog.Table, dependencies *ddl.RowDepen
 		return findZone(before, after), findZone(after, before)
 	}
 	afterZone = r.settings.TimeZone
-	mayBeCascade := before != nil && slices.ContainsFunc(table.ForeignKeys, (*catalog.ForeignKey).ChangesChild)
+	mayBeCascade := before != nil && hasCascadingForeignKey(table)
 	if isNamed := ddl.HasOffsetTransitions(afterZone); after != nil && (isNamed || mayBeCascade) {
 		afterZone = r.findTimeZone(table, after)
 	} else if isNamed {
@@ -46,6 +46,22 @@ func (r *Rules) selectTimeZones(table *catalog.Table, dependencies *ddl.RowDepen
 		}
 	}
 	return beforeZone, afterZone
+}
+
+func hasCascadingForeignKey(table *catalog.Table) bool {
+	return slices.ContainsFunc(table.ForeignKeys, (*catalog.ForeignKey).ChangesChild)
+}
+
+// findCascadeSettings returns preferred, or other settings, under which the old source computes the stored values of row and accepts it.
+// A cascade evaluates no generated column or check, but the source does for the logged update.
+func (r *Rules) findCascadeSettings(table *catalog.Table, row rowcodec.Row, preferred logentry.RowSettings, limits *ddl.SourceLimits) (logentry.RowSettings, error) {
+	if zone, isValid := sqlvalue.ParseTimeZone(preferred.TimeZone); !isValid || r.reproducesRow(table, row, zone) {
+		return preferred, nil
+	}
+	if found := r.findWriterSettings(table, row, limits); found != (logentry.RowSettings{}) {
+		return found, nil
+	}
+	return preferred, ddl.NewReplayError("changing a row of %s for which MySQL would then compute another generated value or fail a check", table.QualifiedName())
 }
 
 func formatLoggedZone(zone *time.Location) string {

@@ -73,5 +73,21 @@ func (r *Rules) newUncertainRecord(table *catalog.Table, row rowcodec.Row) *loge
 			return record
 		}
 	}
+	return newUncertainTableRecord(table)
+}
+
+func newUncertainTableRecord(table *catalog.Table) *logentry.RecordWrite {
 	return &logentry.RecordWrite{Name: GetUncertainTableRecordName(table), Value: []byte(rand.Text())}
+}
+
+// isIdentifiedByJSON reports whether row has a JSON value, and no unique key that tells it from the other rows.
+func isIdentifiedByJSON(table *catalog.Table, row rowcodec.Row) bool {
+	for columnIndex := range table.Columns {
+		if table.Columns[columnIndex].Type.Kind == catalog.KindJSON && row[columnIndex] != nil {
+			return !slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool {
+				return index.Unique && !slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool { return part.Expression != "" || row[part.Column] == nil })
+			})
+		}
+	}
+	return false
 }

@@ -91,7 +91,7 @@ func (e *execution) checkScope(ctx context.Context, transaction *logentry.Transa
 				"database of that name; run `transload migrate finish` first", catalog.QuoteIdentifier(target.Database))
 		}
 	}
-	if err := e.rejectLocalDefiners(transaction.Catalog); err != nil {
+	if err := cmp.Or(e.rejectLocalDefiners(transaction.Catalog), rejectMissingRoot(classification, transaction.Catalog, &scope.SourceLimits)); err != nil {
 		return err
 	}
 	for _, excluded := range scope.ExcludedTables {
@@ -102,6 +102,7 @@ func (e *execution) checkScope(ctx context.Context, transaction *logentry.Transa
 		}
 	}
 	return cmp.Or(scope.CheckExternalReferences(e.epoch.State().Catalog, transaction.Catalog, classification.Action), scope.CheckExpressions(result, &e.Session),
+		scope.CheckExternalObjects(classification, transaction.Catalog), scope.CheckRowFormats(e.epoch.State().Catalog, transaction.Catalog),
 		e.checkRowCounts(ctx, transaction.Catalog, &scope.SourceLimits))
 }
 

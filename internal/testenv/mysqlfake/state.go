@@ -50,6 +50,7 @@ var defaultRules = []*rule{
 	newRule(`performance_schema\.persisted_variables WHERE VARIABLE_NAME = 'super_read_only'`, Return([]string{"1", ""})),
 	newRule(`performance_schema\.keyring_keys`, Return([]string{"0"})),
 	newRule(`^SELECT UPPER\(@@global.disabled_storage_engines`, Return([]string{"", "0", "1"})),
+	newRule(`^SELECT LOWER\(Host\) FROM mysql\.user WHERE User = 'root'`, Return([]string{"localhost"})),
 	newRule(`^SELECT \* FROM mysql\.`, Return()),
 	newRule(`^SHOW GLOBAL STATUS LIKE 'Com_xa_start'`, Return([]string{"Com_xa_start", "0"})),
 	newRule(`^SELECT .*'Uptime'$`, func(s *State, _ []string) string { return FormatRows([]string{strconv.Itoa(s.StartTime)}) }),

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, Cluster, Link, MySQL, expect, run_scenario, wait_until
 
-SETTINGS_QUERY = "SELECT @@sync_binlog, @@innodb_flush_log_at_trx_commit, @@replica_preserve_commit_order"
+SETTINGS_QUERY = "SELECT @@sync_binlog, @@innodb_flush_log_at_trx_commit, @@replica_preserve_commit_order, @@replica_parallel_workers"
 
 
 def scenario() -> None:
@@ -22,7 +22,7 @@ def scenario() -> None:
     if "--relaxed" in sys.argv:
         source.query("SET GLOBAL binlog_group_commit_sync_delay = 20000")
         cluster.get_leader().query(*["UPDATE d.t SET n = n + 1"] * 2500)
-        wait_until(lambda: source.query(SETTINGS_QUERY) != [(1, 1, 1)], "relaxed settings")
+        wait_until(lambda: source.query(SETTINGS_QUERY) != [(1, 1, 1, 4)], "relaxed settings")
         source.query("SET GLOBAL binlog_group_commit_sync_delay = 0")
         wait_until(lambda: source.query("SELECT n FROM d.t") == [(2501,)], "the reverse stream")
     leader, follower = cluster.get_leader(), cluster.get_followers()[0]
@@ -45,8 +45,8 @@ def scenario() -> None:
     time.sleep(5)
     channels = source.query("SELECT channel_name FROM performance_schema.replication_connection_configuration")
     settings = source.query(SETTINGS_QUERY)
-    expect(not channels and settings == [(1, 1, 1)],
-           f"finish exited 0, but the source has the channels {channels} and (sync_binlog, flush_log, commit_order) = {settings[0]}")
+    expect(not channels and settings == [(1, 1, 1, 4)],
+           f"finish exited 0, but the source has the channels {channels} and (sync_binlog, flush_log, commit_order, workers) = {settings[0]}")
 
 
 run_scenario(scenario)

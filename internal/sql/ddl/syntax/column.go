@@ -196,6 +196,7 @@ func (p *parser) acceptColumnAttribute(column *Column) bool {
 	case p.Accept("comment"):
 		column.Comment = p.parseText()
 	case p.Accept("collate"):
+		column.HasRepeatedCollation = column.Type.Collation != ""
 		column.Type.Collation = p.parseLowerCaseName()
 	case p.Accept("srid"):
 		column.SRID = new(uint32(p.parseInteger()))

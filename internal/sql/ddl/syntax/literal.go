@@ -38,6 +38,9 @@ type Literal struct {
 	keyword string
 }
 
+// IsTemporal reports whether l has the keyword DATE, TIME or TIMESTAMP.
+func (l *Literal) IsTemporal() bool { return l.Kind == LiteralString && l.keyword != "" }
+
 func (l *Literal) isNumber() bool {
 	return l.keyword == "" && (l.Kind == LiteralExact || l.Kind == LiteralFloat)
 }

@@ -156,6 +156,8 @@ type Column struct {
 	SRID          *uint32
 	First         bool
 	After         string
+	// HasRepeatedCollation is true for several COLLATE clauses, which only MySQL 5.7 accepts.
+	HasRepeatedCollation bool
 }
 
 // Default is a DEFAULT clause; exactly one field is set.

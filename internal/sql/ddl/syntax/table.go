@@ -277,6 +277,10 @@ func (p *parser) parseEditClause() {
 			p.FailSyntax()
 		}
 		edit.SetDefault = p.parseDefault()
+		// Only in this clause, MySQL ignores the parentheses around a literal.
+		if expression := edit.SetDefault.Expression; expression != nil && expression.Literal != nil && expression.Text == expression.Literal.format() {
+			edit.SetDefault = &Default{Literal: expression.Literal}
+		}
 	default:
 		p.Expect("set")
 		edit.Invisible = new(p.ExpectAny("visible", "invisible") == "invisible")

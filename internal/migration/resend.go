@@ -1,0 +1,40 @@
+package migration
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+)
+
+// Resend replaces the rows of some tables on the old source with the cluster's. It returns once the source has them.
+// It is never automatic, because the source's rows may be the only correct copy.
+func (m *Manager) Resend(ctx context.Context, request RecopyRequest) (Status, error) {
+	names, err := source.ParseTableNames(request.Tables)
+	if err != nil {
+		return m.Status(), fmt.Errorf("--tables: %w", err)
+	} else if len(names) == 0 {
+		return m.Status(), errors.New("--tables is empty")
+	}
+	return m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) error {
+		current, err := c.store.Read()
+		if err != nil {
+			return err
+		}
+		schema, event := c.machine.State().Catalog, state.ResendRequested{}
+		for _, name := range names.FoldNames(schema.NameCase) {
+			table := schema.Table(name.Database, name.Name)
+			if table == nil || table.IsInvalid() || !current.IncludesTable(name) {
+				return fmt.Errorf("%s is not a migrated table", catalog.QuoteQualifiedName(name.Database, name.Name))
+			}
+			event.TableIDs = append(event.TableIDs, table.ID)
+		}
+		if err := c.store.CommitEvent(nil, event); err != nil {
+			return err
+		}
+		return c.reverse.WaitForResync(ctx)
+	})
+}
