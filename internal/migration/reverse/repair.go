@@ -54,7 +54,8 @@ func (s *Stream) listCrashedTableIDs(ctx context.Context, conn *source.Conn, cur
 		if err != nil && !source.IsRejection(err) {
 			return nil, err
 		}
-		if slices.ContainsFunc(rows, func(row []string) bool { return strings.EqualFold(row[2], "error") }) {
+		// A table whose header lacks its last rows gets only warnings.
+		if slices.ContainsFunc(rows, func(row []string) bool { return strings.EqualFold(row[2], "error") || strings.EqualFold(row[2], "warning") }) {
 			ids = append(ids, s.listCounterpartIDs(current, name, onSource)...)
 		}
 	}
