@@ -9,3 +9,6 @@ Scripts: `relaxed_source_loses_binlog_of_its_replica` (K9), `power_loss_in_resto
 **Test.** The first script passes, but takes a minute. `TestLaggingSourceIsRelaxedUntilRollbackOrFinish` and `TestLaggingSourceIsRelaxedUntilItIsUnfenced` replace it: they require `sync_binlog = 1` throughout.
 
 **Cost.** A source with slow syncs catches up later, and the freeze has one more sync. MyISAM files are not synced.
+
+**Sibling.** `crashed_myisam_table_after_external_fence` failed once on a saturated host, with no refill. The likely cause is a kill before MyISAM wrote its header, for which `CHECK TABLE` gives only warnings.
+A warning now causes a refill too. Twelve further runs did not repeat the failure, so the cause is not confirmed.
