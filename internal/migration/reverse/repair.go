@@ -55,7 +55,9 @@ func (s *Stream) listCrashedTableIDs(ctx context.Context, conn *source.Conn, cur
 			return nil, err
 		}
 		// A table whose header lacks its last rows gets only warnings.
-		if slices.ContainsFunc(rows, func(row []string) bool { return strings.EqualFold(row[2], "error") || strings.EqualFold(row[2], "warning") }) {
+		if slices.ContainsFunc(rows, func(row []string) bool {
+			return strings.EqualFold(row[2], "error") || strings.EqualFold(row[2], "warning")
+		}) {
 			ids = append(ids, s.listCounterpartIDs(current, name, onSource)...)
 		}
 	}
