@@ -22,7 +22,7 @@ func newMigrateCommand() *cobra.Command {
 	return newGroupCommand("migrate", "Take over from a MySQL server",
 		newCheckCommand(), newStartCommand(), newMigrationStatusCommand(), newWaitCommand(), newPauseCommand(),
 		newResumeCommand(), newThrottleCommand(), newVerifyCommand(), newCutoverCommand(), newAbortCommand(), newRollbackCommand(),
-		newRecopyCommand(), newPromoteCommand(), newProxyCommand(), newFinishCommand(),
+		newRecopyCommand(), newResendCommand(), newPromoteCommand(), newProxyCommand(), newFinishCommand(),
 	)
 }
 

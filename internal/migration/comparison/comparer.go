@@ -188,8 +188,10 @@ func (c *Comparer) rejectDifferences(current state.Record, summary checkSummary)
 	}
 	hint := "Repair the source, and repeat `transload migrate verify`"
 	if current.Reverse != nil {
-		hint = "On the cluster, replace each such table with a copy (CREATE TABLE, INSERT ... SELECT, DROP TABLE, RENAME TABLE) and " +
-			"repeat `transload migrate verify`, or stay on the cluster with `transload migrate finish`"
+		hint = "Repair the source and repeat `transload migrate verify`, or stay on the cluster with `transload migrate finish`"
+		if text := c.config.FormatRecopyCommand(summary.listDifferingNames()); text != "" {
+			hint += "; to overwrite the source's rows with the cluster's: " + strings.Replace(text, "migrate recopy", "migrate resend", 1)
+		}
 	} else if text := c.config.FormatRecopyCommand(summary.listDifferingNames()); text != "" {
 		hint += "; or copy those tables again: " + text
 	}
