@@ -167,6 +167,20 @@ func TestSourceThatReturnsFromACopyOfItsDiskStopsStream(t *testing.T) {
 	}
 }
 
+// An unlogged write stands for another history with the same last transaction, whose XID and duration a test cannot set.
+func TestRestartOfMySQL57HasItsRowsCompared(t *testing.T) {
+	k, server := newRestartableTakeover(t, 1, mysqltest.MySQL57)
+	k.follow()
+	k.writeEntries(k.source, 1)
+	k.RunCLI("migrate", "verify")
+	k.RunCLI("migrate", "pause")
+	k.executeUnlogged("UPDATE entries SET note = 'other'")
+	k.execute("DO SLEEP(1)") // The start time of a process has whole seconds.
+	require.NoError(t, server.Restart(t.Context()))
+	k.RunCLI("migrate", "resume")
+	k.requireRejection("`entries`: row", "migrate", "cutover", "--source-restarts-read-only", "--no-reverse-stream")
+}
+
 func TestRestoredSourceThatHasPurgedReusedGTIDsIsCompared(t *testing.T) {
 	s := followRestorableSource(t)
 	s.execute("INSERT INTO entries (note) VALUES ('old')")

@@ -78,7 +78,7 @@ func (f *Follower) CheckBinlogEnd(ctx context.Context) error {
 	return f.checkBinlogEnd(ctx, server)
 }
 
-// checkBinlogEnd is CheckBinlogEnd for server. If that cannot send the transaction, it has all rows compared before a cutover.
+// checkBinlogEnd is CheckBinlogEnd for server. If that cannot send or identify the transaction, it has all rows compared before a cutover.
 func (f *Follower) checkBinlogEnd(ctx context.Context, server serverProcess) error {
 	state := f.epoch.Machine().State()
 	gtidSet := state.SourceGTIDSet()
@@ -115,8 +115,17 @@ func (f *Follower) checkBinlogEnd(ctx context.Context, server serverProcess) err
 	}
 	transaction := &logentry.Transaction{Records: []logentry.RecordWrite{current.encode()}}
 	transaction.Conditions.Records = []logentry.RecordWrite{{Name: binlogEndRecordName, Value: state.Record(binlogEndRecordName)}}
-	if isRecorded && (current.Description == "" || recorded.Description == "") {
-		f.options.Logger.Warn("all tables must be compared before a cutover", "cause", "the source has purged the last applied transaction", "gtid", recorded.GTID.String())
+	var cause string
+	switch {
+	case !isRecorded:
+	case current.Description == "" || recorded.Description == "":
+		cause = "the source has purged the last applied transaction"
+	case server.isMySQL57 && current.ServerStartTime != recorded.ServerStartTime:
+		// Two histories can end with equal transactions, because that version logs no commit time.
+		cause = "MySQL 5.7 has restarted, and may have returned from an old disk"
+	}
+	if cause != "" {
+		f.options.Logger.Warn("all tables must be compared before a cutover", "cause", cause, "gtid", recorded.GTID.String())
 		revision := fmt.Sprint(recorded.GTID, " index:", state.AppliedIndex)
 		transaction.Records = append(transaction.Records, NewComparisonRequests(state.Catalog, f.options.Selection, revision)...)
 	}

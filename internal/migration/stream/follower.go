@@ -170,6 +170,7 @@ type serverProcess struct {
 	uuid      string
 	startTime int64
 	isMySQL   bool
+	isMySQL57 bool
 	// isCluster means that the binlog is a cluster's own, to which no rule for a fault of MySQL applies.
 	isCluster bool
 	// zoneChangeTime is systemZone.ChangeTime. Only inspectServer sets it.
@@ -178,6 +179,7 @@ type serverProcess struct {
 
 func readServerProcess(ctx context.Context, conn *source.Conn) (server serverProcess, err error) {
 	server.isMySQL, server.isCluster = conn.Capabilities().HasReplication, conn.Dialect() == source.Transload
+	server.isMySQL57 = conn.Dialect() == source.MySQL57
 	if server.uuid, err = conn.ReadVariable(ctx, "server_uuid"); err != nil || !server.isMySQL {
 		return server, err
 	}

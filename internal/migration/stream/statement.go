@@ -123,7 +123,7 @@ func (r *resolver) resolveStatement(ctx context.Context, transaction *binlog.Tra
 
 func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Transaction, classified *statement.Classified) error {
 	mode := r.getLexerMode(classified.Statement)
-	if r.options.replay == nil && !r.server.isCluster && reloadsGrantTables(classified.Statement.SQL, mode) {
+	if r.options.replay == nil && !r.server.isCluster && reloadsGrantTables(classified.SQL, mode) {
 		return r.resolvePrivilegeFlush(ctx, transaction)
 	}
 	if statement.IsInert(classified.Statement, mode) {

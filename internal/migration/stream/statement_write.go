@@ -122,7 +122,7 @@ func (r *resolver) mayUseUnknownProgram(logged *binlog.Statement, names effects.
 				return statement.IsPlaceholder(table)
 			}
 			// AccessedDatabases has only those of base tables.
-			return r.isUnmigratedDatabase(name.Database) && !(names.MayBeColumn(name) && r.hasColumn(names, name.Name))
+			return r.isUnmigratedDatabase(name.Database) && (!names.MayBeColumn(name) || !r.hasColumn(names, name.Name))
 		})
 }
 
