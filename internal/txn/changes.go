@@ -65,6 +65,8 @@ type changeSet struct {
 	store       changeStore
 	indexes     []tableIndex
 	count, size int
+	// insertedCounts counts the insertions by table ID, undone ones too.
+	insertedCounts map[uint32]int
 	// reservedMemory and privateMemory are the changes' parts of changeMemory.used and privateUsed.
 	reservedMemory, privateMemory int64
 }
@@ -83,6 +85,23 @@ func (c *changeSet) add(row logentry.RowChange, size int) {
 	c.replaceEntries(c.indexes, row.TableID, row.Key, previous, row.After)
 	c.store.appendRecord(changeRecord{row, undoRecord{wasChanged, size}})
 	c.count, c.size = c.count+1, c.size+size
+	if row.Before == nil && c.count > uncountedChangeCount {
+		if c.insertedCounts == nil {
+			c.insertedCounts = map[uint32]int{}
+		}
+		c.insertedCounts[row.TableID]++
+	}
+}
+
+// uncountedChangeCount is the number of first changes that insertedCounts omits, so that a small transaction needs no map.
+const uncountedChangeCount = 32
+
+// EstimateInsertedRows returns about the number of rows that the transaction has inserted into a stored table. t may be nil.
+func (t *Transaction) EstimateInsertedRows(tableID uint32) int {
+	if t == nil {
+		return 0
+	}
+	return t.changes.insertedCounts[tableID]
 }
 
 // truncate undoes all but the first count changes.

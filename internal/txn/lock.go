@@ -56,10 +56,12 @@ type waiter struct {
 // lockScope is a set of locks that are released together. Scopes of one session never conflict.
 // Other goroutines change it only under the table's mutex: blockedCount at any time, and held and predecessor while it waits or has spilled.
 type lockScope struct {
-	table     *lockTable
-	session   *Session
-	held      []*lock
-	firstHeld [8]*lock
+	// chargedCount is the scope's part of lockTable.chargedCount.
+	chargedCount atomic.Int64
+	table        *lockTable
+	session      *Session
+	held         []*lock
+	firstHeld    [8]*lock
 	// heldCount is the length of held, for other goroutines.
 	heldCount atomic.Int64
 	// changeCount is the work that a rollback loses; a deadlock aborts the scope with the least.
@@ -328,6 +330,9 @@ func (s *lockScope) release() {
 	s.setHeld(nil)
 	clear(s.firstHeld[:])
 	s.completion, s.rowLockCount, s.gapCount, s.longKeyWeight = nil, 0, 0, 0
+	if s.chargedCount.Load() != 0 {
+		s.chargeLocks(0)
+	}
 	if s.isGlobalReader {
 		s.isGlobalReader = false
 		s.table.globalReadLockCount.Add(-1)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/storage"
 )
 
@@ -16,6 +17,11 @@ const (
 	defaultMaxLockCount = 50_000
 	// Each keyBytesPerLock bytes of a key count as a further lock.
 	keyBytesPerLock = 128
+	// The locks of all transactions, at lockSize bytes each, may take lockMemoryFactor times the budget of their changes.
+	// A transaction counts them, and spills them if they exceed that, after every lockChargeStep locks.
+	lockSize, lockMemoryFactor, lockChargeStep = 200, 2, 4096
+	// Every lock request probes every spill. With maxEarlySpillCount of them, locks stay in memory up to twice that limit.
+	maxEarlySpillCount = 4
 	// recentLockCount is the number of newest row locks that stay in memory, where a statement can still release them.
 	recentLockCount = 64
 )
@@ -70,10 +76,28 @@ func (s *lockScope) publishSpill() {
 // spillLocksIfLarge bounds the memory of the transaction's locks.
 func (t *Transaction) spillLocksIfLarge() error {
 	s, maxCount := t.scope, t.manager.maxLockCount
-	if s.rowLockCount+len(s.intents)+s.gapCount+s.longKeyWeight < maxCount {
-		return nil
+	count := s.rowLockCount + len(s.intents) + s.gapCount + s.longKeyWeight
+	if count < maxCount {
+		if count < int(s.chargedCount.Load())+lockChargeStep {
+			return nil
+		}
+		limit := max(lockMemoryFactor*t.manager.memory.budget, 2*defaultMaxLockCount*lockSize)
+		size, spills := s.chargeLocks(count)*lockSize, s.table.spills.Load()
+		maySpill := s.spilled != nil || spills == nil || len(*spills) < maxEarlySpillCount
+		switch {
+		case size > 2*limit && !maySpill:
+			return sqlerror.New(sqlerror.CapacityExceeded, "Memory capacity of %d bytes for the locks of this node's transactions exceeded", 2*limit)
+		case size <= limit || !maySpill:
+			return nil
+		}
 	}
+	s.chargeLocks(0)
 	return wrapSpillError(s.spillLocks(min(recentLockCount, maxCount/2)))
+}
+
+// chargeLocks sets the scope's part of lockTable.chargedCount to count, and returns that sum.
+func (s *lockScope) chargeLocks(count int) int64 {
+	return s.table.chargedCount.Add(int64(count) - s.chargedCount.Swap(int64(count)))
 }
 
 // spillLocks moves all gaps and intents, and the row locks except the last retainedCount, to the disk.

@@ -22,7 +22,9 @@ const lockShardCount = 256
 // lockTable holds all locks of one epoch. They vanish with it, and so does every transaction that
 // relied on them.
 type lockTable struct {
-	epoch *commit.Epoch
+	// chargedCount is about the number of locks that large transactions hold in memory.
+	chargedCount atomic.Int64
+	epoch        *commit.Epoch
 	// tables maps table IDs to *tableLocks.
 	tables sync.Map
 	// spills is replaced, under mutex, whenever locks have moved to the disk or were released there.

@@ -8,6 +8,9 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 )
 
+// The memory of a temporary table on disk is at least minimumTableCache, and else at most this part of the free memory.
+const minimumTableCache, tableCacheDivisor = 512 << 10, 16
+
 // temporarySpill is the storage of a TemporaryTable on disk.
 type temporarySpill struct {
 	// store is TemporaryTable.entries. Its own log stays empty.
@@ -23,8 +26,11 @@ type temporarySpill struct {
 // little memory remains for the tables that are too small to move.
 func (t *TemporaryTable) reserveSpace(addedSize int64) error {
 	limit := t.manager.temporaryLimit
-	if size := t.size + addedSize; t.spill == nil && size >= 2*minimumSpillMemory && (size > limit/2 || t.manager.temporarySize.Load()+addedSize > limit-limit/4) {
-		if err := t.moveToDisk(min(size/2, preferredSpillMemory)); err != nil {
+	size, freeSize := t.size+addedSize, limit-t.manager.temporarySize.Load()-addedSize
+	isLarge := size >= 2*minimumSpillMemory && (size > limit/2 || freeSize < limit/4)
+	if t.spill == nil && (isLarge || size >= 2*minimumTableCache && freeSize < 0) {
+		// A table keeps its cache until it is dropped, so it takes only a small part of what the others have left.
+		if err := t.moveToDisk(max(min(size/2, preferredSpillMemory, (freeSize+size)/tableCacheDivisor), minimumTableCache)); err != nil {
 			return err
 		}
 	}

@@ -14,7 +14,8 @@ import (
 
 // jsonSchema is a compiled schema of draft 4, the version that MySQL implements.
 type jsonSchema struct {
-	*jsonschema.Schema
+	// negation accepts what the schema rejects. Below "not", the validator does not keep an error for each value and subschema.
+	negation       *jsonschema.Schema
 	hasIntegerType bool
 }
 
@@ -32,7 +33,7 @@ func bindJSONSchemaValid(b *binder) *Function {
 			}
 			return true
 		})
-		isValid := c.evaluateInterruptibly(func() bool { return schema.Validate(document) == nil })
+		isValid := c.evaluateInterruptibly(func() bool { return schema.negation.Validate(document) != nil })
 		if isValid && hasWholeDouble && schema.hasIntegerType { // The validator takes 1.0 for an integer, and MySQL does not.
 			return c.Reject("JSON_SCHEMA_VALID of a schema with the type integer and a number such as 1.0")
 		}
@@ -63,9 +64,9 @@ func (c *Call) compileJSONSchema(root *node) (schema jsonSchema) {
 	compiler.DefaultDraft(jsonschema.Draft4)
 	compiler.UseLoader(jsonschema.SchemeURLLoader{})
 	applyMySQLSchemaRules(compiler, definition)
-	err := compiler.AddResource(location, definition)
+	err := compiler.AddResource(location, map[string]any{"not": definition})
 	if err == nil {
-		schema.Schema, err = compiler.Compile(location)
+		schema.negation, err = compiler.Compile(location)
 	}
 	if err != nil {
 		c.Reject("a JSON schema that is invalid in draft 4")

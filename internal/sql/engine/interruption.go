@@ -66,6 +66,9 @@ func (s *Session) RunClientStatement(execute func() error) error {
 	case s.transaction != nil:
 		s.transaction.UndoClientStatement()
 	}
+	if s.transaction == nil && !s.statement.isRunning {
+		s.scans.Transaction = nil // An idle session must not keep the rows of its last transaction.
+	}
 	// A refused statement may be repeated, so a transaction that it has started and lost does not count.
 	s.hasEndedTransaction = transaction != nil && s.transaction != transaction || s.hasEndedTransaction && !txn.IsUnavailable(err)
 	switch {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -86,6 +87,9 @@ func (s *Session) parseInMode(text, sqlMode string, mode parser.Mode) (statement
 	defer memory.Reset()
 	err = s.runRecovering(func() error {
 		parsed, rest, err := parser.Parse(text, mode, func(tokenCount int) error { return memory.Reserve(tokenCount * parser.TreeBytesPerToken) })
+		if command, isDDL := parsed.Command.(*ast.DDL); isDDL && command.Program == nil { // Its tree is built later.
+			err = cmp.Or(err, memory.Reserve(parsed.TokenCount*parser.TreeBytesPerToken))
+		}
 		statement, remainder = newStatement(&parsed, sqlMode), rest
 		return err
 	})

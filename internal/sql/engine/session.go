@@ -114,6 +114,7 @@ func (e *Engine) NewSession(options SessionOptions) *Session {
 	s.locks.ReplicaRules = replicarules.New(replicaHost{s}, &s.values.Settings)
 	s.values.Memory.Pool, s.values.ReportWarning = &e.memory, s.reportWarning
 	s.values.CheckMemory, s.values.Session = s.values.Memory.Check, s
+	s.values.CountInsertedRows = func(tableID uint32) int { return s.transaction.EstimateInsertedRows(tableID) }
 	s.roles = e.listInitialRoles(s.account)
 	s.resetVariables()
 	s.refreshSettings()

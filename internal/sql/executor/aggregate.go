@@ -43,15 +43,21 @@ type retainedValues struct {
 	seenKeys map[string]struct{}
 	// deferred holds the rows of a GROUP_CONCAT that sorts them. With DISTINCT alone, MySQL sorts by value.
 	deferred []sortEntry
-	// overflow holds the arguments of a DISTINCT aggregate that seenKeys has no memory for.
-	overflow *externalSort
-	memory   expression.Reservation
+	// overflow, unless nil, holds under overflowIndex the arguments of a DISTINCT aggregate that seenKeys has no memory for.
+	overflow      *distinctOverflow
+	overflowIndex uint32
+	// scratch is set once memory counts toward its distinctSize.
+	scratch *aggregateScratch
+	memory  expression.Reservation
 }
 
 // aggregateScratch has the buffers that the aggregates of all groups share.
 type aggregateScratch struct {
 	arguments []sqlvalue.Value
 	key       []byte
+	// distinctSize is the memory of the keys of the unfinished DISTINCT aggregates that can spill.
+	distinctSize int
+	overflow     *distinctOverflow
 }
 
 func (s *aggregateScratch) listArgumentData() expression.Row {
@@ -89,7 +95,7 @@ func (s *aggregateState) addRow(ctx *expression.Context, aggregation *Aggregatio
 		scratch.roundArguments(ctx)
 	}
 	if call.IsDistinct {
-		if isNew, err := s.retained.addDistinctKey(ctx, call, scratch); !isNew || err != nil {
+		if isNew, err := s.addDistinctKey(ctx, call, scratch); !isNew || err != nil {
 			return err
 		}
 	}
@@ -101,7 +107,8 @@ func (s *aggregateState) addRow(ctx *expression.Context, aggregation *Aggregatio
 }
 
 // addDistinctKey reports false if the arguments repeat earlier ones, or have gone to disk. It leaves their key in scratch.
-func (r *retainedValues) addDistinctKey(ctx *expression.Context, call *expression.Aggregate, scratch *aggregateScratch) (isNew bool, err error) {
+func (s *aggregateState) addDistinctKey(ctx *expression.Context, call *expression.Aggregate, scratch *aggregateScratch) (isNew bool, err error) {
+	r := s.retained
 	scratch.key = scratch.key[:0]
 	for _, argument := range scratch.arguments {
 		if class := argument.Type.Class(); (call.Name == "sum" || call.Name == "avg") && !argument.IsNull() && (class == sqlvalue.ClassString || class == sqlvalue.ClassJSON) {
@@ -119,20 +126,16 @@ func (r *retainedValues) addDistinctKey(ctx *expression.Context, call *expressio
 	if _, isSeen := r.seenKeys[string(scratch.key)]; isSeen || r.firstKey == string(scratch.key) || ctx.HasFailed() {
 		return false, ctx.TakeError()
 	}
-	mustSpill := false
 	if size := len(scratch.key) + expression.EntryOverhead; call.Function.RetainsValues {
 		err = r.memory.Grow(ctx, size)
 	} else if r.overflow == nil {
-		mustSpill, err = r.memory.GrowOrSpill(ctx, size)
-	}
-	if mustSpill {
-		r.overflow, err = newExternalSort(ctx)
+		err = s.reserveDistinctKey(ctx, call, scratch, size)
 	}
 	switch {
 	case err != nil:
 		return false, err
 	case r.overflow != nil:
-		return false, r.overflow.add(ctx, scratch.key, scratch.listArgumentData())
+		return false, r.overflow.add(ctx, r.overflowIndex, scratch.key, scratch.listArgumentData())
 	case r.firstKey == "":
 		r.firstKey = string(scratch.key)
 		return true, nil
@@ -141,6 +144,26 @@ func (r *retainedValues) addDistinctKey(ctx *expression.Context, call *expressio
 	}
 	r.seenKeys[string(scratch.key)] = struct{}{}
 	return true, nil
+}
+
+// reserveDistinctKey charges a key of size bytes, or attaches the aggregate to the overflow of scratch.
+func (s *aggregateState) reserveDistinctKey(ctx *expression.Context, call *expression.Aggregate, scratch *aggregateScratch, size int) error {
+	r, pool := s.retained, ctx.Memory.Pool
+	if !scratch.overflow.isOpen() {
+		if pool.SpillDirectory == "" || int64(scratch.distinctSize+size) <= pool.GetSpillThreshold() {
+			if mustSpill, err := r.memory.GrowOrSpill(ctx, size); !mustSpill {
+				r.scratch, scratch.distinctSize = scratch, scratch.distinctSize+size
+				return err
+			}
+		}
+		sort, err := newExternalSort(ctx)
+		if err != nil {
+			return err
+		}
+		scratch.overflow = &distinctOverflow{sort: sort}
+	}
+	r.overflow, r.overflowIndex = scratch.overflow, scratch.overflow.addAccumulator(newAccumulation(ctx, call, s.accumulator))
+	return nil
 }
 
 func (s *aggregateState) retainRow(ctx *expression.Context, call *expression.Aggregate, scratch *aggregateScratch) (err error) {
@@ -178,9 +201,10 @@ func (s *aggregateState) finish(ctx *expression.Context, call *expression.Aggreg
 	return result, ctx.TakeError()
 }
 
-func (s *aggregateState) addRetainedRows(ctx *expression.Context, call *expression.Aggregate) (err error) {
+// newAccumulation returns a function that adds the data of one row's arguments to accumulator.
+func newAccumulation(ctx *expression.Context, call *expression.Aggregate, accumulator builtin.Accumulator) func(expression.Row) error {
 	arguments := make([]sqlvalue.Value, len(call.Arguments))
-	accumulate := func(data expression.Row) error {
+	return func(data expression.Row) error {
 		for i, datum := range data {
 			arguments[i] = sqlvalue.Value{Type: call.Arguments[i].Type(), Datum: datum}
 			// GROUP_CONCAT with DISTINCT or ORDER BY reads a BIT column as a number.
@@ -188,23 +212,29 @@ func (s *aggregateState) addRetainedRows(ctx *expression.Context, call *expressi
 				arguments[i].Type = sqlvalue.TypeUnsigned
 			}
 		}
-		s.accumulator.Add(&ctx.Environment.Context, arguments)
+		accumulator.Add(&ctx.Environment.Context, arguments)
 		return ctx.TakeError()
 	}
-	deferred := s.retained.deferred
+}
+
+func (s *aggregateState) addRetainedRows(ctx *expression.Context, call *expression.Aggregate) (err error) {
+	accumulate, deferred := newAccumulation(ctx, call, s.accumulator), s.retained.deferred
 	slices.Reverse(deferred) // MySQL puts the later of two rows with equal keys first.
 	slices.SortStableFunc(deferred, func(a, b sortEntry) int { return bytes.Compare(a.key, b.key) })
 	for i := 0; i < len(deferred) && err == nil; i++ {
 		err = accumulate(deferred[i].row)
 	}
-	if s.retained.overflow != nil && err == nil {
-		err = s.retained.overflow.visitFirstRows(ctx, accumulate)
+	if err == nil {
+		err = s.retained.overflow.drain(ctx)
 	}
 	return err
 }
 
 func (s *aggregateState) release(ctx *expression.Context) {
 	if s.retained != nil {
+		if s.retained.scratch != nil {
+			s.retained.scratch.distinctSize -= s.retained.memory.Size()
+		}
 		s.retained.memory.Release(ctx)
 		s.retained.overflow.close(ctx)
 		s.retained = nil

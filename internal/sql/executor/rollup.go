@@ -15,13 +15,16 @@ type rollupRun struct {
 	// groups[n] aggregates the rows that agree in the first n keys.
 	groups  []group
 	keyRuns []keyRuns
-	scratch aggregateScratch
-	emit    func() error
+	// scratches has one entry for each level, because the levels finish at different times.
+	scratches []aggregateScratch
+	key       []byte
+	emit      func() error
 }
 
 // Run implements Operator.
 func (r *Rollup) Run(ctx *expression.Context, emit func() error) error {
-	run := &rollupRun{Rollup: r, groups: make([]group, len(r.Keys)+1), keyRuns: make([]keyRuns, len(r.Keys)), emit: emit}
+	run := &rollupRun{Rollup: r, groups: make([]group, len(r.Keys)+1), keyRuns: make([]keyRuns, len(r.Keys)),
+		scratches: make([]aggregateScratch, len(r.Keys)+1), emit: emit}
 	defer func() {
 		for i := range run.groups {
 			run.groups[i].release(ctx)
@@ -36,10 +39,10 @@ func (r *Rollup) Run(ctx *expression.Context, emit func() error) error {
 func (r *rollupRun) addCurrentRow(ctx *expression.Context) (err error) {
 	isFirst, firstNewLevel := !r.keyRuns[0].hasPrevious, len(r.groups)
 	for i := range r.Keys {
-		if r.scratch.key, err = r.Keys[i:i+1].appendKey(ctx, r.scratch.key[:0], false); err != nil {
+		if r.key, err = r.Keys[i:i+1].appendKey(ctx, r.key[:0], false); err != nil {
 			return err
 		}
-		if r.keyRuns[i].startsRun(r.scratch.key) {
+		if r.keyRuns[i].startsRun(r.key) {
 			firstNewLevel = min(firstNewLevel, i+1)
 		}
 	}
@@ -54,7 +57,7 @@ func (r *rollupRun) addCurrentRow(ctx *expression.Context) (err error) {
 		if level >= firstNewLevel {
 			r.start(ctx, &r.groups[level])
 		}
-		err = r.addRow(ctx, &r.groups[level], &r.scratch)
+		err = r.addRow(ctx, &r.groups[level], &r.scratches[level])
 	}
 	return err
 }

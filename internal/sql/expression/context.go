@@ -46,6 +46,8 @@ type Session interface {
 type State struct {
 	builtin.Environment
 	Session Session
+	// CountInsertedRows estimates the rows that the open transaction has added to a table. It may be nil.
+	CountInsertedRows func(tableID uint32) int
 	// ResultCollation identifies character_set_results. CollationBinary means that text keeps its own character set.
 	ResultCollation catalog.Collation
 	// Parameters are the values of the running statement's placeholders and stored-program variables.

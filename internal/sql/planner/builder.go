@@ -34,6 +34,8 @@ type Builder struct {
 	sharedUses map[*plan.CommonTable]map[expression.ColumnID][]int
 	estimates  map[plan.Node]estimate
 	ranges     map[rangeKey]*measuredRange
+	// uncommittedCounts has the results of estimateUncommittedRows by table ID.
+	uncommittedCounts map[uint32]int
 	// rewrittenQueries holds the results of rewriteSubquery.
 	rewrittenQueries map[plan.Node]plan.Node
 	// explainedNodes maps table accesses and joins to what they compute. It is nil except for EXPLAIN.
@@ -55,7 +57,8 @@ type Builder struct {
 func NewBuilder(ctx *expression.Context, statistics *Statistics, columns *plan.Allocator) *Builder {
 	return &Builder{ctx: ctx, statistics: statistics, columns: columns, referenceCounts: map[expression.ColumnID]int{},
 		subqueries: map[plan.Expression]plan.Expression{}, commonTables: map[*plan.CommonTable]sharedRows{}, estimates: map[plan.Node]estimate{},
-		ranges: map[rangeKey]*measuredRange{}, sharedUses: map[*plan.CommonTable]map[expression.ColumnID][]int{}, rewrittenQueries: map[plan.Node]plan.Node{}}
+		ranges: map[rangeKey]*measuredRange{}, sharedUses: map[*plan.CommonTable]map[expression.ColumnID][]int{}, rewrittenQueries: map[plan.Node]plan.Node{},
+		uncommittedCounts: map[uint32]int{}}
 }
 
 func (b *Builder) fail(err error) { b.err = cmp.Or(b.err, err) }

@@ -93,7 +93,7 @@ func (r *restriction) estimateCandidate(c *candidate) float64 {
 
 func (r *restriction) estimateTableRows() float64 {
 	rowCount, err := r.builder.statistics.EstimateRowCount(r.Table)
-	return r.builder.useStatistic(float64(rowCount), err)
+	return r.builder.useStatistic(float64(rowCount)+r.builder.estimateUncommittedRows(r.Table), err)
 }
 
 func (r *restriction) estimateRowsPerKey(index *catalog.Index, partCount int) float64 {
@@ -106,9 +106,12 @@ func (b *Builder) useStatistic(rowCount float64, err error) float64 {
 	return max(rowCount, 1)
 }
 
-// measureRange measures the spans over the parts of searched. It returns nil if their operands are unknown.
+// measureRange measures the spans over the parts of searched. It returns nil if their operands are unknown, or the stored data lacks their rows.
 func (r *restriction) measureRange(index, searched *catalog.Index) *measuredRange {
 	b, key := r.builder, rangeKey{indexID: index.ID}
+	if b.hasUnstoredRows(r.Table) {
+		return nil
+	}
 	operands := slices.Repeat([]plan.Expression{expression.Null}, len(r.operands))
 	r.VisitTerms(func(term *keyrange.Term) {
 		if operand := r.operands[term.Operand]; hasPart(searched.Parts, term.ColumnIndex) {

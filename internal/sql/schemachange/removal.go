@@ -50,8 +50,10 @@ func (e *execution) buildRemoval(ctx context.Context, p plan, view *statemachine
 	}
 	workers := make([]*removalWorker, min(workerCount, len(spans)))
 	var deletions, insertions []*storage.Sorter
+	memorySize, release := e.epoch.ReserveSortMemory(e.MemoryBudget)
+	defer release()
 	for i := range workers {
-		budget := e.MemoryBudget / len(workers) / len(p.Work.ListOldTables())
+		budget := memorySize / len(workers) / len(p.Work.ListOldTables())
 		w := &removalWorker{epoch: e.epoch, deletions: e.epoch.NewSorter(budget), insertions: e.epoch.NewSorter(budget)}
 		defer w.deletions.Close()
 		defer w.insertions.Close()

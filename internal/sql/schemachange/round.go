@@ -120,7 +120,9 @@ func (b *builder) splitScanSpans(view *statemachine.View) error {
 func (r *round) writeEntries(ctx context.Context) (err error) {
 	workers := make([]*roundWorker, min(getWorkerCount(), len(r.job.ScanSpans)))
 	sorters := map[uint32][]*entrySorter{}
-	r.sorterBudget = r.MemoryBudget / len(workers) / max(len(r.sortedIndexes), 1)
+	memorySize, release := r.epoch.ReserveSortMemory(r.MemoryBudget)
+	defer release()
+	r.sorterBudget = memorySize / len(workers) / max(len(r.sortedIndexes), 1)
 	for i := range workers {
 		workers[i] = &roundWorker{sorters: map[uint32]*entrySorter{}}
 		if workers[i].transformer, err = r.newEntryTransformer(ctx); err != nil {

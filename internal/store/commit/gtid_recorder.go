@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // GTIDRecorder collects the GTIDs of the transactions that are submitted under its context. It is safe for concurrent use.
@@ -16,7 +17,9 @@ type GTIDRecorder struct {
 }
 
 type recordedSubmission struct {
-	future    *Future
+	future *Future
+	// state directly follows the transaction. A Future does not keep it, because locks remember futures indefinitely.
+	state     *statemachine.State
 	gtidCount uint64
 }
 
@@ -28,19 +31,19 @@ func WithGTIDRecorder(ctx context.Context) (context.Context, *GTIDRecorder) {
 	return context.WithValue(ctx, gtidRecorderKey{}, recorder), recorder
 }
 
-func recordSubmission(ctx context.Context, future *Future, gtidCount uint64) {
+func recordSubmission(ctx context.Context, future *Future, state *statemachine.State, gtidCount uint64) {
 	if r, isSet := ctx.Value(gtidRecorderKey{}).(*GTIDRecorder); isSet && gtidCount > 0 {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.collectCommitted()
-		r.pending = append(r.pending, recordedSubmission{future, gtidCount})
+		r.pending = append(r.pending, recordedSubmission{future, state, gtidCount})
 	}
 }
 
 // collectCommitted requires r.mutex. It keeps a procedure with many commits from retaining their states.
 func (r *GTIDRecorder) collectCommitted() {
 	for ; len(r.pending) > 0 && r.pending[0].future.IsCommitted(); r.pending = r.pending[1:] {
-		state := r.pending[0].future.State()
+		state := r.pending[0].state
 		last := state.LastClientGTID()
 		r.own.AddInterval(last.Source, gtid.Interval{First: last.Number - r.pending[0].gtidCount + 1, Last: last.Number})
 		r.executed = state.ExecutedGTIDSet()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
@@ -45,6 +46,8 @@ type overlay struct {
 	appliedSequence, appliedIndex uint64
 	// opaque is the last pending transaction with effects that layers do not describe.
 	opaque *Future
+	// opaqueCatalog is the catalog directly after opaque.
+	opaqueCatalog *catalog.Catalog
 	// opaqueForAnyTable is the last of those that is more than a change of the catalog.
 	opaqueForAnyTable *Future
 }
@@ -54,7 +57,7 @@ type overlayLayer struct {
 	lastSequence uint64
 }
 
-func (o *overlay) addTransaction(future *Future, run pendingRun, header *logentry.Transaction) *overlay {
+func (o *overlay) addTransaction(future *Future, run pendingRun, header *logentry.Transaction, after *catalog.Catalog) *overlay {
 	affectsAnyTable := header.AccessPolicy != nil || len(header.DeleteSpans)+len(header.Files) > 0 || header.Catalog != nil && len(header.Rows)+len(header.Writes) > 0
 	isOpaque := affectsAnyTable || header.Catalog != nil
 	if !isOpaque && len(run) == 0 {
@@ -62,7 +65,7 @@ func (o *overlay) addTransaction(future *Future, run pendingRun, header *logentr
 	}
 	next := *o
 	if isOpaque {
-		if next.opaque = future; affectsAnyTable {
+		if next.opaque, next.opaqueCatalog = future, after; affectsAnyTable {
 			next.opaqueForAnyTable = future
 		}
 		return &next
@@ -91,7 +94,7 @@ func (o *overlay) removeApplied(sequence, appliedIndex uint64) *overlay {
 		next.layers = nil
 	}
 	if next.opaque != nil && next.opaque.sequence <= sequence {
-		next.opaque = nil
+		next.opaque, next.opaqueCatalog = nil, nil
 	}
 	if next.opaqueForAnyTable != nil && next.opaqueForAnyTable.sequence <= sequence {
 		next.opaqueForAnyTable = nil
@@ -118,7 +121,7 @@ func (e *Epoch) Reader(ctx context.Context) (*Reader, error) {
 func (e *Epoch) OpenTableReader(ctx context.Context, tableID uint32) (*Reader, error) {
 	pending := e.overlay.Load()
 	if pending.opaque != pending.opaqueForAnyTable {
-		applied, submitted := e.Machine().State().Catalog.TableByID(tableID), pending.opaque.state.Catalog.TableByID(tableID)
+		applied, submitted := e.Machine().State().Catalog.TableByID(tableID), pending.opaqueCatalog.TableByID(tableID)
 		if applied != nil && submitted != nil && applied.Version == submitted.Version && applied.Primary.ID == submitted.Primary.ID {
 			return e.openReader(ctx, pending.opaqueForAnyTable)
 		}

@@ -80,6 +80,7 @@ type Pipeline struct {
 	annotator    atomic.Pointer[Annotator]
 	// reservedBytes is the size of the admitted large transactions that the measurements of disk space may not include yet.
 	reservedBytes atomic.Int64
+	sortMemory    sortMemory
 }
 
 // epochSlot holds the newest Epoch, which may have ended, or nil before the first.
