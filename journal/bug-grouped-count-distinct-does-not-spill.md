@@ -5,5 +5,5 @@
 - **Cause:** Each aggregate of each group had its own threshold and its own external sort.
 - **Fix:** All aggregates of an operator share one threshold and one sort, which is read when the first of them finishes. Each level of `ROLLUP` has its own, since levels finish at different times.
 - **Siblings:** Several aggregates without groups had the same cause. `GROUP_CONCAT` still does not spill.
-- **Tests:** `grouped_count_distinct_does_not_spill.py`.
+- **Tests:** `grouped_count_distinct_does_not_spill.py`, `TestDistinctAggregatesOfManyGroupsShareOneSpill`.
 - **Cost:** Several medium-sized aggregates spill earlier.

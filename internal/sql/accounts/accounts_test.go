@@ -187,3 +187,14 @@ func TestCreateUserPermitsRevokeAllOnEveryLevel(t *testing.T) {
 	require.NoError(t, err)
 	require.Error(t, set.GetAccess(user).CheckGlobal(Select))
 }
+
+func TestRevokedGrantOptionCoversDynamicPrivileges(t *testing.T) {
+	for clause, keepsStaticOption := range map[string]bool{"GRANT OPTION": false, "GRANT OPTION, INSERT": false, "GRANT OPTION, BACKUP_ADMIN": true} {
+		set, user := newTestSet(t, "CREATE USER u, other", "GRANT SELECT, INSERT, ROLE_ADMIN, BACKUP_ADMIN ON *.* TO u WITH GRANT OPTION",
+			"REVOKE "+clause+" ON *.* FROM u"), Name{"u", "%"}
+		_, _, err := execute(set, user, "GRANT ROLE_ADMIN ON *.* TO other")
+		require.EqualValues(t, 1227, getErrorNumber(err), clause)
+		_, _, err = execute(set, user, "GRANT SELECT ON *.* TO other")
+		require.Equal(t, keepsStaticOption, err == nil, clause)
+	}
+}

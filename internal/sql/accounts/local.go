@@ -44,7 +44,9 @@ func (s *Set) ListNames(session Session, text string) ([]Name, error) {
 func (a *Account) HasSameAccess(other *Account) bool {
 	// ALL stands for another list of dynamic privileges on each server.
 	hasAll := a.getPrivileges(Object{Level: GlobalLevel})|GrantOption == globalPrivileges
+	// MySQL's SHOW GRANTS still lists the grant option of a dynamic privilege after its REVOKE.
+	hasSameDynamic := maps.EqualFunc(a.Dynamic, other.Dynamic, func(_, _ bool) bool { return true })
 	return bytes.Equal(a.Credential, other.Credential) && a.Locked == other.Locked && a.RequiresTLS == other.RequiresTLS &&
 		haveSameElements(a.Grants, other.Grants) && haveSameElements(a.Roles, other.Roles) &&
-		(hasAll || a.AllDynamic || other.AllDynamic || maps.Equal(a.Dynamic, other.Dynamic))
+		(hasAll || a.AllDynamic || other.AllDynamic || hasSameDynamic)
 }

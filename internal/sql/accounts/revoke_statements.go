@@ -96,6 +96,10 @@ func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
 	}
 	a.HasLostExecute = a.HasLostExecute || clause.static&Execute != 0
 	var held Privilege
+	revokesGrantOption := clause.static&GrantOption != 0
+	if clause.static == GrantOption && len(clause.dynamic) > 0 { // Beside only dynamic privileges, it leaves the static ones their option.
+		clause.static = 0
+	}
 	for _, grant := range slices.Clone(a.Grants) {
 		var revoked Privilege
 		if grant.Object == clause.object {
@@ -111,8 +115,10 @@ func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
 	for _, name := range clause.dynamic {
 		delete(a.Dynamic, name)
 	}
-	if global && clause.static&GrantOption != 0 {
-		a.setDynamicGrantOptions(false)
+	if global && revokesGrantOption { // MySQL enforces this, although its SHOW GRANTS still lists the option.
+		for name := range a.Dynamic {
+			a.Dynamic[name] = false
+		}
 	}
 	switch {
 	case global, ifExists, held != 0 && (clause.all || clause.static&^held == 0):
@@ -123,12 +129,6 @@ func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
 		return sqlerror.New(sqlerror.NonexistingRoutineGrant, "There is no such grant defined for user '%s' on host '%s' on routine '%s'", a.User, a.Host, clause.object.Name)
 	}
 	return a.newNoTableGrantError(clause.object.Name)
-}
-
-func (a *Account) setDynamicGrantOptions(grantOption bool) {
-	for name := range a.Dynamic {
-		a.Dynamic[name] = grantOption
-	}
 }
 
 func (a *Account) newNoTableGrantError(table string) error {
