@@ -56,9 +56,9 @@ func (t *Transaction) checkAccessPolicy(ctx context.Context, table *catalog.Tabl
 		return statemachine.AccessPolicyError{Mode: accessMode}
 	}
 	if accessMode == logentry.AccessOpen {
-		return rejectRecopiedTable(table, nil)
+		return RejectRecopiedTable(table, nil)
 	}
-	return cmp.Or(rejectRecopiedTable(table, epoch.State().Catalog.TableByID(table.ID)), t.options.Session.rejectDifferingTable(epoch.State(), table))
+	return cmp.Or(RejectRecopiedTable(table, epoch.State().Catalog.TableByID(table.ID)), t.options.Session.rejectDifferingTable(epoch.State(), table))
 }
 
 // checkAuthority fails if the stream of a migration may have written under one of the transaction's locks.

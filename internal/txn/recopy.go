@@ -5,9 +5,9 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
-// rejectRecopiedTable refuses access to a table that a migration must copy again. planned is the definition of
+// RejectRecopiedTable refuses access to a table that a migration must copy again. planned is the definition of
 // the statement, and stored, which may be nil, is that of the state that it reads.
-func rejectRecopiedTable(planned, stored *catalog.Table) error {
+func RejectRecopiedTable(planned, stored *catalog.Table) error {
 	if planned.Recopy == nil && (stored == nil || stored.Recopy == nil) {
 		return nil
 	}

@@ -178,7 +178,7 @@ func (t *Transaction) checkView(view *statemachine.View, isFresh bool, table *ca
 		return statemachine.AccessPolicyError{Mode: logentry.AccessLoading}
 	}
 	stored := view.Catalog.TableByID(table.ID)
-	if err := cmp.Or(rejectRecopiedTable(table, stored), t.options.Session.rejectDifferingTable(view.State, table)); err != nil {
+	if err := cmp.Or(RejectRecopiedTable(table, stored), t.options.Session.rejectDifferingTable(view.State, table)); err != nil {
 		return err
 	}
 	switch {

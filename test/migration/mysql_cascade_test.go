@@ -92,7 +92,7 @@ func TestHiddenCascadesInvalidateTheirTargets(t *testing.T) {
 	}
 	k.execute("SET foreign_key_checks = 0", "ALTER TABLE orders ADD FOREIGN KEY (id) REFERENCES other.customers (id) ON DELETE CASCADE")
 	k.waitForFailure("add that database to --databases")
-	requireRejected(t, k.connect(k.Leader()), "SELECT * FROM orders")
+	requireRejected(t, k.connect(k.Leader()), "SELECT * FROM orders", "SELECT column_of_later_ddl FROM orders")
 }
 
 func TestMyISAMParentDoesNotCascade(t *testing.T) {

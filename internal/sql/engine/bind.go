@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/systemtable"
+	"github.com/transload/transload/internal/txn"
 )
 
 // planBytesPerExpandedNode estimates the memory of a plan for each node that wildcards, views, common table expressions and aliases add.
@@ -26,12 +27,17 @@ type environment struct {
 	program *program.Invocation
 	// target supplies the types of the placeholders, and receives the variables of program that the statement uses.
 	target *queryPlan
+	// recopyError is set once a name has resolved to a table whose definition may be older than the source's.
+	recopyError error
 }
 
 // bindQuery binds the query of target, and charges the memory of its plan.
 func (s *Session) bindQuery(ctx *expression.Context, call *program.Invocation, target *queryPlan, tree ast.Statement) (*binder.Statement, error) {
-	bound, err := binder.Bind(ctx, &environment{s, ctx, call, target}, s.database, tree)
-	if err != nil {
+	names := &environment{session: s, ctx: ctx, program: call, target: target}
+	bound, err := binder.Bind(ctx, names, s.database, tree)
+	if sqlerror.HasNumber(err, sqlerror.UnknownColumn) {
+		return nil, cmp.Or(names.recopyError, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return bound, s.values.Memory.Reserve(estimatePlanSize(target.query, bound) - target.query.TokenCount*parser.TreeBytesPerToken)
@@ -124,7 +130,9 @@ func (e *environment) FindRelation(name ast.Name, isInView bool) (found binder.R
 	}
 	found = binder.Relation{Table: schema.Table(name.Database, name.Name), View: schema.Object(catalog.ObjectView, name.Database, name.Name)}
 	if found.Table != nil || found.View != nil {
-		found.NameCase = schema.NameCase
+		if found.NameCase = schema.NameCase; found.Table != nil && e.recopyError == nil {
+			e.recopyError = txn.RejectRecopiedTable(found.Table, nil)
+		}
 		e.addObject(found.View)
 		e.avoidStaleKeys(&found)
 		return found, nil
