@@ -332,6 +332,7 @@ func (l *loader) publishIfComplete(ctx context.Context, gtidSet gtid.Set) error 
 	if jobs, err := planJobs(state); err != nil || len(jobs) > 0 || needsDefinitions(state) || state.AccessPolicy.Mode != logentry.AccessLoading {
 		return err
 	}
+	failpoint.Trigger("load-after-chunk") // An earlier leader may have committed the last one.
 	if err := waitWhileBlocked(ctx); err != nil {
 		return err
 	}
