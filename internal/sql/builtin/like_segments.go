@@ -40,9 +40,8 @@ func compilePattern(collation catalog.Collation, pattern []byte, escape rune) co
 	segmented := segmentedPattern{collation: collation}
 	var percent []byte
 	start, characterCount, isEscaped := 0, 0, false
-	for offset, size := 0, 0; offset < len(pattern); offset += size {
-		var code rune
-		code, size = decodePatternCharacter(collation, pattern[offset:])
+	for offset := 0; offset < len(pattern); {
+		code, size := decodePatternCharacter(collation, pattern[offset:])
 		switch {
 		case !isEscaped && code == '%':
 			percent = pattern[offset : offset+size]
@@ -55,6 +54,7 @@ func compilePattern(collation catalog.Collation, pattern []byte, escape rune) co
 		default:
 			characterCount, isEscaped = characterCount+1, false
 		}
+		offset += size
 	}
 	segmented.suffix = compile(percent, pattern[start:])
 	return segmented
