@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/sql/builtin"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // MySQL leaves the order of assignments to user variables undefined. In practice it evaluates a plain select list, the values of
@@ -48,17 +49,21 @@ func (s *scope) bindVariable(variable *ast.Variable) plan.Expression {
 	if s.assignedVariables[variable.Name] {
 		s.recordVariableAccess()
 	}
-	return expression.NewVariableRead(s.ctx, variable.Name, s.assignedVariables[variable.Name], s.callsStoredFunction != nil && s.callsStoredFunction())
+	// A result column of the type NULL would drop the value. In an expression, the other operands decide the type of an unset variable.
+	isItem := s.item != nil && s.item.syntax == ast.Expression(variable)
+	return expression.NewVariableRead(s.ctx, variable.Name, s.assignedVariables[variable.Name], isItem && s.callsStoredFunction != nil && s.callsStoredFunction())
 }
 
 // convertComparedVariable takes the two operands of a comparison. Before 8.0.22, MySQL treats a user variable that the statement
-// does not assign as a constant, and so compares all digits of its text with a BIGINT column.
+// does not assign as a constant, and so compares all digits of its text with a BIGINT column. An unset variable takes the collation of a column.
 func (s *scope) convertComparedVariable(operands []plan.Expression) {
 	for i, operand := range operands {
 		variable, isVariable := operand.(*expression.UserVariable)
 		if other := operands[1-i]; isVariable && !s.ctx.DerivesParameterTypes() && !variable.IsAssigned && variable.Type().Kind.IsText() &&
 			!expression.IsRow(other) && other.Type().IsColumn && other.Type().Kind == catalog.KindBigInt {
 			operands[i] = convertText(variable, exactNumberType, false)
+		} else if isVariable && !expression.IsRow(other) && other.Type().Class() == sqlvalue.ClassString && other.Type().Coercibility <= sqlvalue.CoercibilityImplicit {
+			operands[i] = variable.AdoptCollation(other.Type().Collation)
 		}
 	}
 }

@@ -34,6 +34,16 @@ func NewVariableRead(ctx *Context, name string, isAssigned, mayBeAssigned bool) 
 	return read
 }
 
+// AdoptCollation returns v, in collation if it reads a variable that is unset until its statement assigns it.
+func (v *UserVariable) AdoptCollation(collation catalog.Collation) *UserVariable {
+	if !v.IsAssigned || v.initialType == nil || v.initialType.Kind != sqlvalue.KindNull || collation == 0 {
+		return v
+	}
+	adopted := *v
+	adopted.valueType = sqlvalue.NewString(collation, sqlvalue.CoercibilityImplicit, catalog.MediumBlobLength)
+	return &adopted
+}
+
 // NewVariableAssignment returns @name := operand.
 func NewVariableAssignment(ctx *Context, name string, operand Expression) (Expression, error) {
 	assignment := &UserVariable{operandList: operandList{operand}, Name: name, IsAssigned: true, valueType: sqlvalue.TypeNull}
