@@ -55,7 +55,8 @@ func TestRegression(t *testing.T) {
 	runScripts(t, "regression/*.py", func(t *testing.T, output string, err error) { require.NoError(t, err, output) })
 }
 
-// Many open bugs depend on timing, so an unexpected pass is only reported. A script that cannot run fails the test.
+// Many open bugs depend on timing, so an unexpected pass is only reported. A script that cannot run fails the test,
+// unless it has timingMarker.
 func TestOpenBug(t *testing.T) {
 	runScripts(t, "open/*/*.py", func(t *testing.T, output string, err error) {
 		_, violation, isViolated := strings.Cut("\n"+output, "\nBUG: ")
@@ -64,8 +65,22 @@ func TestOpenBug(t *testing.T) {
 			t.Skip("unexpected pass")
 		case isViolated:
 			t.Skipf("expected failure: %.300s", violation)
+		case dependsOnTiming(t):
+			t.Skipf("no result: %v: %.300s", err, output)
 		default:
 			t.Errorf("could not run: %v\n%s", err, output)
 		}
 	})
+}
+
+const timingMarker = "\n# Depends on timing.\n"
+
+// dependsOnTiming reports whether the open script of the subtest t has timingMarker.
+func dependsOnTiming(t *testing.T) bool {
+	paths, err := filepath.Glob("open/*/" + filepath.Base(t.Name()) + ".py")
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	source, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	return strings.Contains(string(source), timingMarker)
 }

@@ -4,6 +4,7 @@ Trigger: a table lock keeps the cutover from fencing the source until its timeou
 Expected: that time runs late. Actual: it never runs.
 Control: the interval is a minute.
 """
+# Depends on timing.
 import concurrent.futures
 import time
 

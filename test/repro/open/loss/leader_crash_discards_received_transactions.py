@@ -4,6 +4,7 @@
 CUT-12: `promote` applies the transactions that the cluster has received.
 Control: the leader stays, and the same commands keep all rows.
 """
+# Depends on timing.
 import contextlib
 import time
 

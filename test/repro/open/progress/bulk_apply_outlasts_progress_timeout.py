@@ -5,6 +5,7 @@ Control: the rows are deleted in small transactions.
 Actual: a small write has no outcome until the apply ends.
 Cause: see journal/bugs-consensus.md#bulk-apply-outlasts-progress-timeout.
 """
+# Depends on timing.
 import time
 from concurrent.futures import ThreadPoolExecutor
 

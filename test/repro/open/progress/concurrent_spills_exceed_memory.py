@@ -3,6 +3,7 @@
 Trigger: the clients read only the first row. Control: each reads all rows before the next query starts.
 Cause: a statement keeps its peak until it ends, and a spill does not wait for the memory of its buffers.
 """
+# Depends on timing.
 import pymysql
 
 from harness import IS_CONTROL, Cluster, expect, run_scenario

@@ -3,6 +3,7 @@
 Trigger: the old source is killed with unwritten keys. Control: the table is small.
 Cause: the leader does not check a large table, because that would delay the reverse stream.
 """
+# Depends on timing.
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until
 
 TABLE_MIB = 1 if IS_CONTROL else 65

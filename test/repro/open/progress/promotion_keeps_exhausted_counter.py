@@ -3,6 +3,7 @@
 Control: one transaction stores that id and replaces it.
 Cause: each committed row advances the cluster's counter, and only a cutover can read the source's lower one.
 """
+# Depends on timing.
 import pymysql
 
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until

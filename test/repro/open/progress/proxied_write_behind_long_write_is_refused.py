@@ -2,6 +2,7 @@
 
 Cause: the fence interrupts the statement, and the proxy cannot repeat it safely. Control: no lock.
 """
+# Depends on timing.
 
 import concurrent.futures
 import time

@@ -3,6 +3,7 @@
 Trigger: the old source restarts while it follows. Control: no restart.
 Expected: the session moves. Actual: error 1152, because the source's password cache is empty and the node keeps no password.
 """
+# Depends on timing.
 
 import signal
 

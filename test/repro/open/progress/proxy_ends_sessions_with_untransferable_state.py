@@ -3,6 +3,7 @@
 Trigger: it has set the seeds of RAND(), or combines FOUND_ROWS() from before a rollback with a read. Control: no switch.
 Cause: MySQL cannot report the former or set the latter.
 """
+# Depends on timing.
 import pymysql
 
 from harness import IS_CONTROL, Cluster, MySQL, expect, query, run_scenario

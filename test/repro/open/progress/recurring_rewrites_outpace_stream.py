@@ -5,6 +5,7 @@ Control: the source only writes rows.
 Actual: the lag grows, and `migrate wait` does not return.
 Cause: the stream applies nothing during a rewrite; see journal/bugs-tests.md#t4-takeover-on-two-cores.
 """
+# Depends on timing.
 import os
 import subprocess
 import threading

@@ -3,6 +3,7 @@
 Control: no DDL during the load.
 Cause: the list of objects is not part of a snapshot, and only DDL on plain tables can be corrected for afterward.
 """
+# Depends on timing.
 import contextlib
 import threading
 

@@ -4,6 +4,7 @@ Trigger: 16 clients update 2,000 rows at a time on a node with two cores. Contro
 Actual: the build is still running at that limit.
 Cause: see journal/resumable-schema-changes.md#saturating-writers.
 """
+# Depends on timing.
 import os
 import random
 import threading

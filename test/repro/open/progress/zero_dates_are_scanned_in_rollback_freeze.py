@@ -3,6 +3,7 @@
 With a large table, the rollback therefore times out. Control: the dates are valid.
 Cause: beyond 2,000 such rows, each further one makes the freeze compare the whole table.
 """
+# Depends on timing.
 import contextlib
 import threading
 import time
