@@ -110,7 +110,8 @@ func (s *Stream) carryCounters(ctx context.Context, session fence.Session, curre
 				return err
 			}
 		}
-		statements := []string{"SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES'"}
+		// Under the source's defaults, ALTER TABLE could add ON UPDATE to a TIMESTAMP column, or reject a table without a primary key.
+		statements := []string{"SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES', explicit_defaults_for_timestamp = ON /*!80013 , sql_require_primary_key = OFF */"}
 		for _, counter := range lagging {
 			statements = append(statements, fmt.Sprintf("ALTER TABLE %s AUTO_INCREMENT = %d, ALGORITHM = INPLACE", counter.table.QualifiedName(), counter.nextValue))
 		}
