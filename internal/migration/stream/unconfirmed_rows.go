@@ -75,7 +75,9 @@ func (r *rowResolver) recordSkippedActions(row *decodedRow, stored, after []byte
 
 // recordLoggedChange is called for a logged change of the row stored to the complete row after. Either may be nil.
 func (r *rowResolver) recordLoggedChange(table *catalog.Table, stored, after []byte) error {
-	if r.unconfirmed == nil || !r.doubts.mayBeRolledBack && (after == nil || !slices.ContainsFunc(table.ForeignKeys, r.skipsParentLock)) {
+	// No rollback undoes a change outside InnoDB, and no snapshot of the source could confirm it.
+	mayBeRolledBack := r.doubts.mayBeRolledBack && table.HasTransactionalEngine()
+	if r.unconfirmed == nil || !mayBeRolledBack && (after == nil || !slices.ContainsFunc(table.ForeignKeys, r.skipsParentLock)) {
 		return nil
 	}
 	var rows [2]rowcodec.Row
@@ -87,7 +89,7 @@ func (r *rowResolver) recordLoggedChange(table *catalog.Table, stored, after []b
 		if rows[i], err = rowcodec.DecodeRow(nil, table, encoded); err != nil {
 			return err
 		}
-		if r.doubts.mayBeRolledBack {
+		if mayBeRolledBack {
 			r.unconfirmed.AddRow(table, rows[i], rollbackInference)
 		}
 	}
