@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
@@ -80,6 +81,10 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current state.Reco
 	c.getLoadStatus(c.machine.State()) // The first reading starts the measurement of the rate.
 	startTime, isRecopy := time.Now(), isRecopying(c.machine.State())
 	checks := c.manager.newPreflightOptions(current, current.StoresUnencrypted)
+	stopConfirmations := func() {}
+	if isRecopy {
+		stopConfirmations = confirm.StartDuringRecopy(ctx, c.epoch, current.Source, c.logger)
+	}
 	err := load.Run(ctx, c.epoch, load.Options{
 		Source: current.Source, Selection: current.Selection, DumpPath: current.DumpPath, Throttle: c.throttle,
 		ReadCounts: &c.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator,
@@ -91,7 +96,7 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current state.Reco
 			return stream.New(c.epoch, restricted).Run(ctx)
 		},
 	})
-	if err != nil {
+	if stopConfirmations(); err != nil {
 		return err
 	}
 	nextRecopyTime := time.Now()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/base/failpoint"
@@ -35,12 +36,15 @@ const (
 
 var errSnapshotNotDue = fmt.Errorf("the previous snapshot is too recent: %w", source.ErrRetry)
 
+var errRecopyRunning = fmt.Errorf("a recopy is running, after which differing rows are compared at a snapshot: %w", source.ErrRetry)
+
 // Options configure Run.
 type Options struct {
 	Source source.Config
 	// Snapshot has the Databases and the Feed of each snapshot.
 	Snapshot source.SnapshotOptions
-	ViewAt   verify.ViewOpener
+	// ViewAt is nil during a recopy.
+	ViewAt verify.ViewOpener
 	// Invalidate returns once the table with tableID, if it exists, is due to be copied again.
 	Invalidate func(ctx context.Context, tableID uint32, cause string) error
 	Logger     *slog.Logger
@@ -76,6 +80,22 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) {
 		lastError = err.Error()
 		c.closeConnection()
 		_ = backoff.Wait(ctx) // waitForRound fails too if ctx has ended.
+	}
+}
+
+// StartDuringRecopy confirms equal rows until stop is called. The load runs the stream meanwhile, so all other rows wait for Run.
+func StartDuringRecopy(ctx context.Context, epoch *commit.Epoch, config source.Config, logger *slog.Logger) (stop func()) {
+	return Start(ctx, epoch, Options{Source: config, Logger: logger, Invalidate: func(context.Context, uint32, string) error { return errRecopyRunning }})
+}
+
+// Start calls Run in the background. stop returns when that has ended.
+func Start(ctx context.Context, epoch *commit.Epoch, options Options) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() { Run(ctx, epoch, options) })
+	return func() {
+		cancel()
+		group.Wait()
 	}
 }
 
@@ -206,9 +226,12 @@ func (c *confirmer) connect(ctx context.Context) (err error) {
 func (c *confirmer) compareAtSnapshot(ctx context.Context, lookups []*lookup) {
 	pending := slices.DeleteFunc(slices.Clone(lookups), func(compared *lookup) bool { return !compared.isPending() })
 	var err error
-	if time.Since(c.snapshotTime) < snapshotInterval && c.epoch.Machine().State().AccessPolicy.Mode != logentry.AccessFrozen {
+	switch {
+	case c.options.ViewAt == nil:
+		err = errRecopyRunning
+	case time.Since(c.snapshotTime) < snapshotInterval && c.epoch.Machine().State().AccessPolicy.Mode != logentry.AccessFrozen:
 		err = errSnapshotNotDue
-	} else {
+	default:
 		err = c.readSnapshot(ctx, pending)
 		c.snapshotTime = time.Now()
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/confirm"
@@ -117,23 +116,15 @@ func (r *resolver) hasUnconfirmedRows(name ddl.Name) bool {
 }
 
 // startConfirmations confirms rows until stop is called, which must end each connection: the next may reach another server.
-// A load leaves that to the Follower after it.
+// A load leaves that to confirm.StartDuringRecopy, and to the Follower after it.
 func (f *Follower) startConfirmations(ctx context.Context) (stop func()) {
 	if f.options.Until != nil || f.options.replay != nil {
 		return func() {}
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	var group sync.WaitGroup
-	group.Go(func() {
-		confirm.Run(ctx, f.epoch, confirm.Options{
-			Source: f.options.Source, Snapshot: source.SnapshotOptions{Databases: f.options.Databases, Feed: f.options.Feed},
-			ViewAt: f.ViewAt, Invalidate: f.requestInvalidation, Logger: f.options.Logger,
-		})
+	return confirm.Start(ctx, f.epoch, confirm.Options{
+		Source: f.options.Source, Snapshot: source.SnapshotOptions{Databases: f.options.Databases, Feed: f.options.Feed},
+		ViewAt: f.ViewAt, Invalidate: f.requestInvalidation, Logger: f.options.Logger,
 	})
-	return func() {
-		cancel()
-		group.Wait()
-	}
 }
 
 type invalidationRequest struct {
