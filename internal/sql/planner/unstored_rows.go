@@ -8,6 +8,9 @@ import (
 // minUncommittedRowCount is the number of inserted rows from which a plan accounts for them. Statistics cover only committed rows.
 const minUncommittedRowCount = 256
 
+// maxUnmeasuredFraction is the largest ratio of inserted to stored rows at which a plan still measures ranges in the stored data.
+const maxUnmeasuredFraction = 0.25
+
 // countUncommittedRows returns the rows that the session's transaction has inserted into table, or 0 if they are few.
 func countUncommittedRows(ctx *expression.Context, table *catalog.Table) int {
 	if ctx.CountInsertedRows == nil {
@@ -35,5 +38,13 @@ func (b *Builder) estimateUncommittedRows(table *catalog.Table) float64 {
 
 // hasUnstoredRows reports whether a measurement of the stored data would miss many rows of table.
 func (b *Builder) hasUnstoredRows(table *catalog.Table) bool {
-	return table.IsTemporary() || b.estimateUncommittedRows(table) > 0
+	if table.IsTemporary() {
+		return true
+	}
+	uncommittedCount := b.estimateUncommittedRows(table)
+	if uncommittedCount == 0 {
+		return false
+	}
+	storedCount, err := b.statistics.EstimateRowCount(table)
+	return uncommittedCount > b.useStatistic(float64(storedCount), err)*maxUnmeasuredFraction
 }
