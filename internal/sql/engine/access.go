@@ -57,11 +57,11 @@ func (s *Session) getAccess() (*accounts.Access, error) {
 
 // refreshAccounts lets the running statement see every acknowledged account statement, unless the session accepts stale reads.
 func (s *Session) refreshAccounts(ctx context.Context) error {
-	if s.options.RefreshAccounts == nil || s.settings.ReadsLocally || s.statement.hasCurrentAccounts {
+	if s.options.RefreshAccounts == nil || s.settings.ReadsLocally || s.statement.hasCurrentAccounts || s.hasRefreshedAccounts && len(s.running) > 0 {
 		return nil
 	}
 	err := s.options.RefreshAccounts(ctx)
-	s.statement.hasCurrentAccounts = err == nil
+	s.statement.hasCurrentAccounts, s.hasRefreshedAccounts = err == nil, err == nil
 	return err
 }
 

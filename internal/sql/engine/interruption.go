@@ -55,6 +55,7 @@ func (s *Session) RunClientStatement(execute func() error) error {
 		transaction.BeginClientStatement()
 	}
 	s.hasCompletedEffects, s.hasCommitted, s.hasEndedTransaction = false, false, false
+	s.hasRefreshedAccounts = false
 	err := execute()
 	switch {
 	case PromisesRollback(err):

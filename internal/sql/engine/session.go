@@ -73,6 +73,8 @@ type Session struct {
 	unconfirmed *unconfirmedDefaults
 	// hasCompletedEffects is true once a part of the client's statement, such as one value of SET, has written or assigned for good.
 	hasCompletedEffects bool
+	// hasRefreshedAccounts is true once refreshAccounts has succeeded within RunClientStatement. The statements of a procedure share it.
+	hasRefreshedAccounts bool
 	// hasEndedTransaction is the result of HasEndedTransaction.
 	hasEndedTransaction bool
 	// hasCommitted is true once the client's statement has committed a change.
