@@ -8,7 +8,7 @@ Found by an independent model's test (`old_disk_from_before_growth_loses_writes.
 
 **Fix.** The poll also waits for every address in `--peers`, silent learners included. The configuration now records removed addresses, so that a power loss after `member remove` still needs no operator. A member at such an address is promoted only once every voter knows of it. A node compares appends with its current commit index, acknowledges only what it has compared, and takes no read index below the commit index at the start of the term.
 
-**Siblings and limits.** If `--peers` is as old as the disk and the machine is new, the node's inputs equal those of a power loss in the smaller cluster, and no poll can tell them apart. Only a ban on promotions while a voter is down would close that, and it would block the replacement of a dead voter. After a wrong override, lost entries could have the term of their replacements, so an override now skips 1,000 terms.
+**Siblings and limits.** If `--peers` is as old as the disk and the machine is new, the node's inputs equal those of a power loss in the smaller cluster, and no poll can tell them apart. Only a ban on promotions while a voter is down would close that, and it would block the replacement of a dead voter. After a wrong override, a node's entries still go undetected if their replacements have the same term and index.
 
 **Rejected.** Withdrawing the rule for an empty disk beside a reboot: the form with two old disks does not depend on it.
 

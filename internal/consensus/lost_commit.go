@@ -12,18 +12,6 @@ import (
 var errLostCommit = fmt.Errorf("%w: it has committed writes that the cluster has lost by `member proceed-without` or --trust-disk; "+
 	"keep it to recover them, and start this node with an empty one", ErrForeignDirectory)
 
-// overrideTermIncrement is added to the term at a waiver or TrustDisk. A silent member may have led the next terms, and only another
-// term distinguishes its entries from their replacements.
-const overrideTermIncrement = 1000
-
-// skipForgottenTerms precedes the first replica of a directory that only Config.TrustDisk has made current.
-func (s *store) skipForgottenTerms() error {
-	if s.identity.Configuration.IsOnlyVoter(s.identity.ID) {
-		return nil
-	}
-	return s.raiseTerm(s.log.State().Term+overrideTermIncrement, 0)
-}
-
 // findCommonEntry returns the last entry up to the commit index that message, a leader's append, carries or names. If two logs share an
 // entry, they share all earlier ones.
 func (r *replica) findCommonEntry(message *raftpb.Message) (last entryID, found bool) {

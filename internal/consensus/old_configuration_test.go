@@ -45,11 +45,7 @@ func TestRunningNodeStopsWhenALeaderLacksItsCommittedEntries(t *testing.T) {
 	oldDisk := restored.copyDisk()
 	cluster.startNodes(restored)
 	cluster.requireConverged(cluster.nodes...)
-	require.NoError(t, restored.node().TransferLeadership(cluster.ctx, restored.config.PeerAddress))
-	cluster.requireConverged(cluster.nodes...)
 	lagging.kill()
-	// The lost entries get the term that follows the last one that lagging knows.
-	require.NoError(t, restored.node().TransferLeadership(cluster.ctx, holder.config.PeerAddress))
 	cluster.writeValues(20, 0)
 	cluster.requireConverged(holder, restored)
 
@@ -58,7 +54,14 @@ func TestRunningNodeStopsWhenALeaderLacksItsCommittedEntries(t *testing.T) {
 	restored.disk = oldDisk
 	restored.startWithTrust()
 	cluster.startNodes(lagging)
-	cluster.waitForLeader(restored, lagging)
+	holderTerm := holder.node().Term()
+	cluster.waitUntil("the leader has a later term than the holder", func() bool {
+		leader, running, term := findLeader([]*testNode{restored, lagging})
+		if leader != nil && term <= holderTerm {
+			_ = running.TransferLeadership(cluster.ctx, "") // The next attempt repeats it.
+		}
+		return term > holderTerm
+	})
 	cluster.setPartition()
 	require.ErrorIs(t, holder.waitForFault(), errLostCommit)
 }

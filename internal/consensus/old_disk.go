@@ -168,16 +168,13 @@ func (n *Node) verifyDisk() (*entryID, error) {
 			}
 		}
 		if err == nil {
-			if !polled.hasLeader && len(n.listWaivedMembers()) > 0 {
-				polled.highestTerm += overrideTermIncrement
-			}
 			var voteFloor *entryID
 			if voteFloor, err = n.acceptPoll(polled); !errors.Is(err, errEntriesUnavailable) {
 				return voteFloor, err
 			}
 		}
 		if n.isTrusted() {
-			return nil, n.skipForgottenTerms()
+			return nil, nil
 		}
 		n.setWaitingFor("%v, since this node cannot rule out that its data directory is an old copy%s; %s", err, result.formatFailures(), n.formatOverrideHint())
 		if err := poll.Sleep(n.ctx, n.config.ElectionTimeout/5); err != nil {

@@ -63,10 +63,6 @@ func (n *Node) prepareReplica() (voteFloor *entryID, err error) {
 		if voteFloor, err = n.verifyDisk(); err != nil || voteFloor != nil {
 			return voteFloor, err
 		}
-	} else if !n.trustTime.IsZero() {
-		if err := n.skipForgottenTerms(); err != nil {
-			return nil, err
-		}
 	}
 	if isUnverified && n.identity.Configuration.IsOnlyVoter(n.identity.ID) {
 		n.identity.HasLedUnverified = true
