@@ -42,10 +42,15 @@ func GetEndPosition(state *statemachine.State, last FileInfo) FileInfo {
 // cutover, because a replica stores the coordinates that it receives. After any error the stream must end.
 func (s *stream) resolveSourcePosition(ctx context.Context) error {
 	requested := FileInfo{s.request.FileName, int64(s.request.Position)}
-	// Without a heartbeat, the replica abandons the connection after two periods.
-	ctx, cancel := context.WithTimeout(ctx, cmp.Or(2*s.heartbeatPeriod, defaultReplicaTimeout))
-	defer cancel()
-	for {
+	// The first heartbeat precedes the format description, so the replica must already expect its checksum.
+	sendsHeartbeats := s.heartbeatPeriod > 0 && s.hasChecksum
+	if !sendsHeartbeats {
+		// Without a heartbeat, the replica abandons the connection after two periods.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, cmp.Or(2*s.heartbeatPeriod, defaultReplicaTimeout))
+		defer cancel()
+	}
+	for lastHeartbeatTime := time.Now(); ; {
 		state := s.server.getState()
 		switch current := getSourcePosition(state); {
 		case requested.Name != current.Name:
@@ -57,8 +62,26 @@ func (s *stream) resolveSourcePosition(ctx context.Context) error {
 			s.request.FileName, s.request.Position = newFile(state.ServerUUID, fileRecord{FirstNumber: 1}).getName(), uint64(len(binlog.FileMagic))
 			return nil
 		}
+		if sendsHeartbeats && time.Since(lastHeartbeatTime) >= s.heartbeatPeriod {
+			if err := s.sendWaitingHeartbeat(ctx); err != nil {
+				return err
+			}
+			lastHeartbeatTime = time.Now()
+		}
 		if err := poll.Sleep(ctx, sourcePositionPollInterval); err != nil {
 			return err
 		}
 	}
+}
+
+// sendWaitingHeartbeat repeats the requested coordinates. A replica that receives no event stops after SOURCE_RETRY_COUNT reconnections.
+func (s *stream) sendWaitingHeartbeat(ctx context.Context) error {
+	if err := s.server.WaitUntilCurrent(ctx); err != nil {
+		return err
+	}
+	serverID := GetServerID(s.server.getState().ServerUUID)
+	if err := s.replica.WriteEvent(binlog.EncodeHeartbeat(serverID, s.request.FileName, int64(s.request.Position))); err != nil {
+		return err
+	}
+	return s.replica.Flush()
 }
