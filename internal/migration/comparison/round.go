@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
@@ -133,6 +134,11 @@ func listUnversionedTables(ctx context.Context, current state.Record, scanned []
 	return ids, nil
 }
 
+// awaitsFirstScan reports whether clients wait for a scan of table, which is then useful at any revision.
+func awaitsFirstScan(applied *statemachine.State, table *catalog.Table) bool {
+	return txn.IsUncomparedTable(applied, table) && !HasResult(applied, table)
+}
+
 // readLatestCheck returns the zero value if the table of check is dropped or invalid.
 func readLatestCheck(applied *statemachine.State, check tableCheck, current *state.Record) tableCheck {
 	table := applied.Catalog.TableByID(check.table.ID)
@@ -201,7 +207,9 @@ func (c *Comparer) compareRows(ctx context.Context, current state.Record, round 
 	round.options.SaveProgress = func(progress []byte) { c.saveComparisonProgress(checkProgressRecordName, json.RawMessage(progress)) }
 	ctx, cancel := poll.CancelWhen(ctx, errRoundOutdated, func() bool {
 		return round.endsWhenOutdated && (c.verificationCount.Load() > 0 || !slices.ContainsFunc(checks, func(check tableCheck) bool {
-			return readLatestCheck(c.store.Machine.State(), check, &current).rowsRevision == check.rowsRevision
+			applied := c.store.Machine.State()
+			latest := readLatestCheck(applied, check, &current)
+			return latest.rowsRevision == check.rowsRevision || latest.table != nil && awaitsFirstScan(applied, latest.table)
 		}))
 	})
 	defer cancel()

@@ -25,6 +25,8 @@ type Inference struct {
 	Reason string
 	// AffectsAllColumns is false if only the existence of the rows, their foreign keys and their virtual columns are in doubt.
 	AffectsAllColumns bool
+	// IsNeverAmbiguous keeps the rows readable even if MarkAmbiguous is called for their transaction.
+	IsNeverAmbiguous bool
 }
 
 type groupKey struct {
@@ -94,7 +96,7 @@ func (r *Recorder) AddValues(table *catalog.Table, columnIndexes []int, row rowc
 		return
 	}
 	if r.transactionSize > maxTransactionSize || !canLookUp(table, columnIndexes) {
-		r.AddTable(table)
+		r.transaction[groupKey{table: table, inference: Inference{IsNeverAmbiguous: inference.IsNeverAmbiguous}}] = &keyGroup{}
 		return
 	}
 	key := groupKey{table: table, firstColumn: &columnIndexes[0], inference: inference}
@@ -169,7 +171,7 @@ func (r *Recorder) CommitTransaction() {
 		return
 	}
 	for key, group := range r.transaction {
-		if key.isAmbiguous = r.isAmbiguous; r.batch[key] != nil {
+		if key.isAmbiguous = r.isAmbiguous && !key.inference.IsNeverAmbiguous; r.batch[key] != nil {
 			group.keys = append(r.batch[key].keys, group.keys...)
 		}
 		r.batch[key] = group

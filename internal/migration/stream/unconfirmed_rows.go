@@ -20,7 +20,9 @@ import (
 
 var (
 	cascadeInference  = confirm.Inference{Reason: "a cascade; if that recurs, the source may be skipping cascades until ALTER TABLE ... FORCE on this table"}
-	rollbackInference = confirm.Inference{Reason: "a statement that may have failed after a stored program had created or dropped a temporary table", AffectsAllColumns: true}
+	rollbackInference = confirm.Inference{
+		Reason: "a statement that may have failed after a stored program had created or dropped a temporary table", AffectsAllColumns: true, IsNeverAmbiguous: true,
+	}
 )
 
 // recordAction records the child rows that the source may have found, or left, for a change of a parent row.
