@@ -11,7 +11,7 @@ This page counts the work on the bugs of `96ea947`. The [README](../README.md#kn
 | Wrong answers | 65 | 62 | 3 |
 | Progress | 78 | 78 | 0 |
 | Three independent models' tests of `96ea947` | 26 | 26 | 0 |
-| Six independent models' tests of the fixes | 20 | 11 | 9 |
+| Six independent models' tests of the fixes | 21 | 12 | 9 |
 
 A refusal instead of a result is the fix for `ALTER TABLE ... ORDER BY`, `CONNECTION_ID()` as a default, two comparisons of dates with numbers, and the other new refusals in the changelog.
 One attempt failed and was reverted: [K26](bug-returning-node-serves-lost-writes-of-the-same-term.md). [K5](bug-cutover-misses-unlogged-write-during-load.md) has no fix outside the freeze.
@@ -66,7 +66,7 @@ No seed, workload or time limit of `test/faults` has changed. A model that did n
 
 - The cost of the fixes against `96ea947`, `make test-faults` with the planted bugs, and ten runs of each script that depends on a race
 - A recorded history with a migration on the new code. Without one, 50,278 transactions on five nodes under faults showed no violation.
-- A second reader for the eleven fixes that came from the tests of the fixes
+- A second reader for the twelve fixes that came from the tests of the fixes
 - The new code with S3, encryption keys, pruning, a standby across an upgrade, or network partitions during a switch
 
 ## Leads
