@@ -13,6 +13,8 @@ This page counts the work on the bugs of `96ea947`. The [README](../README.md#kn
 | Three independent models' tests of `96ea947` | 26 | 26 | 0 |
 | Six independent models' tests of the fixes | 21 | 12 | 9 |
 
+One run of all 259 scripts of the reports, unchanged, on the last product commit gave 256 passes and those three bugs. Their controls ran only on earlier commits.
+
 A refusal instead of a result is the fix for `ALTER TABLE ... ORDER BY`, `CONNECTION_ID()` as a default, two comparisons of dates with numbers, and the other new refusals in the changelog.
 One attempt failed and was reverted: [K26](bug-returning-node-serves-lost-writes-of-the-same-term.md). [K5](bug-cutover-misses-unlogged-write-during-load.md) has no fix outside the freeze.
 
