@@ -18,6 +18,8 @@ const (
 	maxStallCount      = 3
 	stallWindow        = 5 * time.Second
 	singleWorkerPeriod = time.Minute
+
+	retryCountQuery = "SELECT SUM(COUNT_TRANSACTIONS_RETRIES) FROM performance_schema.replication_applier_status"
 )
 
 // workerStalls tracks the retried transactions of a relaxed source.
@@ -38,6 +40,23 @@ func (s *workerStalls) addMeasurement(retryCount string, now time.Time) bool {
 	return len(s.times) >= maxStallCount
 }
 
+// detectActivity reports whether the applier is committing, or has retried a transaction since the previous call.
+// Workers that deadlock sleep for most of the time, so detectCommits alone rarely sees them.
+func (r *reverseTuner) detectActivity(ctx context.Context) (bool, error) {
+	if isCommitting, err := detectCommits(ctx, r.session.Conn); err != nil || isCommitting {
+		return isCommitting, err
+	}
+	row, err := r.session.QueryRow(ctx, retryCountQuery, 1)
+	if source.IsRejection(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	previousCount := r.stalls.retryCount
+	r.stalls.retryCount = row[0]
+	return previousCount != "" && previousCount != row[0], nil
+}
+
 // adaptWorkerCount alternates between the parallel workers of a relaxed source and a single one.
 func (r *reverseTuner) adaptWorkerCount(ctx context.Context, current state.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
@@ -52,7 +71,7 @@ func (r *reverseTuner) adaptWorkerCount(ctx context.Context, current state.Recor
 		if slices.Contains([]string{"", "0", "1"}, settings[variable]) {
 			return nil
 		}
-		row, err := r.session.QueryRow(ctx, "SELECT SUM(COUNT_TRANSACTIONS_RETRIES) FROM performance_schema.replication_applier_status", 1)
+		row, err := r.session.QueryRow(ctx, retryCountQuery, 1)
 		if source.IsRejection(err) {
 			return nil
 		} else if err != nil || !r.stalls.addMeasurement(row[0], time.Now()) {

@@ -208,7 +208,7 @@ func (r *reverseTuner) adaptSettings(ctx context.Context, expected state.Record,
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()
 	// An applier in DDL or a large transaction would gain nothing, and would take long to stop.
-	if isCommitting, err := detectCommits(ctx, r.session.Conn); err != nil || !isCommitting && status.LagTransactions > 0 {
+	if isActive, err := r.detectActivity(ctx); err != nil || !isActive && status.LagTransactions > 0 {
 		return err
 	}
 	if r.isRelaxed {
