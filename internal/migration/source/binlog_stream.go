@@ -22,6 +22,10 @@ const (
 	StreamPartSize = 4 << 20
 )
 
+// ErrWithheld means that a BinlogStream is idle although the source has committed more. MySQL 5.7 and early 8.0 releases miss
+// a commit that coincides with a heartbeat, and send it only with the next one. A new stream gets it.
+var ErrWithheld = fmt.Errorf("the source has not sent all of its binlog; %w", ErrRetry)
+
 // BinlogStream reads the transactions that the source committed after a GTID set, in commit order.
 type BinlogStream struct {
 	beforeWait func()

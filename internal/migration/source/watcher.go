@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -35,8 +36,10 @@ type definitionWatcher struct {
 	mutex    sync.Mutex
 	advanced *sync.Cond
 	seen     gtid.Set
-	err      error
-	history  *ddlHistory
+	// awaited has the transactions that any check has waited for.
+	awaited gtid.Set
+	err     error
+	history *ddlHistory
 	// hasSeenStatement is set by the first DDL or account statement.
 	hasSeenStatement bool
 	buffer           transactionBuffer
@@ -74,18 +77,18 @@ func startDefinitionWatcher(ctx context.Context, config Config, gtidSet gtid.Set
 	w.leaveFeed = leaveFeed
 	go func() {
 		defer close(w.done)
-		var err error
+		err := ErrWithheld
 		if stream == nil {
 			w.followFeed(feedContext, subscription)
-			stream, err = openBinlogStream(ctx, config, w.seen.Clone(), isCompressed)
-		}
-		if err != nil {
-			w.observe(nil, err)
 		} else {
-			defer stream.Close()
-			for w.observe(stream.Next()) {
+			err = w.followStream(stream)
+		}
+		for errors.Is(err, ErrWithheld) {
+			if stream, err = openBinlogStream(ctx, config, w.seen.Clone(), isCompressed); err == nil {
+				err = w.followStream(stream)
 			}
 		}
+		w.setError(err)
 		// Queries on control ignore their callers' contexts, and only the stream notices a source that has stopped answering.
 		if GetErrorNumber(w.err) == 0 {
 			control.Close()
@@ -105,10 +108,32 @@ func (w *definitionWatcher) followFeed(ctx context.Context, subscription *backlo
 	subscription.start(func(transaction *binlog.Transaction) {
 		// Only this function changes seen meanwhile.
 		if timeout.Reset(feedTimeout); !w.seen.Contains(transaction.GTID) {
-			w.observe(transaction, nil)
+			w.observe(transaction)
 		}
 	})
 	<-ctx.Done()
+}
+
+// followStream observes the transactions of stream, and closes it at its first error.
+func (w *definitionWatcher) followStream(stream *BinlogStream) error {
+	defer stream.Close()
+	// due is w.awaited at the previous idle heartbeat.
+	var due gtid.Set
+	for {
+		transaction, err := stream.Next()
+		if err != nil {
+			return err
+		}
+		if w.observe(transaction); !transaction.IsIdle {
+			continue
+		}
+		if !w.seen.ContainsSet(due) { // Only this goroutine changes seen.
+			return ErrWithheld
+		}
+		w.mutex.Lock()
+		due = w.awaited
+		w.mutex.Unlock()
+	}
 }
 
 func (w *definitionWatcher) close() {
@@ -117,17 +142,20 @@ func (w *definitionWatcher) close() {
 	<-w.done
 }
 
-// observe reports whether the stream continues.
-func (w *definitionWatcher) observe(transaction *binlog.Transaction, err error) bool {
+func (w *definitionWatcher) setError(err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.err = err
+	w.advanced.Broadcast()
+}
+
+func (w *definitionWatcher) observe(transaction *binlog.Transaction) {
+	if transaction.Kind == binlog.KindHeartbeat {
+		return
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	defer w.advanced.Broadcast()
-	if w.err = err; err != nil {
-		return false
-	}
-	if transaction.Kind == binlog.KindHeartbeat {
-		return true
-	}
 	if statement := transaction.Statement; statement != nil && !statement.IsTemporaryTableDrop() {
 		w.history.addStatement(transaction.GTID, NewDDLSession(statement, w.serverVersion, w.nameCase), statement.SQL)
 		w.hasSeenStatement = true
@@ -135,7 +163,6 @@ func (w *definitionWatcher) observe(transaction *binlog.Transaction, err error) 
 	w.buffer.add(transaction)
 	// The first part of a transaction has its statement.
 	w.seen.Add(transaction.GTID)
-	return true
 }
 
 func (w *definitionWatcher) useBuffer(use func(*transactionBuffer)) {
@@ -200,6 +227,7 @@ func (w *definitionWatcher) check(ctx context.Context, executed gtid.Set, subjec
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for logged := executed.Subtract(executed.FilterByUUID(w.unwatchedUUID)); !w.seen.ContainsSet(logged); {
+		w.awaited = w.awaited.Union(logged)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

@@ -72,7 +72,7 @@ func readGTIDSetsAfter(ctx context.Context, config source.Config, applied gtid.S
 const gapCheckInterval = 2 * time.Second
 
 // checkForGap finds GTIDs that were added to gtid_purged after the stream connected, which it would await forever.
-// A reset of the binlog can also leave the connection silent.
+// A reset of the binlog can also leave the connection silent, and so can the cause of source.ErrWithheld.
 // It asks the source only once that has sent later transactions, or has nothing more to send.
 func (r *resolver) checkForGap(ctx context.Context, reader *groupReader) error {
 	resolved, awaited := r.submitted.Union(r.pending.open.gtids), r.awaited
@@ -89,7 +89,10 @@ func (r *resolver) checkForGap(ctx context.Context, reader *groupReader) error {
 	if _, err := r.inspectServer(ctx, resolved); err != nil {
 		return err
 	}
-	return r.server.checkGTIDSet(ctx, r.options.Source, resolved)
+	if err := r.server.checkGTIDSet(ctx, r.options.Source, resolved); err != nil || !isIdle || !r.server.isMySQL {
+		return err
+	}
+	return fmt.Errorf("transactions %s: %w", awaited.Subtract(resolved), source.ErrWithheld)
 }
 
 // checkServerChange ends the connection if a later one has reached another server.

@@ -90,7 +90,9 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 		}
 		r.options.Feed.Publish(transaction)
 		if transaction.Kind == binlog.KindHeartbeat {
-			r.heartbeatCount.Add(1)
+			if transaction.IsIdle {
+				r.heartbeatCount.Add(1)
+			}
 			continue
 		}
 		if isStopTimeReached(r.options.replay, transaction) {

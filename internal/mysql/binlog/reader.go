@@ -26,7 +26,7 @@ const (
 	KindXACommit
 	// KindXARollback discards the prepared transaction XID, under a GTID of its own.
 	KindXARollback
-	// KindHeartbeat is no transaction and has no other field. It shows only that the source is
+	// KindHeartbeat is no transaction and has no other field but IsIdle. It shows only that the source is
 	// alive: a source sends heartbeats when it is idle, but also while it skips transactions.
 	KindHeartbeat
 )
@@ -57,6 +57,8 @@ type Transaction struct {
 	IsContinuation, HasMore bool
 	// JoinedCount is the number of GTIDs directly before GTID whose transactions a consumer has joined with this one. Only the last part has it.
 	JoinedCount uint64
+	// IsIdle says that a heartbeat has the position of the previous one, so the source is not skipping transactions.
+	IsIdle bool
 }
 
 // ScanGTIDs yields the GTIDs that commit with the last part t, in ascending order.
@@ -89,7 +91,9 @@ type Reader struct {
 	partSize int
 	// fileDigest is the result of FileDigest.
 	fileDigest uint64
-	err        error
+	// heartbeatDigest covers the file name and the position of the last heartbeat.
+	heartbeatDigest uint64
+	err             error
 
 	fileName  string
 	tableMaps map[uint64]*TableMap
@@ -160,7 +164,9 @@ func (r *Reader) processEvent() (*Transaction, error) {
 		if r.current != nil {
 			return nil, nil
 		}
-		return &Transaction{Kind: KindHeartbeat}, nil
+		previousDigest := r.heartbeatDigest
+		r.heartbeatDigest = xxhash.Sum64(body) + uint64(header.NextPosition)
+		return &Transaction{Kind: KindHeartbeat, IsIdle: r.heartbeatDigest == previousDigest}, nil
 	case EventRotate:
 		const positionSize = 8
 		r.fileName = string(body[min(positionSize, len(body)):])
