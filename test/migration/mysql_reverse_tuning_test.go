@@ -43,7 +43,10 @@ func (k *takeover) makeSourceLag() {
 // relaxSource makes the source lag until the leader has changed its settings, and it has caught up.
 func (k *takeover) relaxSource() {
 	k.makeSourceLag()
-	defer k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
+	const backlog = " FROM entries WHERE note = 'lag'"
+	k.waitForCondition(k.source, "COUNT(*) = "+queryValue(k.t, k.connect(k.Leader()), "SELECT COUNT(*)"+backlog)+backlog)
+	// With slow syncs, other traffic can keep the lag above 0.
+	k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
 	k.waitForStatus(func(status migration.Status) bool {
 		return status.ReverseStream != nil && *status.ReverseStream == reverse.Status{Running: true, IsRelaxed: true}
 	})
