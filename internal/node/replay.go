@@ -22,6 +22,7 @@ import (
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -45,6 +46,9 @@ func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, plan a
 	}
 	return n.runTemporaryCluster(ctx, func(ctx context.Context, epoch *commit.Epoch, sqlEngine *engine.Engine) error {
 		if hasBinlog {
+			if err := rebuildChangedKeys(ctx, epoch, sqlEngine, request.Tables); err != nil {
+				return err
+			}
 			options := stream.Options{
 				Source: *cmp.Or(request.ReplayServer, &source.Config{}), Files: files, RestoredTables: foldNames(backup.Catalog, request.Tables),
 				Evaluator: sqlEngine.NewEvaluator(), PasswordDefaults: sqlEngine.GetPasswordDefaults(), GetGlobalVariable: sqlEngine.GetGlobalText,
@@ -70,6 +74,22 @@ func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, plan a
 		mode := cmp.Or(epoch.State().AccessPolicy.Mode, logentry.AccessReadOnly)
 		return epoch.Commit(ctx, &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: mode}})
 	})
+}
+
+// rebuildChangedKeys repeats the rebuild after an upgrade, which the binlog lacks. The replay ends with the backup's access policy.
+func rebuildChangedKeys(ctx context.Context, epoch *commit.Epoch, sqlEngine *engine.Engine, names source.TableNames) error {
+	state := epoch.State()
+	if state.GetFunctionsVersion() >= statemachine.FunctionsVersion || state.AccessPolicy.Mode.AcceptsSource() {
+		return nil
+	}
+	tables := state.Catalog.AllTables()
+	if len(names) > 0 {
+		tables, _ = partitionTables(state.Catalog, names)
+	}
+	if err := epoch.Commit(ctx, &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessOpen}}); err != nil {
+		return err
+	}
+	return sqlEngine.RebuildChangedKeys(ctx, epoch, tables)
 }
 
 func foldNames(schema *catalog.Catalog, names source.TableNames) source.TableNames {

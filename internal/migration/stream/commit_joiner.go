@@ -12,11 +12,17 @@ type commitJoiner struct {
 	joinedCount uint64
 	// creation waits for its first rows, since a part with only a statement would be executed by itself.
 	creation *binlog.Transaction
+	// isResend is true within a commit of TRUNCATE and rows, with which a cluster logs a table again for its old source.
+	isResend bool
 }
 
 // addPart returns the part to pass on, or nil. It does not modify part, which other readers share.
 func (j *commitJoiner) addPart(part *binlog.Transaction) *binlog.Transaction {
-	if j.joinedCount == 0 && (!part.IsContinued || part.Statement != nil && !createsTable(part.Statement)) {
+	j.isResend = j.isResend || j.joinedCount == 0 && part.IsContinued && part.Statement != nil && startsWith(part.Statement, "TRUNCATE", "TABLE")
+	if j.isResend {
+		return j.skipResendPart(part)
+	}
+	if j.joinedCount == 0 && (!part.IsContinued || part.Statement != nil && !startsWith(part.Statement, "CREATE", "TABLE")) {
 		return part
 	}
 	joined := new(*part)
@@ -40,7 +46,21 @@ func (j *commitJoiner) addPart(part *binlog.Transaction) *binlog.Transaction {
 	return joined
 }
 
-func createsTable(statement *binlog.Statement) bool {
+// skipResendPart returns an empty transaction with all GTIDs of the commit for its last part, and else nil. The commit has changed no row.
+func (j *commitJoiner) skipResendPart(part *binlog.Transaction) *binlog.Transaction {
+	if part.HasMore {
+		return nil
+	} else if part.IsContinued {
+		j.joinedCount++
+		return nil
+	}
+	empty := new(*part)
+	empty.RowsEvents, empty.Size, empty.IsContinuation, empty.JoinedCount = nil, 0, false, j.joinedCount
+	*j = commitJoiner{}
+	return empty
+}
+
+func startsWith(statement *binlog.Statement, words ...string) bool {
 	cursor := lexer.NewCursor(statement.SQL, lexer.Mode{})
-	return cursor.Accept("CREATE", "TABLE")
+	return cursor.Accept(words...)
 }

@@ -102,17 +102,17 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 			return ErrPurged
 		}
 		r.options.Progress.addKnownGTID(transaction.GTID)
+		// A replay has no readers, and checks its target between the GTIDs of a commit.
+		if r.options.replay == nil {
+			if transaction = r.commitJoiner.addPart(transaction); transaction == nil {
+				continue
+			}
+		}
 		if !transaction.HasMore {
 			id := new(transaction.GTID)
 			r.options.Progress.lastReceivedGTID.Store(id)
 			if transaction.Statement == nil || !transaction.Statement.IsTemporaryTableDrop() {
 				r.options.Progress.lastChangeGTID.Store(id)
-			}
-		}
-		// A replay has no readers, and checks its target between the GTIDs of a commit.
-		if r.options.replay == nil {
-			if transaction = r.commitJoiner.addPart(transaction); transaction == nil {
-				continue
 			}
 		}
 		for _, joined := range r.joiner.addPart(transaction) {

@@ -103,7 +103,7 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 		return damage
 	}
 	err = w.updateProgress(ctx, func(progress *progressRecord) {
-		if progress.addBackup(id, startTime.UTC(), readSettings(state).computeDigest()); damage != nil {
+		if progress.addBackup(id, startTime.UTC(), computeSettingsDigest(state)); damage != nil {
 			progress.setDamage(damage)
 		}
 	})

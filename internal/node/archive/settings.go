@@ -61,8 +61,9 @@ func readFinishedMigration(state *statemachine.State) []byte {
 	return state.Record(migrationstate.RecordName)
 }
 
-func (s unloggedSettings) computeDigest() string {
-	return fmt.Sprintf("%x", sha256.Sum256(encodeRecord("", s).Value))
+// computeSettingsDigest also covers the functions version, so that a backup follows the rebuild of keys after an upgrade.
+func computeSettingsDigest(state *statemachine.State) string {
+	return fmt.Sprintf("%x", sha256.Sum256(encodeRecord("", []any{readSettings(state), state.GetFunctionsVersion()}).Value))
 }
 
 // newTransaction returns the transaction that gives state the settings s.

@@ -67,7 +67,7 @@ func (w *writer) shipChanges(ctx context.Context) (hasBacklog bool, err error) {
 	failpoint.Trigger("archive-head-saved")
 	return end.LastNumber < state.ClientTransactionCount,
 		w.updateProgress(ctx, func(progress *progressRecord) {
-			progress.ShippedNumber, progress.ShippedTime, progress.SettingsDigest = end.LastNumber, end.Time, readSettings(state).computeDigest()
+			progress.ShippedNumber, progress.ShippedTime, progress.SettingsDigest = end.LastNumber, end.Time, computeSettingsDigest(state)
 			progress.ShippedChangeCount = end.ChangeCount
 		})
 }

@@ -23,6 +23,8 @@ type replayContext struct {
 	// ImplicitIndexes and Defaults, which is by column name, complete a generated definition.
 	ImplicitIndexes []string                 `json:"implicit_indexes,omitempty"`
 	Defaults        map[string]loggedDefault `json:"defaults,omitempty"`
+	// hasComment is true for a statement that has the comment, or must get it even if it is empty. No earlier release writes one.
+	hasComment bool
 }
 
 type loggedDefault struct {
@@ -69,6 +71,16 @@ func (c *replayContext) getClientCharacteristics(logged string) string {
 	return logged
 }
 
+// IsFromEarlierRelease reports whether a statement must be repeated as release 96ea947 executed it. Every statement of this release
+// on which the two can differ is logged with a replay comment.
+func (s *Session) IsFromEarlierRelease() bool { return s.IsFromCluster && !s.replayContext.hasComment }
+
+// selectCurrentSemantics decides a case that release 96ea947 executed differently, and lets a replay of the statement decide alike.
+func (p *planner) selectCurrentSemantics() bool {
+	p.result.replayContext.hasComment = true
+	return !p.session.IsFromEarlierRelease()
+}
+
 // formatReplayComment returns "" if the statement of result needs no replayContext.
 func (s *Session) formatReplayComment(result *Result) string {
 	logged := result.replayContext
@@ -78,9 +90,10 @@ func (s *Session) formatReplayComment(result *Result) string {
 	if result.Work != nil && len(result.Work.ListExpressions()) > 0 {
 		logged.MaxPacketSize = s.MaxPacketSize
 	}
+	logged.hasComment = logged.hasComment || result.Work != nil && len(result.Work.ListExpressions())+len(result.Work.New.ListExpressions()) > 0
 	encoded, _ := json.Marshal(logged) // It has no field that can fail.
 	// A client's own comment of this form must not be the first.
-	if string(encoded) == "{}" && !strings.HasPrefix(result.BinlogSQL, replayCommentPrefix) {
+	if string(encoded) == "{}" && !logged.hasComment && !strings.HasPrefix(result.BinlogSQL, replayCommentPrefix) {
 		return ""
 	}
 	return replayCommentPrefix + strings.ReplaceAll(string(encoded), "*", `\u002a`) + replayCommentSuffix
@@ -90,7 +103,7 @@ func (s *Session) formatReplayComment(result *Result) string {
 func (s *Session) cutReplayComment(sql string) string {
 	remainder, hasPrefix := strings.CutPrefix(sql, replayCommentPrefix)
 	encoded, remainder, hasSuffix := strings.Cut(remainder, replayCommentSuffix)
-	var logged replayContext
+	logged := replayContext{hasComment: true}
 	if !hasPrefix || !hasSuffix || json.Unmarshal([]byte(encoded), &logged) != nil {
 		return sql
 	}

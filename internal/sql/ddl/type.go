@@ -58,7 +58,7 @@ func (b *tableBuilder) resolveType(name string, written *syntax.DataType) catalo
 		if kind == catalog.KindText || kind == catalog.KindBlob {
 			if t.Length = written.BlobLength; length > catalog.LongBlobLength {
 				b.fail(sqlerror.TooBigDisplayWidth, "Display width out of range for column '%s' (max = %d)", name, catalog.LongBlobLength)
-			} else if length > 0 || length == 0 && (b.session.ServerVersion == 0 || b.session.ServerVersion >= 80000) { // MySQL 5.7 ignores a length of 0.
+			} else if length > 0 || length == 0 && (b.session.ServerVersion == 0 || b.session.ServerVersion >= 80000) && b.selectCurrentSemantics() { // MySQL 5.7 ignores a length of 0.
 				t.Length = getBlobLength(length * t.Collation.MaxBytesPerCharacter())
 			}
 		}

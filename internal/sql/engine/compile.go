@@ -135,7 +135,9 @@ type evaluator struct{ engine *Engine }
 // newSession returns a session that reads no table and takes no lock, and so needs no closing.
 func (e evaluator) newSession(settings ddl.Session) *Session {
 	session := e.engine.NewSession(SessionOptions{})
-	session.SetCurrentDatabase(settings.Database)
+	if !settings.IsFromEarlierRelease() {
+		session.SetCurrentDatabase(settings.Database)
+	}
 	session.variables.Values["sql_mode"] = settings.SQLMode
 	session.variables.Values["collation_connection"] = cmp.Or(settings.Collation, catalog.CollationDefault).Name()
 	if session.variables.Values["time_zone"] = "UTC"; settings.TimeZone != nil {
@@ -152,14 +154,17 @@ func (e evaluator) newSession(settings ddl.Session) *Session {
 
 func (e evaluator) Compile(ctx context.Context, settings ddl.Session, table *catalog.Table, text string,
 	target *catalog.Column) (func(rowcodec.Row) (rowcodec.Value, error), error) {
-	// Neither a binlog nor an interrupted statement has that ID.
-	if strings.Contains(text, "connection_id()") {
-		return func(rowcodec.Row) (rowcodec.Value, error) {
-			return nil, sqlerror.NewUnsupported("CONNECTION_ID() as the value of existing rows; add the column first, and then set its default")
-		}, nil
-	}
 	session := e.newSession(settings)
 	sqlContext := session.NewContext(ctx)
+	var rowError error
+	if settings.IsFromEarlierRelease() {
+		table, rowError = definitionBinder{session, sqlContext}.adaptToEarlierRelease(table, text, target)
+	} else if strings.Contains(text, "connection_id()") { // Neither a binlog nor an interrupted statement has that ID.
+		rowError = sqlerror.NewUnsupported("CONNECTION_ID() as the value of existing rows; add the column first, and then set its default")
+	}
+	if rowError != nil {
+		return func(rowcodec.Row) (rowcodec.Value, error) { return nil, rowError }, nil
+	}
 	var compiled *dml.RowExpression
 	err := session.runRecovering(func() (err error) {
 		compiled, err = session.compileRowExpression(sqlContext, table, text)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/binder"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -97,6 +98,19 @@ func (b definitionBinder) hasChangedSince(version int, table *catalog.Table, tex
 		return err
 	})
 	return hasChanged
+}
+
+// adaptToEarlierRelease returns the definition in which text has the value that release 96ea947 computed for target, which may be nil.
+// rowError is set if target stores a value that this release may be unable to compute.
+func (b definitionBinder) adaptToEarlierRelease(table *catalog.Table, text string, target *catalog.Column) (adapted *catalog.Table, rowError error) {
+	const functionsVersion = 2
+	adapted = new(*table)
+	adapted.Collation = catalog.CollationDefault
+	if target != nil && !target.IsVirtual() && b.hasChangedSince(functionsVersion, adapted, text) {
+		rowError = sqlerror.NewUnsupported("repeating the evaluation of %s by an earlier release, whose functions give other values; "+
+			"restore with the binary of that release, or from a later backup", text)
+	}
+	return adapted, rowError
 }
 
 // hasChangedCharacterSet reports whether release 637b8e9 ignores a collation in text, or may convert its value from swe7 differently.

@@ -18,6 +18,8 @@ type Mode struct {
 	sqlvalue.Mode
 	// TimeZone is the zone of TIMESTAMP values. If it is nil, conversions that need it are refused.
 	TimeZone *time.Location
+	// KeepsInstants repeats release 96ea947, in which a TIMESTAMP did not pass through local time in every sql_mode.
+	KeepsInstants bool
 }
 
 // Converter converts the values of one column. It is not safe for concurrent use.
@@ -30,12 +32,14 @@ type Converter struct {
 	// isSupported is false if every value is refused.
 	isSupported   bool
 	isZoneUnknown bool
+	keepsInstants bool
 }
 
 // New returns the converter from the type from to the column to.
 func New(to *catalog.Column, from *catalog.Type, mode *Mode) *Converter {
 	c := &Converter{to: to, from: from, source: sqlvalue.NewColumnType(from), keepsBytes: KeepsBytes(&to.Type, from), isSupported: isSupported(&to.Type, from)}
 	c.context.Settings = sqlvalue.Settings{Mode: mode.Mode, TimeZone: mode.TimeZone, Collation: catalog.CollationDefault}
+	c.keepsInstants = mode.KeepsInstants
 	c.context.IsStrict, c.context.Mode.PadCharToFullLength = mode.Strict, false
 	if from.ZeroFill && from.Kind.IsInteger() || from.Kind == catalog.KindYear && to.Type.Kind.IsString() { // Unlike an assignment from the column, ALTER TABLE keeps the leading zeros.
 		c.source = c.source.With(func(t *sqlvalue.Type) { t.IsColumn = false })
@@ -85,7 +89,10 @@ func (c *Converter) AppendValue(dst []byte, value rowcodec.Value, rowNumber int6
 		return rowcodec.AppendString(dst, &c.to.Type, value), nil
 	}
 	c.context.RowNumber = int(rowNumber)
-	source := sqlvalue.Value{Type: c.source, Datum: sqlvalue.DiscardInstant(c.context.Load(c.from, value))}
+	source := sqlvalue.Value{Type: c.source, Datum: c.context.Load(c.from, value)}
+	if !c.keepsInstants {
+		source.Datum = sqlvalue.DiscardInstant(source.Datum)
+	}
 	if c.from.Kind.IsBinary() && c.to.Type.Kind.IsText() && c.to.Type.Collation.CharsetName() == "ascii" && !sqlvalue.IsASCII(string(value)) {
 		if !c.context.IsStrict {
 			return nil, c.newRejection(value)

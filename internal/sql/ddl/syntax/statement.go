@@ -175,6 +175,8 @@ type ColumnEdit struct {
 	SetDefault  *Default
 	DropDefault bool
 	Invisible   *bool
+	// ParenthesizedDefault accompanies a SetDefault whose literal was written as an expression.
+	ParenthesizedDefault *Default
 }
 
 // Index is an index definition. The embedded definition lacks Parts, and may lack Name.

@@ -279,7 +279,7 @@ func (p *parser) parseEditClause() {
 		edit.SetDefault = p.parseDefault()
 		// Only in this clause, MySQL ignores the parentheses around a literal.
 		if expression := edit.SetDefault.Expression; expression != nil && expression.Literal != nil && expression.Text == expression.Literal.format() {
-			edit.SetDefault = &Default{Literal: expression.Literal}
+			edit.ParenthesizedDefault, edit.SetDefault = edit.SetDefault, &Default{Literal: expression.Literal}
 		}
 	default:
 		p.Expect("set")

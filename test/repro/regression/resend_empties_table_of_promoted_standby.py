@@ -1,10 +1,10 @@
 """A promoted standby may lack only the transactions that it had not received, not rows that it had before.
 
-`migrate resend` logs TRUNCATE and the rows as two transactions. The primary is lost after the standby has applied the first.
+`migrate resend` logs TRUNCATE and the rows as two transactions. The primary is lost while the standby receives the second.
 --control loses the primary without a resend.
 """
-# Depends on timing.
 import subprocess
+import time
 
 from harness import IS_CONTROL, TRANSLOAD, Cluster, Link, MySQL, cleanup, expect, run_scenario, wait_until
 
@@ -28,19 +28,15 @@ def check_promotion() -> None:
         return standby.nodes[0].query("SELECT COUNT(*) FROM shop.orders")[0][0]
 
     if not IS_CONTROL:
+        executed = primary.nodes[0].query("SELECT @@gtid_executed")
         resend = subprocess.Popen([TRANSLOAD, "migrate", "resend", "--tables", "shop.orders", "--cluster", primary.addresses],
                                   stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         cleanup.callback(resend.kill)
-        try:
-            wait_until(lambda: count_rows() == 0, "an empty table on the standby", 15)
-        except TimeoutError:
-            return
+        wait_until(lambda: primary.nodes[0].query("SELECT @@gtid_executed") != executed, "the commit of the resend")
+        time.sleep(1.5)  # The rows take four seconds to arrive.
     link.cut()
     primary.nodes[0].kill()
-    result = standby.run("migrate", "promote", "--external-fence", check=False)
-    if result.returncode:
-        print(result.stderr)
-        standby.run("migrate", "promote", "--external-fence", "--accept-data-loss", "--accept-differences")
+    standby.run("migrate", "promote", "--external-fence", "--accept-data-loss", "--accept-differences")
     expect(count_rows() == ROW_COUNT, f"no client wrote, and the promoted standby has {count_rows()} of {ROW_COUNT} rows")
 
 

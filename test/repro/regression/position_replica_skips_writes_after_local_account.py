@@ -2,7 +2,6 @@
 
 Trigger: an account is created on the cluster before the migration, so the cluster has an own GTID. Control: no account is created.
 """
-# Depends on timing.
 from harness import IS_CONTROL, PASSWORD, Cluster, MySQL, expect, run_scenario, wait_until
 
 ERROR_QUERY = "SELECT 1 FROM performance_schema.replication_connection_status WHERE last_error_message LIKE '%1236%'"

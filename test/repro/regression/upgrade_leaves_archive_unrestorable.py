@@ -6,7 +6,6 @@ A later UPDATE of such a row then finds no row in the replay.
 ARCH-1, UPG-2.
 Control: the key has another character.
 """
-# Depends on timing.
 import os
 import re
 import signal
