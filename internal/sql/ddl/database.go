@@ -23,7 +23,7 @@ func (p *planner) planDatabase() {
 		p.checkEncryption(option.Value)
 	}
 	switch action := p.statement.Action; {
-	case action == ActionCreate && (existing != nil || catalog.IsSystemDatabase(name) || strings.EqualFold(name, "mysql") && p.selectCurrentSemantics()):
+	case action == ActionCreate && (existing != nil || catalog.IsSystemDatabase(name) || strings.EqualFold(name, "mysql")):
 		p.failUnlessConditional(sqlerror.DatabaseExists, "Can't create database '%s'; database exists", name)
 	case action == ActionCreate:
 		p.putDatabase(name, cmp.Or(p.session.ServerCollation, catalog.CollationDefault))

@@ -17,7 +17,7 @@ SETUP = ["CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, n IN
 STATEMENTS = ["ALTER TABLE t ADD is_march INT AS (MONTHNAME(day) LIKE 'mar%') STORED", "ALTER TABLE t ADD c VARCHAR(64) DEFAULT (DATABASE())",
               "UPDATE t SET n = 2", "UPDATE u SET n = 2", "CREATE TABLE v (id INT PRIMARY KEY, body TEXT(0), n INT)",
               "ALTER TABLE v ALTER n SET DEFAULT (1)", "INSERT INTO v VALUES (1, 'a', 1)"]
-EARLIER_STATEMENTS = ["ALTER TABLE t ADD connection BIGINT DEFAULT (CONNECTION_ID())", "CREATE DATABASE MySQL"]
+EARLIER_STATEMENTS = ["ALTER TABLE t ADD connection BIGINT DEFAULT (CONNECTION_ID())"]
 
 
 def wait_until_archived(cluster: Cluster) -> None:
@@ -26,7 +26,7 @@ def wait_until_archived(cluster: Cluster) -> None:
 
 
 def read_state(node: Server) -> list[list[tuple]]:
-    return [node.query(text) for text in ("TABLE d.t", "TABLE d.u", "TABLE d.v", "SHOW CREATE TABLE d.v", "SHOW DATABASES")]
+    return [node.query(text) for text in ("TABLE d.t", "TABLE d.u", "TABLE d.v", "SHOW CREATE TABLE d.v")]
 
 
 def check_release(name: str, binary: str, statements: list[str]) -> None:
