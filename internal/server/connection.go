@@ -23,7 +23,7 @@ import (
 	"github.com/transload/transload/internal/transport/eventloop"
 )
 
-// connection is one client. Other goroutines use only close, cancelCommand, ctx, socket, activity, progress and the timeouts.
+// connection is one client. Other goroutines use only close, cancelCommand, ctx, socket, activity, progress, lifetime and the timeouts.
 type connection struct {
 	server  *Server
 	id      uint32
@@ -45,6 +45,7 @@ type connection struct {
 	idleTimeout, readTimeout, writeTimeout atomic.Int64
 	activity                               activity
 	progress                               requestProgress
+	lifetime                               clientLifetime
 
 	login wire.Login
 	// unconfirmedAccount is the account of a login that was checked against accounts that may be stale, or nil.
@@ -92,7 +93,7 @@ func (s *Server) rejectConnection() *sqlerror.Error {
 }
 
 func (s *Server) serveClient(socket net.Conn) {
-	c := &connection{server: s, id: s.allocateConnectionID(), nonce: wire.NewNonce(), socket: &watchedSocket{Socket: eventloop.NewSocket(socket)}}
+	c := &connection{server: s, id: s.allocateConnectionID(), nonce: wire.NewNonce(), socket: &watchedSocket{Socket: eventloop.NewSocket(socket)}, lifetime: newClientLifetime()}
 	c.reader, c.writer = wire.NewReader(c.socket), wire.NewWriter(c.socket)
 	if address, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 		c.address = address.AddrPort().Addr().Unmap()

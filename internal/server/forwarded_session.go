@@ -20,6 +20,7 @@ type forwardedSession struct {
 	stateVersion uint64
 	encoder      wire.ResultEncoder
 	localFile    *localFile
+	lifetime     clientLifetime
 }
 
 // requestReceiver reads the requests of a link, and lets the follower cancel them.
@@ -32,7 +33,7 @@ type requestReceiver struct {
 }
 
 func (s *Server) serveForwardedSession(socket net.Conn) {
-	f := &forwardedSession{}
+	f := &forwardedSession{lifetime: newClientLifetime()}
 	f.link = s.newLink(s.config.Scheduler.WithTask(s.ctx), socket, f.interceptMessage)
 	defer f.link.close()
 	owner := &process{forwarded: f}
@@ -61,6 +62,14 @@ func (f *forwardedSession) rejectRequest(cause error) {
 	if f.link.sendMessage(reply.append(f.link.beginMessage(messageResponse))) == nil {
 		<-f.link.messages
 	}
+}
+
+func (f *forwardedSession) interceptMessage(l *link, kind messageKind) bool {
+	if kind == messageDisconnect {
+		f.lifetime.end()
+		return true
+	}
+	return f.requestReceiver.interceptMessage(l, kind)
 }
 
 func (r *requestReceiver) interceptMessage(l *link, kind messageKind) bool {

@@ -31,6 +31,28 @@ func (p *requestProgress) beginCommit() error {
 	return nil
 }
 
+// clientLifetime ends when the client has disconnected during a request that runs on. That bounds the waits of SLEEP and GET_LOCK.
+type clientLifetime struct {
+	ctx context.Context
+	end context.CancelFunc
+}
+
+func newClientLifetime() (lifetime clientLifetime) {
+	lifetime.ctx, lifetime.end = context.WithCancel(context.Background())
+	return lifetime
+}
+
+// getClientLifetime returns nil for a session without a client.
+func (p *process) getClientLifetime() context.Context {
+	switch {
+	case p.client != nil:
+		return p.client.lifetime.ctx
+	case p.forwarded != nil:
+		return p.forwarded.lifetime.ctx
+	}
+	return nil
+}
+
 // tryAbandon reports whether the request may be cancelled.
 func (p *requestProgress) tryAbandon() bool {
 	return p.state.CompareAndSwap(requestHasNoCommit, requestIsAbandoned) || p.state.Load() != requestMayHaveCommitted

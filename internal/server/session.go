@@ -95,7 +95,7 @@ func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.
 		Client:       engine.Client{User: owner.User, Address: owner.Host, Capabilities: owner.Capabilities},
 		TLSVersion:   owner.TLSVersion, TLSCipher: owner.TLSCipher,
 		ListProcesses: created.listVisibleProcesses, Monitor: created, AdmitLeaderWork: created.admitLeaderWork,
-		RecordCompletion: created.recordCompletion,
+		RecordCompletion: created.recordCompletion, ClientLifetime: owner.getClientLifetime(),
 	}
 	if !created.isRoot() {
 		options.RefreshAccounts = s.config.Cluster.ReadIndex

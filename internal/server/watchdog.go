@@ -98,7 +98,7 @@ func (s *Server) watchConnections() {
 }
 
 // isAbandoned reports whether the client exceeded wait_timeout, net_read_timeout or net_write_timeout, or disconnected during a statement
-// that can still be cancelled.
+// that can still be cancelled. For any other statement, it ends the clientLifetime.
 func (p *process) isAbandoned(now time.Time) bool {
 	client := p.client
 	switch wait, duration := client.socket.observeWait(now); wait {
@@ -114,5 +114,12 @@ func (p *process) isAbandoned(now time.Time) bool {
 	p.mutex.Lock()
 	isLongStatement := p.command != "" && now.Sub(p.changedAt) > watchInterval
 	p.mutex.Unlock()
-	return isLongStatement && client.socket.isClosedByPeer() && client.progress.tryAbandon()
+	if !isLongStatement || !client.socket.isClosedByPeer() {
+		return false
+	}
+	if client.progress.tryAbandon() {
+		return true
+	}
+	client.lifetime.end()
+	return false
 }

@@ -160,6 +160,7 @@ func (s *lockScope) passRange(state *tableState, start, end string, reverse bool
 
 // addIntents publishes the new index entries of the row at primaryKey, unless another scope has
 // locked a gap that one of them falls into. It then returns the lock to pass to waitForScope.
+// With a nil primaryKey, it only looks for such a gap.
 func (s *lockScope) addIntents(state *tableState, keys []string, primaryKey []byte) (completion *lock, err error) {
 	blockers, err := lockAfterProbe(s, &state.locks.mutex, func(spilled *spilledLocks) (_ *spilledLocks, found bool, err error) {
 		for i := 0; i < len(keys) && !found && err == nil; i++ {
@@ -184,6 +185,9 @@ func (s *lockScope) addIntents(state *tableState, keys []string, primaryKey []by
 				return gaps.scope.completion, nil
 			}
 		}
+	}
+	if primaryKey == nil {
+		return nil, nil
 	}
 	s.predecessor.advanceTo(table.lastGapCommit)
 	for _, key := range keys {

@@ -12,8 +12,9 @@ import (
 )
 
 // LockDefinitions excludes DDL and LOCK TABLES ... WRITE on tables until the transaction ends. It returns ErrSchemaChanged if one is
-// outdated. It sorts tables in the order of sortTableLocks.
-func (t *Transaction) LockDefinitions(ctx context.Context, tables []*catalog.Table) error {
+// outdated. It sorts tables in the order of sortTableLocks. Those in writtenTables also exclude LOCK TABLES ... READ at once, because a
+// later upgrade would pass the requests that wait for the table.
+func (t *Transaction) LockDefinitions(ctx context.Context, tables, writtenTables []*catalog.Table) error {
 	if tables = slices.DeleteFunc(tables, (*catalog.Table).IsTemporary); len(tables) == 0 {
 		return nil
 	}
@@ -37,8 +38,21 @@ func (t *Transaction) LockDefinitions(ctx context.Context, tables []*catalog.Tab
 			}
 		}
 	}
+	// A write that the access policy refuses must get that error without a wait.
+	isWritten := func(table *catalog.Table) bool {
+		return slices.Contains(writtenTables, table) && t.scope.table.epoch.State().AccessPolicy.GetMode(table.Database) == logentry.AccessOpen
+	}
+	if slices.ContainsFunc(tables, isWritten) {
+		if err := t.lockGlobally(ctx, false); err != nil {
+			return t.handleError(err)
+		}
+	}
 	for _, table := range tables {
-		granted, err := t.lockTable(ctx, table, modeIntentShared, t.options.MetadataLockTimeout)
+		mode := modeIntentShared
+		if isWritten(table) {
+			mode = modeIntentExclusive
+		}
+		granted, err := t.lockTable(ctx, table, mode, t.options.MetadataLockTimeout)
 		if err == nil {
 			if err = t.checkDefinition(ctx, table); err != nil {
 				t.scope.revert(granted, 0)

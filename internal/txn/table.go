@@ -175,6 +175,9 @@ func (t *Transaction) lockRow(ctx context.Context, key []byte, mode modeSet, tim
 	if granted.lock != nil && granted.previous == 0 {
 		t.scope.rowLockCount++
 		t.scope.longKeyWeight += len(key) / keyBytesPerLock
+		if t.recordedGrants != nil {
+			*t.recordedGrants = append(*t.recordedGrants, granted)
+		}
 	}
 	return granted, err
 }
@@ -187,6 +190,9 @@ func (t *Transaction) unlockRow(granted grant) {
 	if granted.previous == 0 {
 		t.scope.rowLockCount--
 		t.scope.longKeyWeight -= len(granted.lock.key) / keyBytesPerLock
+		if t.recordedGrants != nil {
+			*t.recordedGrants = slices.DeleteFunc(*t.recordedGrants, func(other grant) bool { return other == granted })
+		}
 	}
 	if granted.lock.key == string(t.lastRead.key) {
 		t.lastRead.key = nil

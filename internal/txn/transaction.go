@@ -93,6 +93,8 @@ type Transaction struct {
 	submitWithTable commit.SubmitFunc
 	// lastRead is the last row that a read locked exclusively, which spares its writer a second read.
 	lastRead struct{ key, row []byte }
+	// recordedGrants, unless nil, receives each row lock that is granted and not released again.
+	recordedGrants *[]grant
 	// dependency is the last pending transaction whose rows were read.
 	dependency *commit.Future
 	// deferredDependency is the last pending transaction that the changes derive from although no

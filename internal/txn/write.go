@@ -30,7 +30,7 @@ func (t *Transaction) Insert(ctx context.Context, table *catalog.Table, row rowc
 // one does not advance the AUTO_INCREMENT counter.
 type ForeignKeyChecks struct {
 	// BeforeEntries precedes the row's new index entries, so that its wait for a parent does not block that parent's holder. It may run
-	// more than once.
+	// more than once, and only in a table with foreign keys.
 	BeforeEntries func() error
 	// AfterWrite sees the row. If it fails, the caller undoes that row.
 	AfterWrite func() error
@@ -202,11 +202,8 @@ func (w *rowWrite) execute(ctx context.Context, beforeEntries func() error) erro
 	for gapTimeout := t.options.LockWaitTimeout; len(newEntries) > 0; {
 		var completion *lock
 		err := w.checkUniqueness(ctx)
-		if err == nil && beforeEntries != nil {
-			err = beforeEntries()
-		}
 		if err == nil {
-			if completion, err = t.scope.addIntents(w.state, newEntries, w.newKey); completion == nil && err == nil {
+			if completion, err = w.publishEntries(newEntries, beforeEntries); completion == nil && err == nil {
 				break
 			}
 		}
@@ -239,6 +236,28 @@ func (w *rowWrite) execute(ctx context.Context, beforeEntries func() error) erro
 	t.scope.changeCount.Store(int64(t.changes.count))
 	w.state.hasChanges, t.lastRead.key = true, nil
 	return t.spillIfLarge()
+}
+
+// publishEntries is addIntents after beforeEntries. The holder of a gap may go on to change a parent, so a write that must wait for
+// that gap neither requests nor keeps the locks of its parents.
+func (w *rowWrite) publishEntries(entries []string, beforeEntries func() error) (completion *lock, err error) {
+	t := w.transaction
+	if beforeEntries == nil || len(w.state.table.ForeignKeys) == 0 {
+		return t.scope.addIntents(w.state, entries, w.newKey)
+	}
+	if completion, err = t.scope.addIntents(w.state, entries, nil); completion != nil || err != nil {
+		return completion, err
+	}
+	var parentGrants []grant
+	t.recordedGrants = &parentGrants
+	err = beforeEntries()
+	if t.recordedGrants = nil; err != nil {
+		return nil, err
+	}
+	if completion, err = t.scope.addIntents(w.state, entries, w.newKey); completion != nil {
+		w.provisional = append(w.provisional, parentGrants...)
+	}
+	return completion, err
 }
 
 func estimateRowSize(row rowcodec.Row) int {

@@ -73,7 +73,7 @@ func newSessionFunctions() map[string]*expression.FunctionDefinition {
 			s.stopExecutionTimer()
 			return true, poll.Sleep(ctx, remaining)
 		}
-		return false, poll.Sleep(ctx, parseTimeout(arguments[0]))
+		return false, s.waitWhileConnected(ctx, sleepDisconnectDelay, func(ctx context.Context) error { return poll.Sleep(ctx, parseTimeout(arguments[0])) })
 	})
 	functions["last_insert_id"] = &expression.FunctionDefinition{Name: "last_insert_id", MaximumCount: 1, Type: sqlvalue.TypeUnsigned, Evaluate: accessLastInsertID}
 	define("version", 0, 0, text, func(*expression.Context, *Session, []string) (any, error) { return sysvar.ServerVersion, nil })
@@ -148,13 +148,37 @@ func parseTimeout(text string) time.Duration {
 	return time.Duration(max(min(seconds, sessionvar.MaxTimeoutSeconds), -1) * float64(time.Second))
 }
 
+// MySQL checks the client's connection at these intervals of a wait.
+const sleepDisconnectDelay, namedLockDisconnectDelay = 5 * time.Second, time.Second
+
+// waitWhileConnected calls wait, and ends it without an error, as a timeout would, once it has lasted for delay without a client.
+func (s *Session) waitWhileConnected(ctx context.Context, delay time.Duration, wait func(context.Context) error) error {
+	if s.options.ClientLifetime == nil {
+		return wait(ctx)
+	}
+	limited, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.options.ClientLifetime, func() {
+		_ = poll.Sleep(limited, delay)
+		cancel()
+	})()
+	if err := wait(limited); ctx.Err() != nil || limited.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
 func acquireNamedLock(ctx *expression.Context, s *Session, arguments []string) (any, error) {
 	name, err := normalizeLockName(arguments[0])
 	if err != nil {
 		return nil, err
 	}
 	s.discardUnreadSnapshot()
-	isAcquired, err := s.locks.AcquireNamedLock(ctx, name, parseTimeout(arguments[1]))
+	isAcquired := false
+	err = s.waitWhileConnected(ctx, namedLockDisconnectDelay, func(ctx context.Context) (err error) {
+		isAcquired, err = s.locks.AcquireNamedLock(ctx, name, parseTimeout(arguments[1]))
+		return err
+	})
 	if isAcquired {
 		s.undo.namedLocks = append(s.undo.namedLocks, name)
 	}

@@ -41,6 +41,8 @@ type SessionOptions struct {
 	RecordCompletion func(Completion)
 	// RefreshAccounts makes the node's accounts current, for a statement whose data needs no quorum. May be nil.
 	RefreshAccounts func(context.Context) error
+	// ClientLifetime ends if the client has disconnected while its request runs on. May be nil.
+	ClientLifetime context.Context
 	// Monitor may be nil.
 	Monitor systemtable.Monitor
 	// OpenLocalFile requests the client's file for LOAD DATA LOCAL. May be nil.

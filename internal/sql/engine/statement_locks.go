@@ -16,6 +16,8 @@ import (
 // programUses is what the triggers and stored functions of a statement may use, directly or not.
 type programUses struct {
 	tables []*catalog.Table
+	// writtenTables are those of tables that a program may write, and the children that the statement's own cascades may change.
+	writtenTables []*catalog.Table
 	// relatedTables are those that the foreign keys of their writes, and of the statement's own, may read or change.
 	relatedTables []*catalog.Table
 	// objects are views and stored functions.
@@ -75,13 +77,20 @@ func (s *Session) findProgramUses(built *queryPlan, tree ast.Statement) (uses pr
 	}
 	for _, target := range built.targets {
 		uses.addRelatedTables(expansion.schema, target, mayFireTrigger(tree, "UPDATE") || mayFireTrigger(tree, "DELETE"))
+		for _, reference := range expansion.schema.ReferencingForeignKeys(target) {
+			for event, action := range map[string]catalog.ReferentialAction{"UPDATE": reference.ForeignKey.OnUpdate, "DELETE": reference.ForeignKey.OnDelete} {
+				if mayFireTrigger(tree, event) && (action == catalog.ActionCascade || action == catalog.ActionSetNull) {
+					uses.writtenTables = append(uses.writtenTables, reference.Child)
+				}
+			}
+		}
 	}
 	expansion.isQueued = map[txn.TableLock]bool{}
 	expansion.visitQueues()
 	for _, lock := range expansion.locks {
 		if table := expansion.schema.Table(lock.Database, lock.Name); table != nil {
 			if uses.tables = append(uses.tables, table); lock.Exclusive {
-				uses.hasWrite = true
+				uses.hasWrite, uses.writtenTables = true, append(uses.writtenTables, table)
 				uses.addRelatedTables(expansion.schema, table, true)
 			}
 		} else if view := expansion.schema.Object(catalog.ObjectView, lock.Database, lock.Name); view != nil {
@@ -137,7 +146,7 @@ func (s *Session) lockDefinitions(ctx *expression.Context, planned *queryPlan) e
 	if s.lockedTables != nil || query.Writes && !query.Locks && len(planned.tables)+len(tables) <= 1 && !uses.hasPrograms { // The first read or write locks that table.
 		return nil
 	}
-	err := s.transaction.LockDefinitions(ctx, append(tables, planned.tables...))
+	err := s.transaction.LockDefinitions(ctx, append(tables, planned.tables...), slices.Concat(planned.targets, planned.lockedTables, uses.writtenTables))
 	for index := 0; index < len(uses.objects) && err == nil; index++ {
 		err = s.transaction.LockObject(ctx, uses.objects[index])
 	}

@@ -37,6 +37,8 @@ const (
 	FeatureCommitIDs Feature = 10
 	// FeatureLinksWithoutHeartbeats lets a forwarded session be silent.
 	FeatureLinksWithoutHeartbeats Feature = 10
+	// FeatureDisconnectMessage lets a follower tell the leader that the client of a running request has disconnected.
+	FeatureDisconnectMessage Feature = 11
 	// FeatureZones: every leader keeps membership.Member.Zone and membership.Configuration.PreferredZones.
 	FeatureZones Feature = 10
 	// FeatureNonVoters: every leader keeps membership.Member.NeverVotes, and does not promote such a member.

@@ -3,9 +3,8 @@
 Trigger: t has a BEFORE INSERT trigger. Each writer inserts before the previous one commits.
 Control: t has no trigger.
 Expected: as in MySQL and 96ea947, later writers queue behind the request, which is granted after the first writer's commit.
-Actual: every later writer passes the request, which ends with error 1205.
+Before the fix: every later writer passes the request, which ends with error 1205.
 """
-# Depends on timing.
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 

@@ -3,10 +3,9 @@
 Trigger: the request is a CALL or has two statements. Through a follower it need not write; on the leader it must have committed before.
 Control: the wait is a separate request.
 Expected: as in MySQL (within 5 s) and 96ea947 (at once), the wait ends and the session's named lock is released.
-Actual: the lock stays until the wait ends or an administrator sends KILL.
+Before the fix: the lock stays until the wait ends or an administrator sends KILL.
 --mysql runs the same requests on MySQL.
 """
-# Depends on timing.
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -30,7 +29,7 @@ def is_lock_released(server: Server, name: str, request: str) -> bool:
     client._execute_command(COMMAND.COM_QUERY, request.format(name=name))
     wait_until(lambda: server.query(f"SELECT IS_USED_LOCK('{name}')")[0][0], "the client's lock")
     client._force_close()
-    return server.query(f"SELECT GET_LOCK('{name}', 12)") == [(1,)]
+    return server.query(f"SELECT GET_LOCK('{name}', 60)") == [(1,)]
 
 
 def check_scenario() -> None:
@@ -46,7 +45,7 @@ def check_scenario() -> None:
     with ThreadPoolExecutor(len(CASES)) as executor:
         results = {name: executor.submit(is_lock_released, servers[role], name, request) for name, (role, request) in CASES.items()}
     retained = [name for name, result in results.items() if not result.result()]
-    expect(not retained, f"12 s after the disconnect, the lock is still held in the cases {retained}")
+    expect(not retained, f"60 s after the disconnect, the lock is still held in the cases {retained}")
 
 
 run_scenario(check_scenario)

@@ -3,10 +3,9 @@
 Trigger: a transaction changes the child table without an index and then updates a parent row; an INSERT of a child comes between.
 Control: the transaction updates another parent.
 Expected: as in MySQL and 96ea947, the INSERT waits for the COMMIT, and both succeed. InnoDB checks the parent after the primary index.
-Actual: error 1213.
+Before the fix: error 1213.
 --mysql runs the same statements on MySQL.
 """
-# Depends on timing.
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
 
