@@ -75,10 +75,17 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 		if err := c.waitForReceivedTransactions(ctx, request.AcceptsDifferences); err != nil {
 			return fmt.Errorf("cannot promote: %w", err)
 		}
+		archiveError := c.waitForArchiveBeforePromotion(ctx)
+		if archiveError != nil && !request.AcceptsDataLoss {
+			return fmt.Errorf("cannot promote: %w. Pass --accept-data-loss to promote the cluster nevertheless", archiveError)
+		}
 		isSourceContained := checked.HasUnfinishedRollback && c.containsFencedSource(ctx, checked)
 		mayHaveProxiedSessions := c.mayHaveProxiedSessions(ctx, checked)
 		return c.store.CommitRecord(&checked, func(current state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
 			promoted := state.Promoted{Request: request, CheckedRunNumber: checked.RunNumber, MayHaveProxiedSessions: mayHaveProxiedSessions, Notes: c.listPromotionNotes(applied)}
+			if archiveError != nil {
+				promoted.Notes = append(promoted.Notes, "The archive is behind. It cannot restore the writes after the promotion until its next backup is complete.")
+			}
 			promoted.LostGTIDSet, _, promoted.LossError = c.readMissingGTIDs(applied)
 			if !request.AcceptsDataLoss {
 				promoted.LossError = errors.Join(promoted.LossError, c.validateNoKnownLoss(&current, promoted.LostGTIDSet, isSourceContained))
@@ -92,6 +99,17 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			return promoted, unlogged.PromoteEvents(transaction, applied, &current, c.estimateSourceTime(applied))
 		})
 	})
+}
+
+// waitForArchiveBeforePromotion allows for a running backup and one more. A promotion ends an outage, so it waits no longer.
+func (c *leaderController) waitForArchiveBeforePromotion(ctx context.Context) error {
+	const timeout = 30 * time.Second
+	if c.manager.config.WaitForArchive == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return c.manager.config.WaitForArchive(ctx)
 }
 
 func rejectAmbiguousRows(applied *statemachine.State) error {

@@ -39,7 +39,7 @@ func (c *leaderController) detectSourceRestore(ctx context.Context, current stat
 
 // detectSourceFailover makes every table pending if config reaches another server than the comparisons have read. A promoted
 // replica may have other rows at the same GTID set.
-func (c *leaderController) detectSourceFailover(ctx context.Context, config source.Config) error {
+func (c *leaderController) detectSourceFailover(ctx context.Context, config source.Config, isNamedByOperator bool) error {
 	conn, err := source.Connect(ctx, config)
 	if err != nil {
 		return err
@@ -50,5 +50,5 @@ func (c *leaderController) detectSourceFailover(ctx context.Context, config sour
 		return err
 	}
 	c.streamProgress.SetSourceUUID(uuid)
-	return c.identifySource(ctx, conn, config.Address)
+	return c.recordSourceIdentity(ctx, conn, config.Address, isNamedByOperator)
 }

@@ -3,24 +3,49 @@ package migration
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// identifySource records the server of conn. If that is another one than before, no earlier comparison counts.
+// identifySource is recordSourceIdentity for a server that no operator has named.
 func (c *leaderController) identifySource(ctx context.Context, conn *source.Conn, address string) error {
+	return c.recordSourceIdentity(ctx, conn, address, false)
+}
+
+// recordSourceIdentity records the server of conn. If that is another one than before, no earlier comparison counts.
+func (c *leaderController) recordSourceIdentity(ctx context.Context, conn *source.Conn, address string, isNamedByOperator bool) error {
 	uuid, err := conn.ReadVariable(ctx, "server_uuid")
 	if err != nil {
 		return err
 	}
 	event := state.SourceIdentified{Address: address, ServerUUID: uuid, IsCluster: conn.Dialect() == source.Transload}
 	// A commit of the record may hold the store's mutex while it waits for the stream.
-	if current, err := c.store.Read(); err != nil || current.HasIdentified(event) {
+	current, err := c.store.Read()
+	if err != nil || current.HasIdentified(event) {
 		return err
 	}
+	if previousUUID := current.GetServerUUID(); current.SourceIsCluster && !isNamedByOperator && previousUUID != "" && previousUUID != uuid {
+		if err := validateSuccessor(ctx, conn, event, previousUUID); err != nil {
+			return err
+		}
+	}
 	return c.store.CommitEvent(nil, event)
+}
+
+// validateSuccessor fails unless the server of conn has taken over from the cluster previousUUID. A restored copy has that cluster's
+// transactions too, but once its own are applied, the original cannot be followed again.
+func validateSuccessor(ctx context.Context, conn *source.Conn, server state.SourceIdentified, previousUUID string) error {
+	if server.IsCluster {
+		relation, err := readPrimaryRelation(ctx, conn)
+		if err != nil && !errors.Is(err, errRelationWithheld) || err == nil && relation.SourceUUID == previousUUID && relation.FinalGTIDSet != "" {
+			return err
+		}
+	}
+	return fmt.Errorf("%s leads to server %s instead of the cluster %s. If that replaces it, as after `transload recover`, run `transload migrate resume --source URL`: %w",
+		server.Address, server.ServerUUID, previousUUID, source.ErrRetry)
 }
 
 // prepareStream is stream.Options.PrepareConnection.

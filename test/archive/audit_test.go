@@ -92,3 +92,18 @@ func TestCutoverWaitsUntilBackupsAreShort(t *testing.T) {
 	restored, _ := restoreCluster(t, location)
 	traffic.requirePrefix(t, restored.Nodes[0], status.RecoveryTime)
 }
+
+func TestPromotionWaitsForABackup(t *testing.T) {
+	t.Parallel()
+	source, cluster := clustertest.StartUpstream(t), clustertest.Start(t, 1)
+	_, err := clustertest.Connect(t, source.Endpoint, "").ExecContext(t.Context(), "CREATE DATABASE d")
+	require.NoError(t, err)
+	cluster.RunCLI("migrate", "start", "--source", source.FormatURL())
+	cluster.RunCLI("migrate", "wait")
+	// No further backup is due within 90 s.
+	enableArchive(cluster, t.TempDir(), "--ship-interval=30s")
+	generation := waitForStatus(t, cluster, func(status *archive.Status) bool { return status.LastBackup != nil }).LastBackup.Generation
+	require.NoError(t, source.Kill(t.Context()))
+	cluster.RunCLI("migrate", "promote", "--external-fence", "--accept-data-loss", "--accept-differences")
+	require.Greater(t, cluster.Status().Archive.LastBackup.Generation, generation)
+}

@@ -12,8 +12,8 @@ import (
 
 // readExpressionSettings gives session the source's global values of the settings that a binlog omits.
 func (f *Follower) readExpressionSettings(ctx context.Context, session *ddl.Session) error {
-	if get := f.options.GetGlobalVariable; f.options.Files != nil {
-		return setExpressionSettings(session, []string{get("div_precision_increment"), get("default_week_format"), get("block_encryption_mode")})
+	if f.options.Files != nil {
+		return f.setBackupSettings(session)
 	}
 	conn, err := source.Connect(ctx, f.options.Source)
 	if err != nil {
@@ -25,6 +25,11 @@ func (f *Follower) readExpressionSettings(ctx context.Context, session *ddl.Sess
 		return err
 	}
 	return setExpressionSettings(session, rows[0])
+}
+
+func (f *Follower) setBackupSettings(session *ddl.Session) error {
+	get := f.options.GetGlobalVariable
+	return setExpressionSettings(session, []string{get("div_precision_increment"), get("default_week_format"), get("block_encryption_mode")})
 }
 
 func setExpressionSettings(session *ddl.Session, values []string) error {

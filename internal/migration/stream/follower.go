@@ -65,7 +65,7 @@ type Options struct {
 	UnmigratedPrograms *UnmigratedPrograms
 	// PasswordDefaults is the global policy under which Replay records password changes.
 	PasswordDefaults accounts.PasswordDefaults
-	// Files, if set, replaces Source in a Replay. GetGlobalVariable then returns the backup's settings.
+	// Files, if set, replaces Source in a Replay. GetGlobalVariable returns the backup's settings.
 	Files             *binlogfile.Sequence
 	GetGlobalVariable func(name string) string
 	// RestoredTables, unless it is empty, has the only tables whose rows Replay applies.
@@ -74,6 +74,8 @@ type Options struct {
 	PrepareConnection func(context.Context, *source.Conn) error
 	// replay is nil unless Replay runs the Follower.
 	replay *binlogfile.Target
+	// ambiguousOrderTableIDs has the tables without a key in which Replay has chosen among equal rows. It is nil if replay is.
+	ambiguousOrderTableIDs map[uint32]bool
 }
 
 // Follower applies the stream during one term of leadership.
@@ -253,7 +255,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 		resolver.rows.spool.requireConfirmations()
 	}
 	defer f.startConfirmations(ctx)()
-	reader := startGroupReader(streamContext, stream, f, &resolver.prefetchVersion)
+	reader := startGroupReader(streamContext, stream, f, server, &resolver.prefetchVersion)
 	defer func() {
 		cancel()
 		reader.wait()

@@ -3,12 +3,15 @@ package stream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/gtid"
 )
 
 const (
@@ -39,6 +42,7 @@ type groupReader struct {
 	expansion atomic.Int64
 
 	*Follower
+	server          serverProcess
 	prefetchVersion *prefetchVersion
 	queuedSize      *semaphore.Weighted
 	goroutines      sync.WaitGroup
@@ -56,9 +60,9 @@ type transactionStream interface {
 	Close()
 }
 
-func startGroupReader(ctx context.Context, stream transactionStream, follower *Follower, prefetchVersion *prefetchVersion) *groupReader {
+func startGroupReader(ctx context.Context, stream transactionStream, follower *Follower, server serverProcess, prefetchVersion *prefetchVersion) *groupReader {
 	reader := &groupReader{
-		groups: make(chan *group, maxQueuedGroupCount), Follower: follower, prefetchVersion: prefetchVersion,
+		groups: make(chan *group, maxQueuedGroupCount), Follower: follower, server: server, prefetchVersion: prefetchVersion,
 		queuedSize: semaphore.NewWeighted(follower.options.getMaxQueuedSize()), joiner: partJoiner{maxSize: int(follower.options.getMaxQueuedSize() / 2)},
 	}
 	reader.expansion.Store(initialExpansion)
@@ -84,6 +88,10 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 				r.options.Progress.addKnownGTID(incomplete.GTID)
 			}
 			return err
+		}
+		// A load balancer may lead the binlog's connection to another cluster than that of inspectServer.
+		if r.server.isCluster && transaction.Kind != binlog.KindHeartbeat && gtid.FormatUUID(transaction.GTID.UUID) != r.server.uuid {
+			return fmt.Errorf("the source's address leads to the cluster %s too: %w", transaction.GTID.Source, source.ErrRetry)
 		}
 		if isFirst {
 			r.options.Progress.setConnected()

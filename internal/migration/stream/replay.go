@@ -54,10 +54,12 @@ func Replay(ctx context.Context, epoch *commit.Epoch, backup *statemachine.State
 		return ReplayResult{}, err
 	}
 	options.Until, options.replay, options.Progress, options.Source.StreamConnectionCount = &until, &target, &Progress{}, 1
-	if options.Files == nil {
+	if options.ambiguousOrderTableIDs = map[uint32]bool{}; options.Files == nil {
 		err = runWhileConnected(ctx, New(epoch, options), time.Minute)
 	} else if err = New(epoch, options).Run(ctx); err == nil && options.Files.EndTime.Before(target.StopTime) {
 		err = errors.New("the binlog files end before the stop time; omit --stop-before-time to replay them all")
+	} else if err == nil && target.StopGTID == nil && backup.GetFunctionsVersion() < flaggedCommitsFunctionsVersion && options.Files.LastNumber > backup.ClientTransactionCount {
+		err = rejectPossibleCommitPart(ctx, options.Files, epoch.State().Catalog)
 	}
 	if gapTime, isFound := findGapTime(err); isFound && !target.StopTime.IsZero() && !gapTime.Before(target.StopTime) {
 		err = errStopTimeReached

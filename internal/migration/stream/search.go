@@ -48,6 +48,10 @@ func (r *rowResolver) findDuplicate(row *decodedRow) (key, stored []byte, err er
 	var loggedKey []byte
 	if r.tracksAutoIncrement && row.rowID != 0 {
 		loggedKey = rowcodec.AppendRowIDKey(nil, row.table, row.rowID)
+	} else if r.options.ambiguousOrderTableIDs != nil {
+		if err := r.recordAmbiguousRow(row); err != nil {
+			return nil, nil, err
+		}
 	}
 	if stored, err = r.readIfEqual(loggedKey, row, nil); stored != nil || err != nil {
 		return loggedKey, stored, err

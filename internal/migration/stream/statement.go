@@ -305,11 +305,14 @@ func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, classified *statem
 	}
 	if err == nil && result.UsesUnloggedSettings && session.DivisionScaleIncrement == nil {
 		if err = r.readExpressionSettings(ctx, &session); err == nil {
+			err = r.rejectChangedSettings(session, result)
+		}
+		if err == nil {
 			result, err = ddl.Plan(r.epoch.State().Catalog, session, classified.SQL)
 		}
 	}
 	if err == nil {
-		err = cmp.Or(r.newPolicy().ValidatePlan(classified, result), r.rejectOmittedRows(classified, result), r.rejectUnloggedSettings(result))
+		err = cmp.Or(r.newPolicy().ValidatePlan(classified, result), r.rejectOmittedRows(classified, result), r.rejectUnloggedSettings(result), r.rejectAmbiguousNumbering(result))
 	}
 	if err == nil {
 		err = r.rejectUnloggedOptions(ctx, classified, result)
