@@ -8,8 +8,8 @@
 
 **Fix.** After the stream has caught up, the cutover takes backups until one lasts at most 15 s. Otherwise it is refused before the freeze.
 
-**Siblings and alternatives.** The first attempt waited before the cutover's checks. It failed, because the backup preceded the stream's backlog. `migrate promote` does not wait, since the source is lost by then.
+**Siblings and alternatives.** The first attempt waited before the cutover's checks. It failed, because the backup preceded the stream's backlog. `migrate promote` at first did not wait, and left the same gap. It now waits for at most 30 s, because it ends an outage. After that it needs `--accept-data-loss`, and notes the gap.
 
-**Tests.** `TestCutoverWaitsUntilBackupsAreShort` replaces the script, which takes the cutover's whole timeout.
+**Tests.** `TestCutoverWaitsUntilBackupsAreShort` replaces the script, which takes the cutover's whole timeout. `TestPromotionWaitsForABackup` covers the promotion.
 
-**Cost.** A cutover with an archive starts one short backup later, and needs a working store or `archive disable`.
+**Cost.** A cutover or promotion with an archive starts one short backup later, and needs a working store or `archive disable`.

@@ -88,5 +88,5 @@ Not changed:
 | A read's confirmation travels in `context.Context`. | A parameter would pass through the server, the engine and `txn`, none of which uses it. |
 | `source.Conn.IsTransload` has many callers. | Each skips one feature of MySQL; an interface needs a method for each. |
 | `completeCutover` is a sequence of source I/O and waits. | Its order is the invariant. `enableWrites` builds the commit without I/O, but only process tests cover it. |
-| If the source is a follower of another Transload cluster, a lock or temporary table that a stored program created is still lost at a move. | Its leader holds them, and `TRANSLOAD SESSION STATE` describes the local session. The built-in upstream has no followers. |
+| If the source is a follower of another Transload cluster, a lock or temporary table that a stored program created was lost at a move. | Commit 6aa0b44f fixed that: `TRANSLOAD SESSION STATE` includes what the leader holds. |
 | "Answer" remains in comments and some names, and `choose` and `pick` in `internal/sql`. | They were not renamed. |
