@@ -59,11 +59,15 @@ func findParseError(ctx context.Context, conn *source.Conn, trial ddl.Trial) str
 	return cause
 }
 
+// errorEncryptionClause rejects ENCRYPTION for a temporary table, also with the value 'N'.
+const errorEncryptionClause = 3833
+
 // inconclusiveErrors can occur only because the copy is temporary, or because the session is not the applier's.
 var inconclusiveErrors = []uint16{
 	mysql.ER_ALTER_OPERATION_NOT_SUPPORTED, mysql.ER_ALTER_OPERATION_NOT_SUPPORTED_REASON, mysql.ER_OPTION_PREVENTS_STATEMENT, mysql.ER_TOO_BIG_ROWSIZE,
 	mysql.ER_ILLEGAL_HA, mysql.ER_ILLEGAL_HA_CREATE_OPTION, mysql.ER_LOCK_WAIT_TIMEOUT, mysql.ER_QUERY_INTERRUPTED, mysql.ER_SERVER_SHUTDOWN, mysql.ER_RECORD_FILE_FULL,
 	mysql.ER_NET_PACKET_TOO_LARGE, mysql.ER_GET_ERRNO, mysql.ER_CANT_CREATE_TABLE, mysql.ER_INVALID_CHARACTER_STRING, mysql.ER_CANT_EXECUTE_IN_READ_ONLY_TRANSACTION,
+	mysql.ER_UNSUPPORTED_EXTENSION, errorEncryptionClause,
 	sqlerror.CheckConstraintDuplicateName, // The real table has the same names.
 }
 
@@ -72,13 +76,17 @@ func findExecutionError(ctx context.Context, conn *source.Conn, trial ddl.Trial)
 	if trial.Table == nil {
 		return nil
 	}
-	creation := "CREATE TEMPORARY" + strings.TrimPrefix(ddl.FormatCreateTableIn(trial.Table, 0, time.UTC), "CREATE")
-	if conn.Execute(ctx, "SET sql_log_bin = 0, sql_mode = 'ALLOW_INVALID_DATES', time_zone = '+00:00', lock_wait_timeout = 1, explicit_defaults_for_timestamp = ON, sql_require_primary_key = OFF",
-		"SET /*!80030 sql_generate_invisible_primary_key = OFF, */ default_tmp_storage_engine = InnoDB",
-		"USE "+catalog.QuoteIdentifier(trial.Table.Database), creation, "SET sql_mode = "+catalog.QuoteString(trial.SQLMode)) != nil {
+	preparation, statement := []string{
+		"SET sql_log_bin = 0, sql_mode = 'ALLOW_INVALID_DATES', time_zone = '+00:00', lock_wait_timeout = 1, explicit_defaults_for_timestamp = ON, sql_require_primary_key = OFF",
+		"SET /*!80030 sql_generate_invisible_primary_key = OFF, */ default_tmp_storage_engine = InnoDB", "USE " + catalog.QuoteIdentifier(trial.Table.Database),
+	}, trial.TemporarySQL
+	if statement == "" {
+		preparation, statement = append(preparation, "CREATE TEMPORARY"+strings.TrimPrefix(ddl.FormatCreateTableIn(trial.Table, 0, time.UTC), "CREATE")), trial.SQL
+	}
+	if conn.Execute(ctx, append(preparation, "SET sql_mode = "+catalog.QuoteString(trial.SQLMode))...) != nil {
 		return nil
 	}
-	if err := conn.Execute(ctx, trial.SQL); source.IsRejection(err) && !source.IsAccessDenied(err) && !slices.Contains(inconclusiveErrors, source.GetErrorNumber(err)) {
+	if err := conn.Execute(ctx, statement); source.IsRejection(err) && !source.IsAccessDenied(err) && !slices.Contains(inconclusiveErrors, source.GetErrorNumber(err)) {
 		return err
 	}
 	return nil

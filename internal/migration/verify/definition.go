@@ -203,7 +203,7 @@ func normalizeExpression(ctx context.Context, conn *source.Conn, table *catalog.
 	for _, warning := range warnings {
 		_, selected, _ := strings.Cut(warning[2], " select ")
 		if end := strings.LastIndex(selected, " AS `e` from "); warning[1] == rewrittenQueryNote && end >= 0 {
-			return removeConversions(strings.ReplaceAll(selected[:end], table.QualifiedName()+".", ""), table), nil
+			return convertLiterals(ctx, conn, removeConversions(strings.ReplaceAll(selected[:end], table.QualifiedName()+".", ""), table))
 		}
 	}
 	return expression, err

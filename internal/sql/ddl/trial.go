@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 // Trial is a statement that the old source checks before the cluster commits it.
@@ -15,6 +16,8 @@ type Trial struct {
 	IsProgram bool
 	// Table is the only table that the statement names and changes, if a temporary copy of it behaves alike. Otherwise it is nil.
 	Table *catalog.Table
+	// TemporarySQL, unless it is empty, creates Table as a temporary table in place of SQL, which is a CREATE TABLE.
+	TemporarySQL string
 }
 
 // NewTrial returns the trial of a statement with result, which was planned on schema in session.
@@ -29,13 +32,16 @@ func NewTrial(schema *catalog.Catalog, session *Session, statement *Classificati
 		trial.SQLMode = RemoveModes(trial.SQLMode, "NO_BACKSLASH_ESCAPES")
 	}
 	isAlteration := statement.Object == ObjectIndex || statement.Object == ObjectTable && statement.Action == ActionAlter
+	isCreation := statement.Object == ObjectTable && statement.Action == ActionCreate
 	// The trial runs in UTC and in utf8mb4.
-	if !isAlteration || len(statement.Targets) != 1 || len(statement.References) > 0 || len(result.Change.PutTables) != 1 ||
+	if !isAlteration && !isCreation || len(statement.Targets) != 1 || len(statement.References) > 0 || len(result.Change.PutTables) != 1 ||
 		session.LegacyTimestampDefaults || result.UsesTimeZone() || !utf8.ValidString(trial.SQL) || session.Collation != 0 && !strings.HasPrefix(session.Collation.Name(), "utf8") {
 		return trial
 	}
 	table := result.Change.PutTables[0]
-	if old := schema.TableByID(table.ID); old != nil && GetTableName(old) == statement.Targets[0] && canBeTemporary(old) && canBeTemporary(table) && slices.Equal(old.Options, table.Options) {
+	if cursor := lexer.NewCursor(trial.SQL, lexer.Mode{}); isCreation && cursor.Accept("CREATE") && canBeTemporary(table) {
+		trial.Table, trial.TemporarySQL = table, trial.SQL[:cursor.Token.Offset]+"TEMPORARY "+trial.SQL[cursor.Token.Offset:]
+	} else if old := schema.TableByID(table.ID); old != nil && GetTableName(old) == statement.Targets[0] && canBeTemporary(old) && canBeTemporary(table) && slices.Equal(old.Options, table.Options) {
 		trial.Table = old
 	}
 	return trial
