@@ -28,9 +28,11 @@ var arithmeticDefinitions = map[string]definition{
 		rejectBinaryString(b, b.types[0])
 		return newStrict(sqlvalue.TypeSigned, func(c *Call) datum { return int64(bits.OnesCount64(c.getInteger(0).Bits)) })
 	}},
-	// These are ? / ? where MySQL takes it for an integer. The result of the second one is rounded anyway.
-	"integer /":        defineIntegerQuotient(func(quotient sqlvalue.Decimal) sqlvalue.Decimal { return quotient }),
-	"stored integer /": defineIntegerQuotient(func(quotient sqlvalue.Decimal) sqlvalue.Decimal { return quotient.Round(0) }),
+	// These are ? / ? where MySQL takes it for an integer. The results of the last three are rounded anyway.
+	"integer /":         defineIntegerQuotient(func(quotient sqlvalue.Decimal) sqlvalue.Decimal { return quotient }),
+	"stored integer /":  defineIntegerQuotient(func(quotient sqlvalue.Decimal) sqlvalue.Decimal { return quotient.Round(0) }),
+	"floored integer /": defineIntegerQuotient(sqlvalue.Decimal.Floor),
+	"ceiled integer /":  defineIntegerQuotient(sqlvalue.Decimal.Ceil),
 }
 
 // FractionalQuotientFeature is the subject of the error 1235 of defineIntegerQuotient.

@@ -41,7 +41,9 @@ func bindBetween(b *binder) *Function {
 	}
 	comparators := []*Comparator{{general: joint, constantIndex: 1}, {general: joint, constantIndex: 1}}
 	for i, comparator := range comparators {
-		comparator.general.DateText = getDateTextRule(b.arguments[0], b.arguments[i+1])
+		if comparator.general.DateText = getDateTextRule(b.arguments[0], b.arguments[i+1]); b.arguments[0].isTextParameter() {
+			comparator.general.DateText = sqlvalue.DateTextParameter
+		}
 		if other := &b.arguments[2-i]; b.types[0].IsColumn && b.types[0].Kind == catalog.KindYear && b.arguments[i+1].IsConstant &&
 			!other.IsConstant && other.Type.Class() != sqlvalue.ClassInteger {
 			return b.reject("BETWEEN of a YEAR, a constant and a computed value that is no integer")

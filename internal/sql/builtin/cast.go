@@ -36,7 +36,7 @@ var castDefinitions = map[string]definition{
 	"date":             {1, 1, bindDateCast},
 	"cast as datetime": {2, 2, func(b *binder) *Function { return bindDateTimeCast(b.getScale(1)) }},
 	"cast as time":     {2, 2, func(b *binder) *Function { return bindTimeCast(b.getScale(1)) }},
-	"time":             {1, 1, func(b *binder) *Function { return bindTimeCast(b.getTemporalScale(0, true)) }},
+	"time":             {1, 1, bindTime},
 	"cast as year":     {1, 1, bindYearCast},
 	"at time zone":     {2, 2, bindUniversalTimeCast},
 	"gbk sort key":     {1, 1, bindGBKSortKey},
@@ -265,6 +265,13 @@ func bindDateTimeCast(scale int) *Function {
 		}
 		return c.warnDateOverflow()
 	})
+}
+
+func bindTime(b *binder) *Function {
+	if b.arguments[0].IsParameter && b.DerivesParameterTypes() {
+		return bindTimeCast(sqlvalue.MaxTemporalScale)
+	}
+	return bindTimeCast(b.getTemporalScale(0, true))
 }
 
 func bindTimeCast(scale int) *Function {

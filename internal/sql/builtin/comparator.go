@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -70,11 +71,11 @@ func NewComparator(settings *sqlvalue.Settings, operation string, left, right Ar
 	if settings.DerivesParameterTypes() && (left.isDecimalParameter() || right.isDecimalParameter()) { // It has the largest scale.
 		m.general = m.general.WithoutTolerance()
 	}
-	if m.general.DateText = getDateTextRule(left, right); left.IsParameter && left.Type.Class() == sqlvalue.ClassString {
+	if m.general.DateText = getDateTextRule(left, right); left.isTextParameter() {
 		m.general.DateText = sqlvalue.DateTextParameter
 	}
 	m.general.TruncatesTextToDate = slices.Contains(comparisonOperators, operation) && (castsToDate(left, right) || castsToDate(right, left))
-	m.acceptsInvalidDate = settings.DerivesParameterTypes() && (left.isTextProgramVariable() || right.isTextProgramVariable()) &&
+	m.acceptsInvalidDate = settings.DerivesParameterTypes() && (left.isTextProgramVariable() || right.isTextProgramVariable() || right.isComputedFromParameter()) &&
 		(operation == "nullif" || slices.Contains(comparisonOperators, operation))
 	if err != nil || left.IsConstant || !right.IsConstant || right.Type.Kind == sqlvalue.KindNull || general.Type.Class() == sqlvalue.ClassJSON {
 		return m, err
@@ -115,6 +116,15 @@ func (a *Argument) isTemporalUserVariable(other *sqlvalue.Type) bool {
 
 func (a *Argument) isTextProgramVariable() bool {
 	return a.IsProgramVariable && a.Type.Class() == sqlvalue.ClassString
+}
+
+func (a *Argument) isTextParameter() bool {
+	return a.IsParameter && a.Type.Class() == sqlvalue.ClassString
+}
+
+// isComputedFromParameter reports whether MySQL cannot validate a as a date while it prepares the statement.
+func (a *Argument) isComputedFromParameter() bool {
+	return a.ReadsParameters && a.IsConstant && !a.HasFromClause
 }
 
 func (a *Argument) isDecimalParameter() bool {
@@ -276,6 +286,8 @@ func (m *Comparator) convertArgument(c *Call, index, otherIndex, side int) (*sql
 	}
 	comparison := &m.general
 	switch argument := &c.function.arguments[index]; {
+	case comparison.Type.Class() == sqlvalue.ClassDateTime && c.isInvalidExtremeDate(index):
+		return comparison, nil
 	case m.column != nil && side != m.constantIndex:
 		if c.get(index).IsNull() {
 			return comparison, nil
@@ -287,6 +299,17 @@ func (m *Comparator) convertArgument(c *Call, index, otherIndex, side int) (*sql
 		return prepared.Comparison, prepared.Datum
 	}
 	return comparison, comparison.Convert(&c.Context, c.get(index))
+}
+
+// isInvalidExtremeDate reports whether the argument at index is GREATEST or LEAST of dates, with a value that sql_mode rejects.
+// MySQL compares that as NULL, although it returns the date itself.
+func (c *Call) isInvalidExtremeDate(index int) bool {
+	if argument := &c.function.arguments[index]; argument.FunctionName != "greatest" && argument.FunctionName != "least" ||
+		argument.Type.Class() != sqlvalue.ClassDateTime || c.get(index).IsNull() {
+		return false
+	}
+	_, isValid := c.ParseTemporal(c.get(index), false, c.GetDateRules())
+	return !isValid
 }
 
 // compareMember orders the first argument and a member of the list of IN or CASE. As in MySQL, two integers are equal if
@@ -362,7 +385,8 @@ func (b *binder) newOperatorComparator(leftIndex, rightIndex int) *Comparator {
 		otherIndex := indexes[1-side]
 		if m.general.Type.Class() == sqlvalue.ClassDateTime && b.types[index].Class() == sqlvalue.ClassString {
 			b.checkConstants(step{index, func(c *Call, _ int) { m.convertArgument(c, index, otherIndex, side) }})
-			if b.name == "=" && b.DerivesParameterTypes() && (m.hasDateVariable || b.arguments[index].isTemporalUserVariable(b.types[otherIndex])) {
+			if b.name == "=" && b.DerivesParameterTypes() && (m.hasDateVariable || b.arguments[index].isTemporalUserVariable(b.types[otherIndex]) ||
+				b.arguments[index].isComputedFromParameter() && b.types[otherIndex].IsColumn) {
 				b.equalityChecks = append(b.equalityChecks, step{index, m.validateDateVariable})
 			}
 		} else if convertsConstant(b.types[otherIndex], b.types[index]) {
@@ -459,7 +483,7 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 			comparators[i].isInTimeList = len(indexes) > 1 && !b.arguments[index].IsUserVariable
 		}
 		comparators[i].general = comparators[i].general.WithoutTolerance()
-		comparators[i].general.DateText = getListedDateTextRule(b.arguments[index])
+		comparators[i].general.DateText = getListedDateTextRule(b.arguments[generic.IfElse(b.arguments[0].isTextParameter(), 0, index)])
 		// Only the first argument's column type is tried, and by IN only if the whole list is constant.
 		if comparators[i].constantIndex == 0 || isVariableList {
 			comparators[i].column = nil

@@ -133,7 +133,9 @@ func bindIn(b *binder) *Function {
 			list = deriveOnce(c, 1, func() *constantList { return sortConstants(c, comparators) })
 		}
 		isFound, hasNull := false, list != nil && list.hasNull
-		if list != nil {
+		if list != nil && list.comparison.Type.Class() == sqlvalue.ClassDateTime && c.isInvalidExtremeDate(0) {
+			return nil
+		} else if list != nil {
 			_, isFound = slices.BinarySearchFunc(list.sorted, list.comparison.Convert(&c.Context, left), func(a, b datum) int {
 				return list.comparison.Compare(&c.Context, a, b)
 			})

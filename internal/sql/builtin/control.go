@@ -131,8 +131,13 @@ func bindNullIf(b *binder) *Function {
 		resultType.HasRoundedDate = b.types[0].Class() == sqlvalue.ClassDateTime && b.types[0].Scale > 0
 		resultType.RoundsWithoutCarry = resultType.HasRoundedDate && !b.types[0].IsColumn
 	}
+	comparesTimeOfDay := b.arguments[0].IsParameter && b.types[0].Kind == catalog.KindDateTime && b.types[1].Kind == catalog.KindTime
 	function := newLazy(resultType, func(c *Call) datum {
-		if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown && order == 0 {
+		if date, isDate := c.get(0).Datum.(sqlvalue.DateTime); isDate && comparesTimeOfDay {
+			if c.get(1).Datum == sqlvalue.GetTimeOfDay(date.Fields()) {
+				return nil
+			}
+		} else if order, isKnown := comparator.compareArguments(c, 0, 1); isKnown && order == 0 {
 			return nil
 		}
 		return c.getBranchResult(0)

@@ -126,7 +126,7 @@ func bindFromUnixTime(b *binder) *Function {
 		if c.getDouble(0) <= -1e-9 || microseconds/1000000 > maxUnixTime {
 			return nil
 		}
-		date := scalar.NewDateTime(time.UnixMicro(microseconds).In(c.TimeZone))
+		date := scalar.NewDateTime(sqlvalue.ConvertToZone(time.UnixMicro(microseconds), c.TimeZone))
 		if c.count() == 2 {
 			return c.formatTemporal(sqlvalue.Temporal{Fields: date, HasDate: true}, 1)
 		}
@@ -161,7 +161,7 @@ func bindTimeZoneConversion(b *binder) *Function {
 			return nil
 		}
 		if instant, isInRange := getInstant(date.Fields, from); isInRange {
-			date.Fields = scalar.NewDateTime(instant.In(to))
+			date.Fields = scalar.NewDateTime(sqlvalue.ConvertToZone(instant, to))
 		} else if !date.HasTime && !resultType.HasMixedSources {
 			return c.Reject("CONVERT_TZ of a date without a time that is out of its range")
 		}

@@ -49,6 +49,8 @@ type Argument struct {
 	IsVolatile bool
 	// ReadsTables marks a value that depends on a subquery.
 	ReadsTables bool
+	// ReadsParameters marks a value that is computed from a placeholder.
+	ReadsParameters bool
 	// HasFromClause says that one of those subqueries has tables.
 	HasFromClause bool
 	// ReadsInvalidDate marks a known value that was computed from a date that sql_mode rejects.
@@ -399,7 +401,8 @@ func (c *Call) evaluateArgument(index int) value {
 	default:
 		result.Datum = c.operands.EvaluateOperand(index)
 		if c.function.arguments[index].MayChangeType && result.Datum != nil && result.Type.Class() != sqlvalue.ClassString &&
-			(c.Unconverted.Type.Class() != result.Type.Class() || c.Unconverted.Type.Kind == catalog.KindBit) {
+			(c.Unconverted.Type.Class() != result.Type.Class() || c.Unconverted.Type.Kind == catalog.KindBit ||
+				c.function.arguments[index].IsUserVariable && c.Unconverted.Type.Unsigned != result.Type.Unsigned) {
 			result.Type = result.Type.With(func(t *sqlvalue.Type) { t.Unconverted = new(c.Unconverted) })
 		}
 	}

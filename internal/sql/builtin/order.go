@@ -129,6 +129,11 @@ func (c *Call) CheckConstants(environment *Environment, function *Function, oper
 // HasEqualityChecks reports whether CheckEquality can fail.
 func (f *Function) HasEqualityChecks() bool { return len(f.equalityChecks) > 0 }
 
+// MakeEqualityChecksUnconditional moves the checks of CheckEquality to CheckConstants.
+func (f *Function) MakeEqualityChecksUnconditional() {
+	f.constantChecks, f.equalityChecks = append(f.constantChecks, f.equalityChecks...), nil
+}
+
 // CheckEquality is CheckConstants for an equality that MySQL's optimizer rebuilds, whereby it treats a variable as a literal.
 func (c *Call) CheckEquality(environment *Environment, function *Function, operands Operands) {
 	c.start(environment, function, operands)

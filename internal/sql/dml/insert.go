@@ -173,6 +173,11 @@ func (r *insertion) storeRow(ctx *expression.Context, row rowcodec.Row, hasGener
 			break
 		}
 		duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err)
+		if isDuplicate && w.ForeignKeyChecks {
+			if err := w.checkParentsBeforeDuplicate(ctx, r.Table, duplicate.Index, row); err != nil {
+				return false, w.undoOnError(mark, err)
+			}
+		}
 		if _, isQuery := r.Source.(querySource); isDuplicate && isQuery && !hasGeneratedValue && r.Table.HasTransactionalEngine() {
 			err = cmp.Or(r.sequence.advanceCounter(ctx, w, row), err)
 			duplicate, isDuplicate = errors.AsType[*txn.DuplicateKeyError](err)

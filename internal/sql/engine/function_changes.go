@@ -50,6 +50,9 @@ var functionChanges = []functionChange{
 	}},
 	// required, multipleOf and pattern follow MySQL instead of the specification.
 	{3, []string{"json_schema_valid"}, func([]expression.Expression) bool { return true }},
+	// A date from GREATEST or LEAST that sql_mode rejects is compared as NULL.
+	{3, []string{"=", "<>", "<=>", "<", "<=", ">", ">=", "between", "in", "case of", "nullif", "row =", "row <", "row <=", "row >", "row >="},
+		func(operands []expression.Expression) bool { return slices.ContainsFunc(operands, isExtremeDate) }},
 	// A pattern with that many % matched nothing.
 	{3, []string{"like"}, func(operands []expression.Expression) bool {
 		return mayHaveText(func(pattern string) bool { return strings.Count(pattern, "%") >= 32 })(operands[1])
@@ -60,6 +63,11 @@ func matchAnyOperand(isChanged func(*sqlvalue.Type) bool) func([]expression.Expr
 	return func(operands []expression.Expression) bool {
 		return slices.ContainsFunc(operands, func(operand expression.Expression) bool { return isChanged(operand.Type()) })
 	}
+}
+
+func isExtremeDate(e expression.Expression) bool {
+	call, isCall := e.(*expression.Call)
+	return isCall && (call.Name == "greatest" || call.Name == "least") && call.Type().Class() == sqlvalue.ClassDateTime
 }
 
 // mayHaveText returns a predicate that is false only for a literal whose text does not satisfy matches.

@@ -74,17 +74,17 @@ func (s *Session) GetUserVariableType(name string) *sqlvalue.Type {
 	return generic.IfElse(keepsFirstType(firstType, currentType), firstType, currentType)
 }
 
-// keepsFirstType reports whether a value of type current is converted to first. In the other cases MySQL keeps the value's own sign,
-// digits or bytes in most uses, and the conversion would lose them.
+// keepsFirstType reports whether a value of type current is converted to first. In the other cases MySQL keeps the value's own
+// text or bytes in most uses, and the conversion would lose them.
 func keepsFirstType(first, current *sqlvalue.Type) bool {
 	switch class := first.Class(); {
 	case first.Kind == sqlvalue.KindNull:
 		return false
-	case class == sqlvalue.ClassInteger:
-		return current.Class() != sqlvalue.ClassInteger
+	case class == sqlvalue.ClassDecimal:
+		return current.Class() != sqlvalue.ClassString
 	case class == sqlvalue.ClassString:
 		return current.Kind == sqlvalue.KindNull || current.Collation != catalog.CollationBinary
 	default:
-		return current.Kind == sqlvalue.KindNull || class == sqlvalue.ClassDouble && current.Class() != sqlvalue.ClassString
+		return true
 	}
 }

@@ -117,6 +117,9 @@ func (s *aggregateState) addDistinctKey(ctx *expression.Context, call *expressio
 				argument = sqlvalue.Value{Type: sqlvalue.TypeDouble, Datum: dryRun.ToDouble(argument)}
 			})
 		}
+		if call.Name != "group_concat" {
+			argument = sqlvalue.TrimMalformedSuffix(argument)
+		}
 		if ctx.CopiesInstants() {
 			scratch.key = ctx.AppendSortKey(scratch.key, argument)
 		} else {
@@ -169,7 +172,7 @@ func (s *aggregateState) reserveDistinctKey(ctx *expression.Context, call *expre
 func (s *aggregateState) retainRow(ctx *expression.Context, call *expression.Aggregate, scratch *aggregateScratch) (err error) {
 	entry, memory := sortEntry{row: scratch.listArgumentData()}, &s.retained.memory
 	if len(call.OrderBy) > 0 {
-		if entry.key, err = Keys(call.OrderBy).appendKey(ctx, nil, ctx.CopiesInstants()); err != nil {
+		if entry.key, err = Keys(call.OrderBy).appendKeyWithOptions(ctx, nil, keyOptions{ordersByInstant: ctx.CopiesInstants(), keepsMalformedSuffix: true}); err != nil {
 			return err
 		}
 	} else if call.IsDistinct {

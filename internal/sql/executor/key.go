@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // Keys is a list of values from which an operator builds a key that sorts as ORDER BY does.
@@ -22,16 +23,29 @@ func NewKeys[T expression.Expression](values []T) Keys {
 
 // appendKey appends the key of the current row. Without ordersByInstant, two TIMESTAMP values with one local time have equal keys.
 func (k Keys) appendKey(ctx *expression.Context, dst []byte, ordersByInstant bool) ([]byte, error) {
+	return k.appendKeyWithOptions(ctx, dst, keyOptions{ordersByInstant: ordersByInstant})
+}
+
+type keyOptions struct {
+	ordersByInstant bool
+	// keepsMalformedSuffix is for GROUP_CONCAT, which compares values instead of their sort keys; see sqlvalue.TrimMalformedSuffix.
+	keepsMalformedSuffix bool
+}
+
+func (k Keys) appendKeyWithOptions(ctx *expression.Context, dst []byte, options keyOptions) ([]byte, error) {
 	const maxUncheckedSize, maxWeightSize = 256 << 10, 6
 	for _, key := range k {
 		value, err := expression.EvaluateValue(ctx, key.Value)
 		if err != nil {
 			return nil, err
 		}
+		if !options.keepsMalformedSuffix {
+			value = sqlvalue.TrimMalformedSuffix(value)
+		}
 		start := len(dst)
 		switch size := start + maxWeightSize*expression.EstimateContentSize(value.Datum); {
 		case size > maxUncheckedSize && !ctx.FitsMemory(2*size): // dst grows by copying.
-		case ordersByInstant:
+		case options.ordersByInstant:
 			dst = ctx.AppendSortKey(dst, value)
 		default:
 			dst = ctx.AppendKey(dst, value)

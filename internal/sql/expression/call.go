@@ -33,6 +33,9 @@ func NewCall(ctx *Context, name string, operands ...Expression) (_ Expression, e
 			}
 		}
 	}
+	if ctx.DerivesParameterTypes() {
+		operands = adoptPeerTypes(name, operands)
+	}
 	arguments, err := DescribeArguments(operands...)
 	if err != nil {
 		return nil, err
@@ -110,6 +113,7 @@ func DescribeArguments(operands ...Expression) ([]builtin.Argument, error) {
 			argument.Known, argument.IsComputed, argument.ReadsClock = operand.known, argument.IsConstant, operand.Function.ReadsClock
 			argument.ReadsInvalidDate, argument.MayChangeType, argument.FunctionName = operand.readsInvalidDate, operand.Function.MayChangeType, operand.Name
 			argument.ReadsTables = slices.ContainsFunc(operand.Function.Arguments(), func(inner builtin.Argument) bool { return inner.ReadsTables })
+			argument.ReadsParameters = slices.ContainsFunc(operand.Function.Arguments(), func(inner builtin.Argument) bool { return inner.IsParameter || inner.ReadsParameters })
 			argument.HasFromClause = slices.ContainsFunc(operand.Function.Arguments(), func(inner builtin.Argument) bool { return inner.HasFromClause })
 			argument.ReadsColumns = slices.ContainsFunc(operand.Function.Arguments(), func(inner builtin.Argument) bool { return inner.ReadsColumns })
 			argument.IsVolatile = argument.IsVolatile || slices.ContainsFunc(operand.Function.Arguments(), func(inner builtin.Argument) bool { return inner.IsVolatile })
@@ -118,7 +122,7 @@ func DescribeArguments(operands ...Expression) ([]builtin.Argument, error) {
 				argument.Type = typeBooleanNumber
 			}
 		case *Subquery: // So is that of a subquery with a FROM clause.
-			argument.HasFromClause = operand.HasTables
+			argument.HasFromClause, argument.ReadsParameters = operand.HasTables, operand.HasPlaceholders
 			if argument.ReadsTables, argument.ReadsColumns = true, len(operand.Outer) > 0; argument.Type.IsBoolean && operand.HasTables {
 				argument.Type = typeBooleanNumber
 			}

@@ -31,9 +31,9 @@ func (p ParameterContexts) HasIntegerOperand() bool {
 func (p ParameterContexts) ListDeclaredTypes(parameterCount int) []wire.Type {
 	types := slices.Repeat([]wire.Type{wire.TypeVarChar}, parameterCount)
 	for index := range types {
-		if context := p[index]; context == contextUnsigned || context == contextUnsignedQuotient {
+		if context := p[index]; context == contextUnsigned || context.isUnsignedQuotient() {
 			types[index] = wire.TypeUint64
-		} else if slices.Contains([]parameterContext{contextInteger, contextComparedInteger, contextIntegerOperand, contextQuotient, contextStoredQuotient}, context) {
+		} else if context == contextInteger || context == contextComparedInteger || context == contextIntegerOperand || quotientOperandTypes[context] != nil {
 			types[index] = wire.TypeInt64
 		}
 	}

@@ -120,7 +120,8 @@ func ToParameter(ctx *Context, datum sqlvalue.Datum, t *sqlvalue.Type) (paramete
 		wireType, v.Type = wire.TypeFloat64, sqlvalue.TypeDouble
 	case class == sqlvalue.ClassDecimal:
 		scale := v.Type.Scale
-		if v.Type.ShowsOwnScale || !v.Type.IsColumn && state.ToDecimal(v).IsZero() {
+		// An expression of variables or parameters has the largest scale whatever its value.
+		if v.Type.ShowsOwnScale || !v.Type.IsColumn && (scale >= sqlvalue.MaxScale || state.ToDecimal(v).IsZero()) {
 			scale = 0
 		}
 		v.Datum = v.GetExactDatum()

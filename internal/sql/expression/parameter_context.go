@@ -26,6 +26,12 @@ const (
 	contextDate
 	// contextDateOrTime converts only a parameter that has a date.
 	contextDateOrTime
+	// contextValidDate converts each string or number that is wholly a date, such as '10:11:12' for 2010-11-12, and keeps any other.
+	contextValidDate
+	// contextValidTime is like contextValidDate, but takes an ambiguous value for a time.
+	contextValidTime
+	// contextTimeOperand is contextTime that also converts a number, for the first operand of ADDTIME and SUBTIME.
+	contextTimeOperand
 	// The contexts of comparisons leave an invalid string to builtin.Comparator, which only warns in the key of a lookup.
 	contextComparedInteger
 	contextComparedDecimal
@@ -42,6 +48,8 @@ const (
 	contextIntegerOperand
 	// contextSignedOperand is contextComparedInteger for CAST to SIGNED.
 	contextSignedOperand
+	// contextValidInteger is contextIntegerOperand that also keeps a blank string, for the digits of CONV.
+	contextValidInteger
 	// contextDecimalOperand is contextDecimal for the operand of FLOOR and CEILING.
 	contextDecimalOperand
 	// contextDoubleOperand makes a string a DOUBLE, even if a DECIMAL could hold it.
@@ -51,11 +59,14 @@ const (
 	// These are contextInteger for the operands of a quotient; see markQuotients.
 	contextQuotient
 	contextStoredQuotient
+	contextFlooredQuotient
+	contextCeiledQuotient
 	// These are contextDecimal and contextDouble for the operands of a quotient. They also convert an integer or a DECIMAL.
 	contextDecimalQuotient
 	contextDoubleQuotient
-	// contextUnsignedQuotient is contextUnsigned for the operands of a quotient.
+	// These are contextUnsigned for the operands of a quotient.
 	contextUnsignedQuotient
+	contextStoredUnsignedQuotient
 	// contextUnconverted keeps the operands of a quotient in the classes that the client sent.
 	contextUnconverted
 )
@@ -92,6 +103,14 @@ func ListPeerOperands(name string, operands []Expression) (peers []Expression) {
 func isPlaceholder(e Expression) bool {
 	parameter, isParameter := e.(*Parameter)
 	return isParameter && parameter.IsPlaceholder
+}
+
+// HasPlaceholder reports whether e has a placeholder outside its subqueries.
+func HasPlaceholder(e Expression) bool { return Contains(e, isPlaceholder) }
+
+// listBarePlaceholders returns the operands that are placeholders themselves.
+func listBarePlaceholders(operands []Expression) []Expression {
+	return slices.DeleteFunc(slices.Clone(operands), func(e Expression) bool { return len(e.Operands()) > 0 || listUntypedPlaceholders(e) == nil })
 }
 
 // listUntypedPlaceholders returns the placeholders that alone decide the type of e, such as those of ? * ?, or nil.
@@ -164,9 +183,13 @@ func deriveParameterContext(c *Call) (parameterContext, []Expression) {
 		if isUntypedQuotient(c.operandList[0]) {
 			return contextDecimal, c.operandList[:1]
 		}
-		return contextSeconds, slices.DeleteFunc([]Expression{c.operandList[0]}, func(e Expression) bool { return !isPlaceholder(e) })
+		return contextSeconds, listBarePlaceholders(c.operandList[:1])
 	case "hour", "minute", "second", "microsecond", "time":
 		return contextDateOrTime, c.operandList
+	case "extract", "time_format":
+		return contextValidDate, listBarePlaceholders(c.operandList[:1])
+	case "addtime", "subtime":
+		return contextTimeOperand, listBarePlaceholders(c.operandList[:1])
 	case "=", "<=>", "<>", "<", "<=", ">", ">=", "between":
 		// builtin.Comparator converts a string beside a date or a TIME column.
 		if getTemporalContext(c.operandList) == contextTime {
@@ -229,6 +252,11 @@ func (f *Properties) recordParameterContexts(c *Call) {
 		}
 	case "nullif":
 		f.recordComparedTimes(c.operandList)
+		if context := getTemporalContext(c.operandList); context != contextNone {
+			f.setContext(generic.IfElse(context == contextTime, contextValidTime, contextValidDate), listBarePlaceholders(c.operandList[:1]))
+		}
+	case "bin", "oct", "conv":
+		f.setContext(contextValidInteger, listBarePlaceholders(c.operandList[:1]))
 	case "char":
 		f.recordIntegerOperands(contextIntegerOperand, c.operandList)
 	case "cast as unsigned":
@@ -274,11 +302,15 @@ func (f *Properties) recordParameterContexts(c *Call) {
 		f.markQuotients(contextQuotient, peers)
 	}
 	f.recordQuotientContexts(c)
+	if c.Name != "div" && c.Name != "/" {
+		f.recordRoundedQuotients(ListPeerOperands(c.Name, c.operandList))
+	}
 }
 
 // recordIntegerOperands is for operands that a function rounds to integers.
 func (f *Properties) recordIntegerOperands(context parameterContext, operands []Expression) {
 	f.setContext(context, operands)
+	f.markQuotients(contextStoredQuotient, operands)
 	for i, operand := range operands {
 		if isPlaceholder(operand) {
 			f.recordUse(operands[i:i+1], useNumber)
@@ -286,12 +318,19 @@ func (f *Properties) recordIntegerOperands(context parameterContext, operands []
 	}
 }
 
+// findIntegerPartOperand returns the operand of e if e is FLOOR or CEILING and only placeholders decide its type, or else nil.
+func findIntegerPartOperand(e Expression) Expression {
+	if call, isCall := e.(*Call); isCall && (call.Name == "floor" || call.Name == "ceiling") && listUntypedPlaceholders(call.operandList[0]) != nil {
+		return call.operandList[0]
+	}
+	return nil
+}
+
 // recordIntegerParts makes FLOOR(?) and CEILING(?) exact numbers if c expects those, or has them beside one.
 func (f *Properties) recordIntegerParts(c *Call) {
 	isIntegerPart := func(e Expression) bool {
-		call, isCall := e.(*Call)
-		return isCall && (call.Name == "floor" || call.Name == "ceiling") &&
-			len(call.operandList[0].Operands()) == 0 && listUntypedPlaceholders(call.operandList[0]) != nil
+		operand := findIntegerPartOperand(e)
+		return operand != nil && len(operand.Operands()) == 0
 	}
 	if !slices.ContainsFunc(c.operandList, isIntegerPart) {
 		return
@@ -352,6 +391,7 @@ func (f *Properties) recordListedDates(operands []Expression) {
 }
 
 func (f *Properties) recordComparedOperands(operands []Expression) {
+	f.recordRoundedQuotients(operands)
 	switch numeric := getNumericContext(operands); {
 	case slices.ContainsFunc(operands, func(e Expression) bool {
 		kind := e.Type().Kind
@@ -370,9 +410,9 @@ func (f *Properties) recordComparedOperands(operands []Expression) {
 func (f *Properties) RecordAssignment(value Expression, t *catalog.Type) {
 	f.RecordStoredText(value, t)
 	if _, isCall := value.(*Call); isCall && t.Kind.IsInteger() {
-		if f.setContext(contextComparedInteger, []Expression{value}); !t.Unsigned {
-			f.markQuotients(contextStoredQuotient, []Expression{value})
-		}
+		f.setContext(contextComparedInteger, []Expression{value})
+		f.markQuotients(generic.IfElse(t.Unsigned, contextStoredUnsignedQuotient, contextStoredQuotient), []Expression{value})
+		f.markRoundedQuotient(value, t.Unsigned)
 	} else if isCall && t.Kind == catalog.KindDecimal {
 		f.setContext(contextComparedDecimal, []Expression{value})
 	} else if t.Kind != catalog.KindDouble && t.Kind != catalog.KindFloat && isUntypedQuotient(value) {

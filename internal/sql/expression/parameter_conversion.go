@@ -67,33 +67,35 @@ func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (c
 // versionDependentContexts change the value or its text, and so convert nothing unless sqlvalue.Settings.DerivesParameterTypes.
 var versionDependentContexts = []parameterContext{
 	contextTruncatedInteger, contextIntegerOperand, contextSignedOperand, contextDecimalOperand, contextDoubleOperand, contextSeconds,
-	contextQuotient, contextStoredQuotient, contextDecimalQuotient, contextDoubleQuotient, contextUnconverted,
+	contextQuotient, contextStoredQuotient, contextFlooredQuotient, contextCeiledQuotient, contextDecimalQuotient, contextDoubleQuotient, contextUnconverted,
+	contextValidDate, contextValidInteger,
 }
 
 func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
 	switch {
 	case !state.DerivesParameterTypes() && slices.Contains(versionDependentContexts, c):
 	case v.Type.Class() == sqlvalue.ClassDecimal && state.DerivesParameterTypes() &&
-		(c == contextUnconverted || c == contextUnsignedQuotient || c == contextQuotient || c == contextStoredQuotient):
+		(c == contextUnconverted || quotientOperandTypes[c] != nil):
 		return contextDecimalQuotient.convertQuotientOperand(state, v)
 	case (c == contextComparedDate || c == contextListedDate) && v.Type.IsNumber() && state.DerivesParameterTypes():
 		return c.convertComparedDateNumber(state, v)
 	case c == contextUnconverted, c == contextListedDate:
-	case c == contextUnsignedQuotient:
-		return contextUnsigned.convertValue(state, v)
+	case c == contextValidTime && !state.DerivesParameterTypes():
+		return contextTime.convertValue(state, v)
+	case c == contextValidDate, c == contextValidTime, c == contextDateOrTime && state.DerivesParameterTypes():
+		return convertValidTemporal(state, v, c == contextValidTime), true
+	case c == contextTimeOperand:
+		if state.AddsToParameterAsTime() && !v.IsNull() {
+			return convertToTime(state, v)
+		}
 	case c == contextDecimalQuotient, c == contextDoubleQuotient:
 		return c.convertQuotientOperand(state, v)
 	case c == contextSeconds:
 		if class := v.Type.Class(); !v.IsNull() && (class == sqlvalue.ClassInteger || class == sqlvalue.ClassDecimal && v.Type.Scale < sqlvalue.MaxTemporalScale) {
 			v = sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxTemporalScale], Datum: state.ToDecimal(v)}
 		}
-	case c == contextQuotient, c == contextStoredQuotient:
-		if v, isValid = contextInteger.convertValue(state, v); isValid && v.Type == sqlvalue.TypeSigned {
-			if v.Type = quotientOperandType; c == contextStoredQuotient {
-				v.Type = storedQuotientOperandType
-			}
-		}
-		return v, isValid
+	case quotientOperandTypes[c] != nil:
+		return c.convertIntegerQuotientOperand(state, v)
 	case v.Type.Class() == sqlvalue.ClassString:
 		return c.convertString(state, v)
 	case v.Type.Kind == catalog.KindDateTime && (c == contextTime || c == contextComparedTime):
@@ -114,6 +116,10 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return sqlvalue.Value{Type: sqlvalue.TypeNull}, true
 	case !isString:
 		return v, true
+	case c == contextInteger && state.DerivesParameterTypes() && strings.HasPrefix(v.Datum.(string), "-"):
+		return contextUnsigned.convertToNumber(state, v) // MySQL converts no text with a minus sign to an integer.
+	case c == contextSignedOperand:
+		return contextInteger.convertToNumber(state, v)
 	case c == contextInteger, c == contextUnsigned, c == contextDecimal, c == contextDecimalOperand, c == contextDouble:
 		return c.convertToNumber(state, v)
 	case c == contextTruncatedInteger && (strings.HasPrefix(v.Datum.(string), "-") || !strings.ContainsAny(v.Datum.(string), ".eE")):
@@ -122,9 +128,11 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return truncateToInteger(state, v)
 	case c == contextDoubleOperand:
 		return contextDoubleQuotient.convertQuotientOperand(state, v)
-	case c == contextIntegerOperand:
+	case c == contextValidInteger && strings.TrimSpace(v.Datum.(string)) == "":
+		return v, true
+	case c == contextIntegerOperand, c == contextValidInteger:
 		return contextUnsigned.convertComparedNumber(state, v)
-	case c == contextComparedInteger, c == contextSignedOperand:
+	case c == contextComparedInteger:
 		return contextInteger.convertComparedNumber(state, v)
 	case c == contextComparedDecimal:
 		return contextDecimal.convertComparedNumber(state, v)
@@ -215,6 +223,23 @@ func convertToTime(state *State, v sqlvalue.Value) (converted sqlvalue.Value, is
 		isValid = isWhole
 	}
 	return converted, isValid
+}
+
+// convertValidTemporal returns v unless it is a string or number that is wholly a date, or with prefersTime a time.
+func convertValidTemporal(state *State, v sqlvalue.Value, prefersTime bool) sqlvalue.Value {
+	if v.IsNull() || v.Type.Class() != sqlvalue.ClassString && !v.Type.IsNumber() {
+		return v
+	}
+	switch parsed, isValid := state.ParseTemporal(v, prefersTime, sqlvalue.DateRules{}); {
+	case !isValid:
+		return v
+	case !parsed.HasDate:
+		return sqlvalue.Value{Type: timeParameterTypes[1], Datum: parsed.Duration}
+	case !parsed.HasTime:
+		return sqlvalue.Value{Type: sqlvalue.TypeDate, Datum: sqlvalue.NewDateTime(parsed.Fields)}
+	default:
+		return sqlvalue.Value{Type: dateTimeParameterTypes[1], Datum: sqlvalue.NewDateTime(parsed.Fields)}
+	}
 }
 
 // convertComparedTime keeps a valid string, which builtin.Comparator converts to the type of the TIME column.

@@ -1,8 +1,10 @@
 package expression
 
 import (
+	"math"
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/builtin"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -11,8 +13,38 @@ import (
 // Beside a signed integer, MySQL gives ? / ? the type BIGINT and truncates it. Once another type of any parameter has made it prepare the
 // statement again, it keeps the fraction. Such a quotient is an integer here, and fails with error 1235 if the two results would differ.
 
-// The identities of these types mark the integer parameters of such a quotient. The second is for one that is the whole value of a column.
-var quotientOperandType, storedQuotientOperandType = new(*sqlvalue.TypeSigned), new(*sqlvalue.TypeSigned)
+// The identities of these types mark the integer parameters of such a quotient.
+var (
+	quotientOperandType = new(*sqlvalue.TypeSigned)
+	// storedQuotientOperandType is for one that is rounded, as the whole value of a column is.
+	storedQuotientOperandType = new(*sqlvalue.TypeSigned)
+	// These are for the operand of FLOOR and of CEILING.
+	flooredQuotientOperandType, ceiledQuotientOperandType = new(*sqlvalue.TypeSigned), new(*sqlvalue.TypeSigned)
+)
+
+var quotientOperandTypes = map[parameterContext]*sqlvalue.Type{
+	contextQuotient: quotientOperandType, contextUnsignedQuotient: quotientOperandType,
+	contextStoredQuotient: storedQuotientOperandType, contextStoredUnsignedQuotient: storedQuotientOperandType,
+	contextFlooredQuotient: flooredQuotientOperandType, contextCeiledQuotient: ceiledQuotientOperandType,
+}
+
+func (c parameterContext) isUnsignedQuotient() bool {
+	return c == contextUnsignedQuotient || c == contextStoredUnsignedQuotient
+}
+
+// convertIntegerQuotientOperand is convertValue for the keys of quotientOperandTypes.
+func (c parameterContext) convertIntegerQuotientOperand(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
+	// A signed parameter for an unsigned placeholder makes MySQL prepare the statement again at once.
+	keepsFraction := !state.DerivesParameterTypes() || c.isUnsignedQuotient() && v.Type.Class() == sqlvalue.ClassInteger && !v.Type.Unsigned
+	v, isValid = generic.IfElse(c.isUnsignedQuotient(), contextUnsigned, contextInteger).convertValue(state, v)
+	if number, isUnsigned := v.Datum.(uint64); isUnsigned && number <= math.MaxInt64 && c.isUnsignedQuotient() && !keepsFraction {
+		v = sqlvalue.Value{Type: sqlvalue.TypeSigned, Datum: int64(number)}
+	}
+	if isValid && v.Type == sqlvalue.TypeSigned && !keepsFraction {
+		v.Type = quotientOperandTypes[c]
+	}
+	return v, isValid
+}
 
 // markQuotients gives context to the placeholders of each quotient in operands whose type only placeholders decide.
 func (f *Properties) markQuotients(context parameterContext, operands []Expression) {
@@ -22,8 +54,35 @@ func (f *Properties) markQuotients(context parameterContext, operands []Expressi
 		case call.Name == "/":
 			f.setContext(context, call.operandList)
 		case call.Name != "div":
-			f.markQuotients(contextQuotient, ListPeerOperands(call.Name, call.operandList))
+			f.markQuotients(generic.IfElse(context.isUnsignedQuotient(), contextUnsignedQuotient, contextQuotient), ListPeerOperands(call.Name, call.operandList))
 		}
+	}
+}
+
+func isRoundedQuotient(e Expression) bool { return isUntypedQuotient(findIntegerPartOperand(e)) }
+
+// recordRoundedQuotients calls markRoundedQuotient for each of peers, which share one type, if the others make that an integer.
+func (f *Properties) recordRoundedQuotients(peers []Expression) {
+	if !slices.ContainsFunc(peers, isRoundedQuotient) {
+		return
+	}
+	if others := slices.DeleteFunc(slices.Clone(peers), isRoundedQuotient); getNumericContext(others) == contextInteger {
+		for _, peer := range peers {
+			f.markRoundedQuotient(peer, hasUnsignedOperand(others))
+		}
+	}
+}
+
+// markRoundedQuotient is markQuotients for FLOOR(? / ?) and CEILING(? / ?), which pass the expected integer type on to their operand.
+func (f *Properties) markRoundedQuotient(e Expression, isUnsigned bool) {
+	if !isRoundedQuotient(e) {
+		return
+	}
+	switch call := e.(*Call); {
+	case call.Name == "ceiling":
+		f.markQuotients(generic.IfElse(isUnsigned, contextUnsignedQuotient, contextCeiledQuotient), call.operandList)
+	case !isUnsigned: // FLOOR of unsigned operands truncates anyway.
+		f.markQuotients(contextFlooredQuotient, call.operandList)
 	}
 }
 
@@ -52,8 +111,10 @@ func (f *Properties) recordQuotientContexts(c *Call) {
 		switch context := f.Contexts[listUntypedPlaceholders(operand)[0].Index]; {
 		case context == contextDecimal:
 			f.setContext(contextDecimalQuotient, c.operandList[i:i+1])
-		case context == contextUnsigned, context == contextTruncatedInteger:
+		case context == contextUnsigned:
 			f.setContext(contextUnsignedQuotient, c.operandList[i:i+1])
+		case context == contextTruncatedInteger:
+			f.setContext(contextQuotient, c.operandList[i:i+1])
 		case context == contextDouble:
 			f.setContext(contextDoubleQuotient, c.operandList[i:i+1])
 		case (context == contextNone || context == contextDoubleQuotient) && c.Type().Class() != sqlvalue.ClassDouble:
@@ -78,7 +139,7 @@ func (c parameterContext) convertQuotientOperand(state *State, v sqlvalue.Value)
 // ValidateQuotients returns the error that a quotient of the statement gives for some integer parameters, or nil.
 func (p ParameterContexts) ValidateQuotients() error {
 	for _, context := range p {
-		if context == contextQuotient || context == contextStoredQuotient {
+		if context == contextQuotient || context == contextStoredQuotient || context == contextCeiledQuotient {
 			return sqlerror.NewUnsupported(builtin.FractionalQuotientFeature)
 		}
 	}
@@ -99,6 +160,10 @@ func selectDivision(ctx *Context, operands []Expression) string {
 		return "integer /"
 	case haveOnly(storedQuotientOperandType):
 		return "stored integer /"
+	case haveOnly(flooredQuotientOperandType):
+		return "floored integer /"
+	case haveOnly(ceiledQuotientOperandType):
+		return "ceiled integer /"
 	}
 	return "/"
 }

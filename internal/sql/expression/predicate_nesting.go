@@ -32,7 +32,11 @@ func (f *Properties) recordPredicates(e Expression, nesting predicateNesting) {
 		if nesting.isNegated {
 			e.Function.MarkNegated()
 		} else if nesting.chain != nil && e.Name == string(Equal) && e.Function.HasEqualityChecks() {
-			f.rebuiltEqualities = append(f.rebuiltEqualities, rebuiltEquality{e, nesting.chain})
+			if HasSubquery(e) { // Only RecordPlanned sees the subquery's operator.
+				e.Function.MakeEqualityChecksUnconditional()
+			} else {
+				f.rebuiltEqualities = append(f.rebuiltEqualities, rebuiltEquality{e, nesting.chain})
+			}
 		}
 		switch e.Name {
 		case "not":

@@ -45,8 +45,8 @@ type Subquery struct {
 	Plan    Relation
 	Columns []*Column
 	// Outer has the columns of enclosing queries that Plan reads.
-	Outer                 ColumnSet
-	IsVolatile, HasTables bool
+	Outer                                  ColumnSet
+	IsVolatile, HasTables, HasPlaceholders bool
 	// These are true if the function of the same name is for an expression of Plan.
 	PreventsCaching, MayHaveEffects bool
 	// Operator is nil until the planner has copied the subquery.

@@ -3,7 +3,9 @@ package expression
 import (
 	"cmp"
 	"math"
+	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -20,18 +22,61 @@ type UserVariable struct {
 	valueType  *sqlvalue.Type
 	// initialType is the type of the variable when a read was bound.
 	initialType *sqlvalue.Type
+	// takesPeerType says that the operands beside this read decide its type; see adoptPeerTypes.
+	takesPeerType bool
 }
 
+// UnsetVariableType equals sqlvalue.TypeNull. Its identity marks a variable that was never assigned, not even NULL.
+var UnsetVariableType = new(*sqlvalue.TypeNull)
+
 // NewVariableRead returns @name, which must be in lowercase. mayBeAssigned says that a stored function of the statement may set it.
-func NewVariableRead(ctx *Context, name string, isAssigned, mayBeAssigned bool) Expression {
+// followsAssignment says that an assignment of the variable was bound before this read.
+func NewVariableRead(ctx *Context, name string, isAssigned, mayBeAssigned, followsAssignment bool) Expression {
 	t := ctx.Session.GetUserVariableType(name)
-	read := &UserVariable{Name: name, IsAssigned: isAssigned, valueType: t, initialType: t}
+	read := &UserVariable{Name: name, IsAssigned: isAssigned, valueType: t, initialType: t, takesPeerType: isAssigned && !followsAssignment && t == UnsetVariableType}
 	if isAssigned && t.Kind == sqlvalue.KindNull {
 		read.valueType = sqlvalue.NewString(ctx.Collation, sqlvalue.CoercibilityImplicit, catalog.MediumBlobLength)
 	} else if mayBeAssigned && t.Kind == sqlvalue.KindNull {
 		read.valueType = sqlvalue.NewString(catalog.CollationBinary, sqlvalue.CoercibilityImplicit, catalog.MediumBlobLength)
 	}
 	return read
+}
+
+func isUntypedVariable(e Expression) bool {
+	v, isVariable := e.(*UserVariable)
+	return isVariable && v.takesPeerType
+}
+
+var comparisonNames = []string{"=", "<=>", "<>", "<", "<=", ">", ">=", "between", "in", "nullif"}
+
+// adoptPeerTypes returns the operands of the named function, in which each untyped variable has the numeric type of those beside it.
+// MySQL derives that type as it does for a placeholder.
+func adoptPeerTypes(name string, operands []Expression) []Expression {
+	if !slices.ContainsFunc(operands, isUntypedVariable) {
+		return operands
+	}
+	peers := generic.IfElse(slices.Contains(comparisonNames, name), operands, ListPeerOperands(name, operands))
+	typedPeers := slices.DeleteFunc(slices.Clone(peers), isUntypedVariable)
+	var t *sqlvalue.Type
+	switch getNumericContext(typedPeers) {
+	case contextInteger:
+		t = generic.IfElse(hasUnsignedOperand(typedPeers), sqlvalue.TypeUnsigned, sqlvalue.TypeSigned)
+	case contextDecimal:
+		t = decimalVariableType
+	case contextDouble:
+		t = sqlvalue.TypeDouble
+	default:
+		return operands
+	}
+	operands = slices.Clone(operands)
+	for i, operand := range operands {
+		if isUntypedVariable(operand) && slices.Contains(peers, operand) {
+			adopted := *operand.(*UserVariable)
+			adopted.valueType, adopted.takesPeerType = t, false
+			operands[i] = &adopted
+		}
+	}
+	return operands
 }
 
 // AdoptCollation returns v, in collation if it reads a variable that is unset until its statement assigns it.
@@ -121,8 +166,13 @@ func (v *UserVariable) convertValue(state *State, value sqlvalue.Value) (datum s
 		return sqlvalue.ScaledDecimal{Exact: state.ToDecimal(value), Scale: v.valueType.Scale}
 	case class == sqlvalue.ClassInteger && value.Type.Class() == sqlvalue.ClassDouble:
 		value.Datum = math.Trunc(state.ToDouble(value))
+	case class == sqlvalue.ClassInteger && value.Type.Class() == class: // Another signedness reinterprets the 64 bits.
+		return sqlvalue.Integer{Bits: state.ToInteger(value).Bits, IsUnsigned: v.valueType.Unsigned}.Datum()
 	case value.Type.Class() == sqlvalue.ClassString: // Text that is no number gives no warning.
-		state.Try(func(dryRun *sqlvalue.Context) { datum = dryRun.Coerce(value, v.valueType) })
+		isNumber := state.Try(func(dryRun *sqlvalue.Context) { datum = dryRun.Coerce(value, v.valueType) })
+		if !isNumber && state.IsStrict && class == sqlvalue.ClassDouble && !v.IsAssigned { // MySQL fails or uses the text, depending on the function.
+			state.Reject("text in @%s, which was a DOUBLE when this strict write was prepared; prepare it again", v.Name)
+		}
 		return datum
 	}
 	return state.Coerce(value, v.valueType)

@@ -175,6 +175,7 @@ func isEvaluationVolatile(node Node, isVolatile func(Expression) bool) bool {
 func NewSubquery(query Node) *expression.Subquery {
 	subquery := &expression.Subquery{Plan: query, Columns: query.Columns(), Outer: ListOuterColumns(query),
 		PreventsCaching: isEvaluationVolatile(query, expression.PreventsCaching), MayHaveEffects: isEvaluationVolatile(query, expression.MayHaveEffects)}
+	subquery.HasPlaceholders = slices.ContainsFunc(ListTreeExpressions(query), expression.HasPlaceholder)
 	// MySQL evaluates VALUES again each time, like a query without FROM.
 	hasFromClause := false
 	VisitNodes(query, func(node Node) {

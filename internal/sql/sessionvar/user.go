@@ -50,7 +50,7 @@ func (u *User) Get(name string) sqlvalue.Value {
 	if variable, isSet := u.values[name]; isSet {
 		return variable
 	}
-	return sqlvalue.Value{Type: sqlvalue.TypeNull}
+	return sqlvalue.Value{Type: expression.UnsetVariableType}
 }
 
 // Set returns the previous value, whose Type is nil for a new variable. As in MySQL, a variable holds an integer, DECIMAL, DOUBLE or string.

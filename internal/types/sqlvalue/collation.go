@@ -80,6 +80,16 @@ func GetValidLength(text string, collation catalog.Collation) int {
 	return len(text) - len(data)
 }
 
+// TrimMalformedSuffix returns v as MySQL sorts and groups it: text ends at its first malformed byte, which only a comparison reads.
+func TrimMalformedSuffix(v Value) Value {
+	if text, isText := v.Datum.(string); isText && !v.Type.IsColumn && v.Type.Collation != 0 {
+		if length := GetValidLength(text, v.Type.Collation); length < len(text) && rowcodec.ComparesMalformedBytes(v.Type.Collation) {
+			v.Datum = text[:length]
+		}
+	}
+	return v
+}
+
 // CountCharacters returns the length of text in characters.
 func CountCharacters(text string, collation catalog.Collation) int {
 	return charset.Length(collation.Charset(), ViewBytes(text))
@@ -208,6 +218,9 @@ func mergeTextRules(a, b TextRule) (result TextRule, canMerge bool) {
 	case isSuperset(a, b):
 	case isTie && isSuperset(b, a):
 		result = b
+	case b.IsASCII && (!isTie || !a.IsASCII): // In a tie, MySQL 8.4 rejects what 8.0.21 accepts here and in the next case.
+	case isTie && a.IsASCII && !b.IsASCII:
+		result = b
 	default:
 		canMerge = !isTie && b.Coercibility >= CoercibilitySystem
 	}
@@ -215,12 +228,12 @@ func mergeTextRules(a, b TextRule) (result TextRule, canMerge bool) {
 	return result, canMerge
 }
 
-// isSuperset reports whether b converts to a without loss. a must not be more coercible than b.
+// isSuperset reports whether MySQL 8.4 converts any text in the character set of b to that of a. a must not be more coercible than b.
 func isSuperset(a, b TextRule) bool {
 	setA, setB := a.Collation.Charset(), b.Collation.Charset()
 	isStronger := a.Coercibility < b.Coercibility
-	isWider := setA.SupportsSupplementaryChars() && !setB.SupportsSupplementaryChars() && !IsWide(a.Collation) && !IsWide(b.Collation)
-	return charset.IsUnicode(setA) && (isStronger || !charset.IsUnicode(setB) || isWider) || b.IsASCII && (isStronger || !a.IsASCII)
+	isWidest := setA.Name() == "utf8mb4" || setA.Name() == "utf32"
+	return charset.IsUnicode(setA) && (isStronger || !charset.IsUnicode(setB) || isWidest) || b.IsASCII && setB.Name() == "ascii"
 }
 
 // FormatBytes shows text as MySQL's messages do, with hexadecimal escapes for all but printable ASCII.

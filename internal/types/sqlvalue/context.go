@@ -72,6 +72,9 @@ type Settings struct {
 // DerivesParameterTypes reports whether MySQLVersion gives each placeholder a type at PREPARE, instead of treating its value as a literal.
 func (s *Settings) DerivesParameterTypes() bool { return s.MySQLVersion >= 80022 }
 
+// AddsToParameterAsTime reports whether MySQLVersion converts a placeholder that is the first operand of ADDTIME or SUBTIME to a TIME.
+func (s *Settings) AddsToParameterAsTime() bool { return s.MySQLVersion >= 80028 }
+
 // ValidatesAliases reports whether MySQLVersion rejects a string as an alias if utf8mb3 lacks one of its characters.
 func (s *Settings) ValidatesAliases() bool { return s.MySQLVersion >= 80000 }
 

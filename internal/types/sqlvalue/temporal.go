@@ -177,7 +177,7 @@ func (c *Context) finishTemporal(p *parsedTemporal) {
 	}
 	if p.isValid && p.zone != nil {
 		if p.isValid = p.IsValidDate(); p.isValid {
-			instant := p.ToTime(p.zone).In(c.TimeZone)
+			instant := ConvertToZone(p.ToTime(p.zone), c.TimeZone)
 			shifted := scalar.NewDateTime(instant)
 			p.Fields, p.isShifted, p.zone = shifted, shifted != p.Fields, time.FixedZone(instant.Zone())
 		}

@@ -123,7 +123,7 @@ func formatScientific(number float64) string {
 func (c *Context) GetText(v Value) (text string, collation catalog.Collation) {
 	if source := v.Type.Unconverted; source != nil && source.Type.Kind == catalog.KindBit {
 		return c.GetText(*source)
-	} else if source != nil && (v.Type.Scale == VariableScale || source.Type.Class() == ClassString) {
+	} else if source != nil && (v.Type.Scale == VariableScale || source.Type.Class() == ClassString || source.Type.Class() == v.Type.Class()) {
 		return c.ToUTF8(*source), catalog.CollationDefault
 	}
 	text, isString := v.Datum.(string)

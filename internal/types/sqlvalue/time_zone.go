@@ -1,6 +1,7 @@
 package sqlvalue
 
 import (
+	"math"
 	"strings"
 	"time"
 
@@ -24,10 +25,24 @@ func ParseTimeZone(name string) (zone *time.Location, isValid bool) {
 	return time.UTC, false
 }
 
+// ConvertToZone is instant.In(zone) under MySQL's zone tables, which have no transition after the last 32-bit second in 2038.
+func ConvertToZone(instant time.Time, zone *time.Location) time.Time {
+	if instant.Unix() > math.MaxInt32 {
+		zone = getFinalZone(zone)
+	}
+	return instant.In(zone)
+}
+
+func getFinalZone(zone *time.Location) *time.Location {
+	return time.FixedZone(time.Unix(math.MaxInt32, 0).In(zone).Zone())
+}
+
 // ConvertToInstant interprets a calendar date in zone as MySQL does: a repeated local time is its
 // first occurrence, and a skipped one is the end of the gap.
 func ConvertToInstant(f Fields, zone *time.Location) (instant time.Time, isSkipped bool) {
-	instant = f.ToTime(zone)
+	if instant = f.ToTime(zone); instant.Unix() > math.MaxInt32 {
+		return f.ToTime(getFinalZone(zone)), false
+	}
 	if actual := scalar.NewDateTime(instant); actual != f {
 		start, end := instant.ZoneBounds()
 		if actual.Pack() < f.Pack() {

@@ -1,4 +1,6 @@
-"""A variable or parameter with an invalid date has another outcome than in MySQL beside a unique key, a subquery or a list.
+"""A variable with an invalid date has another outcome than in MySQL's usual plan, beside a unique key or in a semi join.
+
+TestMySQLContradictsItself shows that MySQL gives the cluster's outcome under another plan.
 
 Control: the date is valid.
 """
@@ -6,13 +8,12 @@ import pymysql
 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario
 
-CONDITIONS = "id = 1 AND day = @v", "@v IN (SELECT day FROM t)", "(day = (SELECT ?)) IS NULL", "(? IN (day, day)) IS NULL"
+CONDITIONS = "id = 1 AND day = @v", "@v IN (SELECT day FROM t)"
 
 
 def select_rows(server: Server, condition: str) -> list[tuple] | int:
     try:
-        return server.query(f"SET @v = '{'2024-01-02' if IS_CONTROL else ''}'", f"PREPARE s FROM 'SELECT id FROM t WHERE {condition}'",
-                            "EXECUTE s USING @v" if "?" in condition else "EXECUTE s", database="d")
+        return server.query(f"SET @v = '{'2024-01-02' if IS_CONTROL else ''}'", f"PREPARE s FROM 'SELECT id FROM t WHERE {condition}'", "EXECUTE s", database="d")
     except pymysql.MySQLError as error:
         return error.args[0]
 

@@ -5,7 +5,6 @@ MySQL and 96ea947 compare in the literal's collation. CONV behaves alike.
 MIG-3, SQL-1.
 Control: the table has the collation latin1_swedish_ci.
 """
-# Depends on timing.
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
 

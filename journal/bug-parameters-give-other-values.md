@@ -1,0 +1,21 @@
+# Placeholders had other types than in MySQL (K36)
+
+**Found by** an independent model's test (`parameters_give_other_values.py`). A matrix of 58 forms with 9 to 19 values each found the siblings.
+
+**Cause.** These placeholders had no context, or one that converted fewer values than MySQL does.
+
+| Form | Now |
+|---|---|
+| `HOUR(?)`, `MINUTE`, `SECOND`, `MICROSECOND`, `TIME`, `EXTRACT`, `TIME_FORMAT` | Any text or number that is a valid date is one, so `HOUR` of `'10:11:12'` is 0, as in MySQL. |
+| `ADDTIME(?, ...)`, `SUBTIME` | The parameter is a `TIME`, from version 80028. That threshold is assumed, not measured. |
+| `NULLIF(?, temporal)` | A valid parameter keeps its date. |
+| `BIN(?)`, `OCT`, `CONV` | Numeric text such as `'1e1'` is a number. |
+| Negative text beside an integer | It is a `DECIMAL`. |
+| `CAST(? + ? AS SIGNED)` of text that is no number | Each operand is truncated. |
+| `? / ?` under `FLOOR` or `CEIL`, beside an unsigned integer or a `YEAR`, or as an integer argument | An integer, or error 1235 if truncation changes the result. |
+
+MySQL truncates such a quotient only until it prepares the statement again, so no value matches it in both states. Four cases of `TestMySQLContradictsItself` required the exact quotient; they are removed, because the statements are now refused.
+
+**Remaining.** Text that is no number in a quotient, in `CAST(? * ? AS UNSIGNED)` or in `NULLIF(?, number)`, and the trailing zeros of `ABS(?)` and `-?`. These were not attempted.
+
+**Tests.** The script, `converted_parameters.txt`, and the rule `converted parameter` of the differential grammar. **Cost.** That refusal.

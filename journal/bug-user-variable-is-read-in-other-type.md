@@ -1,0 +1,20 @@
+# A user variable was read in another type than in MySQL (K35)
+
+**Found by** independent models' tests (`user_variable_is_read_in_other_type.py`, and one of a running maximum).
+
+| Case | Cause | Fix |
+|---|---|---|
+| The variable changes its type after `PREPARE` or the first `CALL` | The first type was kept only for some pairs | It is also kept for a `DECIMAL` that became another number, a `DOUBLE` that became text, and another signedness. Text functions still read the value itself. |
+| `@v := GREATEST(IFNULL(@v, 0), n)` of an unset variable compared text | Such a variable was always text | It takes the numeric type of the operands beside it. |
+| `SET @x = @price + 1` gave 30 fractional digits | The variable got the scale of the expression's type | It gets that of the value. |
+
+A strict write gets error 1235 if a `DOUBLE` became text that is no number: MySQL fails or uses the text, depending on the function.
+The case of signedness in `TestMySQLContradictsItself` is removed, because the cluster now gives MySQL's first answer.
+
+**What failed.** Keeping a `DECIMAL` that became text stored 0 where MySQL fails, so that pair takes the new type.
+Typing every NULL variable by its context changed `(SELECT @v := 0)` in `FROM`, and `SET @v = NULL`. MySQL reads those as text.
+
+**Remaining.** In a matrix of 90 pairs of values and 17 uses, 31 of 1,530 cases differ, and 98 did before. Nearly all have a former NULL, or a `DECIMAL` that became text.
+The first type is still forgotten on another node. `COALESCE(@v, @w) + 1` of two unset variables is a `DOUBLE`.
+
+**Tests.** The script, `kept_variable_types.txt` and `unset_variable_types.txt`. **Cost.** That refusal.
