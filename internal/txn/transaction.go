@@ -264,7 +264,7 @@ func (t *Transaction) handleError(err error) error {
 		err = ErrLeaderChanged
 	}
 	if errors.Is(err, ErrDeadlock) || errors.Is(err, ErrLeaderChanged) || errors.Is(err, ErrSessionLocksLost) || errors.Is(err, commit.ErrAuthorityChanged) ||
-		errors.Is(err, errLockedRowChanged) || errors.Is(err, errSpillFailed) || errors.Is(err, commit.ErrDiskFull) || isTemporaryFileFault(err) {
+		errors.Is(err, errLockedRowChanged) || IsStorageFailure(err) {
 		t.finish(err)
 	}
 	return ConvertError(err)

@@ -40,6 +40,9 @@ func (p *planner) putEvent() {
 		fallthrough
 	default:
 		event.Name, event.Schedule = existing.Name, new(*existing.Schedule)
+		if running := p.session.RunningSchedule; running != nil && *ChangeEventStatus(existing, running.Status).Schedule == *running && running.Status != catalog.EventEnabled {
+			event.Schedule.Status = running.Status
+		}
 	}
 	if existing != nil && event.DefinerHost == "" && !p.session.isClient() { // The source's binlog may lack the account that altered the event.
 		event.DefinerUser, event.DefinerHost = existing.DefinerUser, existing.DefinerHost

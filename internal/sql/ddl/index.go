@@ -64,6 +64,7 @@ func (b *tableBuilder) buildIndexes() {
 		b.checkIndex(index, slices.Contains(oldIndexes, index))
 	}
 	slices.SortStableFunc(indexes, func(x, y *catalog.Index) int { return ranks[x] - ranks[y] })
+	b.restoreOrderOfUnchangedIndexes(indexes)
 	for ordinal, index := range indexes {
 		index.Ordinal = ordinal
 	}

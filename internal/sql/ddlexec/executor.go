@@ -46,6 +46,8 @@ type Host interface {
 	ValidateProgram(ctx *expression.Context, definition *ast.Program) error
 	ValidateTables(ctx *expression.Context, current *catalog.Catalog, result *ddl.Result) error
 	ValidateViews(ctx *expression.Context, current *catalog.Catalog, change *catalog.Change) error
+	// ValidateQuery returns the errors of the query in text that need no catalog.
+	ValidateQuery(ctx *expression.Context, text string) error
 	// NewScheduleEvaluator returns ddl.Session.Evaluate.
 	NewScheduleEvaluator(ctx *expression.Context) func(string) (sqlvalue.Value, error)
 	// DefineSelectColumns returns the columns that a table gets from the query of statement.
@@ -132,10 +134,8 @@ func (e *Executor) runAttempt(ctx *expression.Context, session ddl.Session, stat
 	if e.ChangesTemporaryTables(&classification) {
 		return e.executeTemporaryDDL(ctx, session, statement.Text, &classification)
 	}
-	if e.Host.InTransaction() {
-		if err := e.CheckColumnDefinitions(session, statement.Text); err != nil {
-			return 0, err
-		}
+	if err := e.validateSyntax(ctx, session, statement, &classification); err != nil {
+		return 0, err
 	}
 	if err := e.Host.ImplicitCommit(ctx); err != nil {
 		return 0, err
@@ -150,11 +150,6 @@ func (e *Executor) runAttempt(ctx *expression.Context, session ddl.Session, stat
 		classification.Targets[0].Database == "mysql" { // A dump of all databases has this statement.
 		expression.Note(ctx, sqlerror.New(sqlerror.DatabaseExists, "Can't create database 'mysql'; database exists"))
 		return 1, nil
-	}
-	if statement.Program != nil {
-		if err := e.Host.ValidateProgram(ctx, statement.Program); err != nil {
-			return 0, err
-		}
 	}
 	if err := e.checkDDLTableLocks(&classification); err != nil {
 		return 0, err

@@ -6,19 +6,31 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/store/commit"
 )
 
-// columnDefinitionErrors are raised by MySQL's parser, and so before the implicit commit.
-var columnDefinitionErrors = []uint16{sqlerror.WrongFieldSpec, sqlerror.BlobCannotHaveDefault, sqlerror.InvalidOnUpdate, sqlerror.TooBigScale, sqlerror.TooBigPrecision, sqlerror.ScaleExceedsPrecision, sqlerror.TooBigDisplayWidth}
+// FindParserError is ddl.FindParserError on the applied catalog.
+func (e *Executor) FindParserError(session ddl.Session, text string) error {
+	return ddl.FindParserError(e.getAppliedCatalog(), session, text)
+}
 
-// CheckColumnDefinitions returns an error of the DDL in text that must leave the open transaction uncommitted.
-func (e *Executor) CheckColumnDefinitions(session ddl.Session, text string) error {
-	session.Evaluate = nil
-	_, err := ddl.Plan(e.getAppliedCatalog(), session, text)
-	if slices.ContainsFunc(columnDefinitionErrors, func(number uint16) bool { return sqlerror.HasNumber(err, number) }) {
-		return err
+// validateSyntax returns an error that must leave the open transaction uncommitted.
+func (e *Executor) validateSyntax(ctx *expression.Context, session ddl.Session, statement *ast.DDL, classification *ddl.Classification) error {
+	if e.Host.InTransaction() {
+		if err := e.FindParserError(session, statement.Text); err != nil {
+			return err
+		}
+		if classification.Select != "" {
+			if err := e.Host.ValidateQuery(ctx, classification.Select); err != nil {
+				return err
+			}
+		}
+	}
+	if statement.Program != nil {
+		return e.Host.ValidateProgram(ctx, statement.Program)
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ func (s *Session) newDDLSession(ctx *expression.Context) ddl.Session {
 		DivisionScaleIncrement: new(s.values.DivisionScaleIncrement), OverridesDivisionScale: s.overridesGlobal(ctx, "div_precision_increment"),
 		DefaultWeekFormat: s.values.DefaultWeekFormat, OverridesWeekFormat: s.overridesGlobal(ctx, "default_week_format"),
 		BlockEncryptionMode: s.values.BlockEncryptionMode, OverridesEncryptionMode: s.overridesGlobal(ctx, "block_encryption_mode"),
-		MaxPacketSize: s.engine.GetGlobalNumber("max_allowed_packet"),
+		MaxPacketSize: s.engine.GetGlobalNumber("max_allowed_packet"), RunningSchedule: s.runningSchedule,
 	}
 }
 

@@ -72,6 +72,14 @@ func (h *ddlHost) ValidateProgram(ctx *expression.Context, definition *ast.Progr
 	return parser.ValidateProgram(definition, programEnvironment{h.Session, ctx})
 }
 
+func (h *ddlHost) ValidateQuery(ctx *expression.Context, text string) error {
+	query, err := parser.ParseQuery(text, h.getSyntaxMode())
+	if err != nil {
+		return err
+	}
+	return programEnvironment{h.Session, ctx}.CheckQuery(query)
+}
+
 func (h *ddlHost) ValidateTables(ctx *expression.Context, current *catalog.Catalog, result *ddl.Result) error {
 	return h.engine.validateTables(ctx, current, ctx.Mode, result)
 }

@@ -44,6 +44,7 @@ func (s *Session) RunEvent(ctx context.Context, event *catalog.Object, hook txn.
 		return sqlerror.NewUnsupported("an event in the time zone %s", event.Schedule.TimeZone)
 	}
 	s.locks.CommitHook, s.variables.Values["time_zone"] = hook, event.Schedule.TimeZone
+	s.runningSchedule = event.Schedule
 	s.refreshSettings()
 	sqlContext := s.NewContext(ctx)
 	return s.runRecovering(func() error {

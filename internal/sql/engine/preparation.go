@@ -100,7 +100,7 @@ func (s *Session) prepareSet(ctx *expression.Context, statement *Statement, set 
 func (s *Session) prepareDDL(ctx *expression.Context, statement *ast.DDL) error {
 	classification, err := ddl.Classify(s.newDDLSession(ctx), statement.Text)
 	if err == nil && classification.Object == ddl.ObjectTable {
-		err = s.newDDLExecutor(&frame{}).CheckColumnDefinitions(s.newDDLSession(ctx), statement.Text)
+		err = s.newDDLExecutor(&frame{}).FindParserError(s.newDDLSession(ctx), statement.Text)
 	}
 	if err != nil || classification.Select == "" {
 		return err

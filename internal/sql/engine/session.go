@@ -53,6 +53,8 @@ type SessionOptions struct {
 type Session struct {
 	engine  *Engine
 	options SessionOptions
+	// runningSchedule is set in the session of an event.
+	runningSchedule *catalog.Schedule
 
 	database string
 	// account is the connection's, or the definer's while a stored program runs.

@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -26,11 +27,15 @@ import (
 // maxConcurrentRuns bounds the sessions of one event whose body takes longer than its interval.
 const maxConcurrentRuns = 64
 
+// storageRetryFactor times the duration of a run that storage has failed is the delay before its repetition.
+const storageRetryFactor = 4
+
 // Executor runs SQL for the scheduler.
 type Executor interface {
 	// IsEventSchedulerOn returns the variable event_scheduler in state.
 	IsEventSchedulerOn(state *statemachine.State) bool
 	// RunEvent executes the body of event, and calls hook before each of its commits. endsWithCommit commits a transaction that the body leaves open.
+	// As in MySQL, event has the status EventDisabled in its last run.
 	RunEvent(ctx context.Context, event *catalog.Object, hook txn.CommitHook, endsWithCommit bool) error
 	// CompleteEvent drops or disables event, as ON COMPLETION says. It does nothing if the event has been changed.
 	CompleteEvent(ctx context.Context, event *catalog.Object) error
@@ -247,6 +252,10 @@ func (s *scheduler) executeRun(ctx context.Context, event *catalog.Object, curre
 	// MySQL 8 drops an event in the session of its last run, which commits implicitly.
 	_, hasLaterTime := findNextTime(event.Schedule, current.Time)
 	endsWithCommit := !hasLaterTime && !event.Schedule.IsPreserved
+	definition, startedAt := event, time.Now()
+	if !hasLaterTime {
+		event = ddl.ChangeEventStatus(event, catalog.EventDisabled)
+	}
 	err := s.executor.RunEvent(ctx, event, deleteRecord, endsWithCommit)
 	if err != nil {
 		s.logger.Warn("event failed", "event", describeEvent(event), "scheduled_time", time.Unix(current.Time, 0).UTC(), "error", describeFailure(err))
@@ -254,6 +263,16 @@ func (s *scheduler) executeRun(ctx context.Context, event *catalog.Object, curre
 	// A handler of the body may have caught the refusal of a write.
 	if ctx.Err() != nil || isInterruption(err) || !isWritable(s.epoch.State(), event.Database) {
 		return errInterrupted
+	}
+	isTooLate := event.Schedule.IsRecurring() && current.Time < time.Now().Unix()-catchUpSeconds
+	if txn.IsStorageFailure(err) && !isTooLate && s.epoch.State().Record(name) != nil {
+		_ = poll.Sleep(ctx, storageRetryFactor*time.Since(startedAt))
+		return errInterrupted
+	}
+	// MySQL drops the event even if it has got a new schedule meanwhile.
+	if altered := s.epoch.State().Catalog.Object(event.Kind, event.Database, event.Name); endsWithCommit && altered != nil && altered != definition &&
+		altered.Schedule.ID == event.Schedule.ID {
+		s.completeEvent(ctx, altered)
 	}
 	writes, err := deleteRecord(s.epoch)
 	if len(writes) == 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -82,6 +83,43 @@ func TestDispatch(t *testing.T) {
 			require.Equal(t, c.expectedCursor, progress.Cursor)
 		})
 	}
+}
+
+// failingExecutor returns the next error of results from each run, and calls completed at the completion of the event.
+type failingExecutor struct {
+	fixedSetting
+	results   chan error
+	completed func()
+}
+
+func (e failingExecutor) RunEvent(context.Context, *catalog.Object, txn.CommitHook, bool) error {
+	return <-e.results
+}
+
+func (e failingExecutor) CompleteEvent(context.Context, *catalog.Object) error {
+	e.completed()
+	return nil
+}
+
+func TestOneTimeEventIsRepeatedAfterAStorageFailure(t *testing.T) {
+	node := committest.Start(t)
+	event := &catalog.Object{Kind: catalog.ObjectEvent, Database: "d", Name: "e", Schedule: &catalog.Schedule{
+		ID: 7, TimeZone: "SYSTEM", Start: time.Now().Unix(), Status: catalog.EventEnabled,
+	}}
+	epoch := node.WaitForEpoch(t)
+	require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{
+		Catalog: &catalog.Change{BaseVersion: epoch.State().Catalog.Version, PutDatabases: []*catalog.Database{{Name: "d"}}, PutObjects: []*catalog.Object{event}},
+		Records: []logentry.RecordWrite{{Name: clusterRecordName, Value: []byte(epoch.State().ClusterID)}},
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	results := make(chan error, 4)
+	for _, result := range []error{txn.ConvertError(commit.ErrDiskFull), txn.ConvertError(syscall.EIO), txn.ErrDeadlock, nil} {
+		results <- result
+	}
+	close(results)
+	Run(ctx, node.Pipeline, failingExecutor{fixedSetting{isOn: true}, results, cancel}, slog.New(slog.DiscardHandler))
+	require.Len(t, results, 1, "as in MySQL, the deadlock ends the event")
 }
 
 // blockingExecutor sends the hook of each run to hooks, and ignores the cancellation of the run until released is closed.

@@ -3,6 +3,7 @@
 The cluster runs each statement without a hint. The script has no control.
 """
 
+import signal
 from itertools import permutations
 
 import pymysql
@@ -88,6 +89,20 @@ def check_copied_default(mysql: Server, node: Server) -> None:
         expect(actual == [1364, [], []], f"{query} on MySQL, on the cluster and from MySQL's binlog: expected [1364, [], []], actual {actual}")
 
 
+def check_upsert_of_two_duplicates(mysql: MySQL, node: Server) -> None:
+    """InnoDB checks an index that was added in place last, until it loads the table again."""
+    def get_updated_id(server: Server) -> int:
+        return server.query("BEGIN", "INSERT codes VALUES (3, 1, 2, 0) ON DUPLICATE KEY UPDATE n = 1", "SELECT id FROM codes WHERE n", database="d")[0][0]
+    for server in mysql, node:
+        server.query("CREATE TABLE codes (id INT PRIMARY KEY, a INT UNIQUE, b INT NOT NULL, n INT)", "INSERT codes VALUES (1, 1, 1, 0), (2, 2, 2, 0)",
+                     "ALTER TABLE codes ADD UNIQUE (b)", database="d")
+    before_restart = get_updated_id(mysql)
+    mysql.kill(signal.SIGTERM)
+    mysql.start()
+    actual = before_restart, get_updated_id(mysql), get_updated_id(node)
+    expect(actual == (1, 2, 2), f"updated IDs of MySQL, of MySQL after a restart and of the cluster: expected (1, 2, 2), actual {actual}")
+
+
 def check_scenario() -> None:
     mysql, node = MySQL(), Cluster(1).nodes[0]
     for server in mysql, node:
@@ -102,6 +117,7 @@ def check_scenario() -> None:
     check_copied_default(mysql, node)
     actual = get_next_id(mysql), get_next_id(mysql, "FLUSH TABLES ids"), get_next_id(node)
     expect(actual == (31, 26, 26), f"IDs of MySQL, of MySQL after FLUSH TABLES and of the cluster: expected (31, 26, 26), actual {actual}")
+    check_upsert_of_two_duplicates(mysql, node)
 
 
 run_scenario(check_scenario)
