@@ -97,6 +97,30 @@ func (l lookupScope) isSearchable(key *column) bool {
 	})
 }
 
+// isJoinedByLookup reports whether an index has key after parts that the conditions restrict to single values, or equate with columns of other tables.
+func (l lookupScope) isJoinedByLookup(key *column) bool {
+	conditions := slices.Concat(l.conditions, l.block.innerJoinConditions)
+	isUnknown := func(part catalog.IndexPart) bool {
+		return !l.isRestricted(key, part, ast.OperatorEqual, ast.OperatorNullSafeEqual) && !slices.ContainsFunc(conditions, func(condition plan.Expression) bool {
+			comparison, left, right, isComparison := expression.MatchComparison(condition)
+			searchesPart := func(e, probe plan.Expression) bool {
+				c := l.findColumn(e)
+				return c != nil && c.table == key.table && c.Origin.Table == key.Origin.Table && c.isIndexPart(part) && !key.isReadBy(probe)
+			}
+			return isComparison && comparison.IsEquality() && (searchesPart(left, right) || searchesPart(right, left))
+		})
+	}
+	return slices.ContainsFunc(key.listUsableIndexes(), func(index *catalog.Index) bool {
+		partIndex := slices.IndexFunc(index.Parts, key.isIndexPart)
+		return partIndex > 0 && !slices.ContainsFunc(index.Parts[:partIndex], isUnknown)
+	})
+}
+
+// isReadBy reports whether e reads any column of the table of c.
+func (c *column) isReadBy(e plan.Expression) bool {
+	return expression.ListColumns(e).Intersects(expression.NewColumnSet(c.table.node.Columns()...))
+}
+
 // isReadByOtherUniqueKey reports whether the conditions give a whole unique key without key, so that MySQL searches no other index of its table.
 func (l lookupScope) isReadByOtherUniqueKey(key *column) bool {
 	indexes := key.listUsableIndexes()
@@ -124,11 +148,13 @@ func (l lookupScope) listEquatedColumns(key *column) []*column {
 
 // isSearchedBy reports whether MySQL uses restriction, which compares key with lookup values, to search an index.
 func (l lookupScope) isSearchedBy(key *column, restriction *expression.Call) bool {
-	columns := []*column{key}
-	if isCallOf(restriction, ast.OperatorEqual, ast.OperatorNullSafeEqual) {
+	columns, isEquality := []*column{key}, isCallOf(restriction, ast.OperatorEqual, ast.OperatorNullSafeEqual)
+	if isEquality {
 		columns = l.listEquatedColumns(key)
 	}
-	return slices.ContainsFunc(columns, func(c *column) bool { return l.isSearchable(c) && !l.isReadByOtherUniqueKey(c) })
+	return slices.ContainsFunc(columns, func(c *column) bool {
+		return (l.isSearchable(c) || isEquality && l.isJoinedByLookup(c)) && !l.isReadByOtherUniqueKey(c)
+	})
 }
 
 // addLookupConditions adds an exact comparison for each of conditions that compares an indexed BIGINT column of tables as a DOUBLE.
@@ -146,20 +172,21 @@ func (s *scope) addLookupConditions(conditions []plan.Expression, tables []*tabl
 	return conditions
 }
 
-// deriveExactJoin returns nil unless condition equates an indexed BIGINT column with text from other tables.
+// deriveExactJoin returns nil unless condition equates an indexed BIGINT column with text or a DOUBLE from other tables.
 func (l lookupScope) deriveExactJoin(condition plan.Expression) plan.Expression {
 	comparison, key, text, isComparison := expression.MatchComparison(condition)
 	if !isComparison || !comparison.IsEquality() {
 		return nil
 	}
-	if key.Type().Kind.IsText() {
+	if isTextOrDouble(key.Type()) {
 		key, text = text, key
 	}
-	if key.Type().Kind != catalog.KindBigInt || !text.Type().Kind.IsText() {
+	// The added condition evaluates text a second time.
+	if key.Type().Kind != catalog.KindBigInt || !isTextOrDouble(text.Type()) || expression.IsVolatile(text) {
 		return nil
 	}
-	found, probeColumns := l.findColumn(key), expression.ListColumns(text)
-	if found == nil || !found.isIndexedBigInt() || len(probeColumns) == 0 || probeColumns.Intersects(expression.NewColumnSet(found.table.node.Columns()...)) {
+	found := l.findColumn(key)
+	if found == nil || len(expression.ListColumns(text)) == 0 || found.isReadBy(text) || !found.isIndexedBigInt() && !l.isJoinedByLookup(found) {
 		return nil
 	}
 	return l.newCall(string(comparison), key, convertText(text, exactNumberType, false))

@@ -44,7 +44,8 @@ func (s *scope) bindQuantified(e *ast.Quantified) plan.Expression {
 	test.isJoin = test.allowsLookup && s.becomesJoin(e, tested, result.block.items[0].column)
 	keepsMemberDigits := test.isJoin && s.conjunct == e && tested != nil && tested.isIndexedBigInt() ||
 		left.Type().Kind == catalog.KindDecimal && result.block != nil && expression.IsConstant(result.block.items[0].value)
-	if keepsMemberDigits && len(result.columns) == 1 && result.columns[0].Type.Kind.IsText() {
+	if keepsMemberDigits && len(result.columns) == 1 && (result.columns[0].Type.Kind.IsText() ||
+		result.columns[0].Type.Class() == sqlvalue.ClassDouble && left.Type().Kind == catalog.KindBigInt) {
 		result.node = s.Allocator.NewProject(result.node, []plan.Expression{convertText(result.node.Columns()[0], exactNumberType, true)})
 	}
 	if test.isJoin && s.ctx.FoldsComparedConstants() && isScaledFloatColumn(result.columns[0].Type) && isFoldedOperand(left) {

@@ -25,6 +25,8 @@ func convertText(text plan.Expression, target *sqlvalue.Type, warns bool) plan.E
 		isClean := ctx.Try(func(dryRun *sqlvalue.Context) {
 			if double, isDouble := arguments[0].Datum.(float64); isDouble && double == math.Trunc(double) {
 				number, _ = sqlvalue.ParseDecimal(strconv.FormatFloat(double, 'f', 0, 64)) // ToDecimal keeps only 17 digits.
+			} else if isDouble && math.Abs(double) < 1 { // A tiny fraction would become 0. Each one compares with integers as a half does.
+				number, _ = sqlvalue.ParseDecimal(strconv.FormatFloat(math.Copysign(0.5, double), 'f', 1, 64))
 			} else if target == exactNumberType {
 				number = dryRun.ToDecimal(arguments[0])
 			} else {
@@ -47,6 +49,10 @@ func (c *Column) isIndexedBigInt() bool {
 	})
 }
 
+func isTextOrDouble(t *sqlvalue.Type) bool {
+	return t.Kind.IsText() || t.Class() == sqlvalue.ClassDouble
+}
+
 // convertTestedText converts the text in operand that test compares with a number among columns. Outside a join, MySQL reads it
 // from a cache that reports no truncation, so a write succeeds in strict mode.
 func convertTestedText(operand plan.Expression, columns []Column, test memberTest) plan.Expression {
@@ -60,6 +66,8 @@ func convertTestedText(operand plan.Expression, columns []Column, test memberTes
 	member := columns[0].Type
 	keepsConstantDigits := member.Kind == catalog.KindDecimal || member.Kind == catalog.KindBigInt && member.IsColumn
 	switch {
+	case !expression.IsRow(operand) && operand.Type().Class() == sqlvalue.ClassDouble && test.allowsLookup && columns[0].isIndexedBigInt():
+		return convertText(operand, exactNumberType, false)
 	case expression.IsRow(operand) || !operand.Type().Kind.IsText() || !member.IsNumber() || member.Kind == catalog.KindYear:
 	case test.comparison == expression.Equal && keepsConstantDigits && expression.IsKnownBeforeExecution(operand),
 		test.allowsLookup && columns[0].isIndexedBigInt():
