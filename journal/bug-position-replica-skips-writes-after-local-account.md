@@ -8,6 +8,8 @@
 
 **Fix.** It logs one whenever the binlog is not empty. That also stops a replica which left `binlog.000000` at such a statement and reconnected later.
 
+**A regression of the first attempt.** The marker also stopped `mysqlbinlog` from the first file. A client that starts there and is no MySQL replica now passes it.
+
 **Test.** `position_replica_skips_writes_after_local_account.py`.
 
 **Cost.** Such a replica stops at the cutover even if the source was idle. The error names the position after the marker.

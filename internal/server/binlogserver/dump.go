@@ -185,6 +185,7 @@ func (s *stream) openFirstFile(state *statemachine.State) error {
 	if err != nil {
 		return err
 	}
+	s.startsAtFirstEvent = index == 0 && position == int64(len(binlog.FileMagic))
 	return s.openFile(log.files[index], position)
 }
 

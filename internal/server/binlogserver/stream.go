@@ -36,6 +36,8 @@ type stream struct {
 	lastNumberBeforeGap uint64
 	// lastSentNumber is the own GTID number of the last transaction that the stream has started to send.
 	lastSentNumber uint64
+	// startsAtFirstEvent says that the stream began at the start of the oldest file.
+	startsAtFirstEvent bool
 	// hasChecksum says whether the replica expects a checksum on the next artificial event.
 	hasChecksum bool
 
@@ -224,9 +226,9 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 		return false, s.newPurgedError(s.trailingSet)
 	}
 	if event.FollowsSource && !s.isAutoPositioned() {
-		return false, newFatalError("Cannot replicate because the source purged required binary logs: the binlog lacks the transactions "+
-			"that the cluster applied from its own source before position %d of '%s'. Copy the data again, or start at position %d",
-			s.position, s.fileName, s.position+int64(event.Length))
+		if err := s.checkGapMarker(&event); err != nil {
+			return false, err
+		}
 	}
 	if s.request.GTIDSet == nil || !s.request.GTIDSet.Contains(event.GTID) {
 		if err = s.checkUnloggedChange(&event); err == nil {
@@ -239,6 +241,20 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 	}
 	s.position, s.hasSkipped = s.position+int64(event.Length), true
 	return true, nil
+}
+
+// checkGapMarker ends a stream by position, except at the first cutover for a client that copies the binlog from its start.
+// Such a request names no state of the rows. That of a replica may, after it has discarded its relay log.
+func (s *stream) checkGapMarker(event *binlog.GTIDEvent) error {
+	_, hasUUID := s.replica.GetUserVariable("replica_uuid")
+	if _, hasEarlierUUID := s.replica.GetUserVariable("slave_uuid"); s.startsAtFirstEvent && !hasUUID && !hasEarlierUUID && event.GTID.Number > 1 {
+		if state, err := s.server.waitForState(event.GTID); err != nil || !state.HasGapRecordUpTo(event.GTID.Number) {
+			return err
+		}
+	}
+	return newFatalError("Cannot replicate because the source purged required binary logs: the binlog lacks the transactions "+
+		"that the cluster applied from its own source before position %d of '%s'. Copy the data again, or start at position %d",
+		s.position, s.fileName, s.position+int64(event.Length))
 }
 
 // checkUnloggedChange ends the stream at the marker of a discard or a recopy. The old source passes, because the new rows are its own.

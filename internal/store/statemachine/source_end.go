@@ -71,6 +71,14 @@ func (s *State) scanGapRecords(yield func(lastNumber uint64, encodedSource []byt
 	}
 }
 
+// HasGapRecordUpTo reports whether a rollback or an unlogged change precedes the own GTID number, or is its transaction.
+func (s *State) HasGapRecordUpTo(number uint64) bool {
+	for firstNumber := range s.scanGapRecords {
+		return firstNumber <= number
+	}
+	return false
+}
+
 // MayLackUnloggedChange reports whether a reader that connected with knownSet may hold rows that the cluster replaced at the gap marker
 // markerNumber. A reader with a later upstream transaction has its rows from the source, and one with none never had migrated rows.
 // missing has the upstream transactions before the marker that the reader lacks too.

@@ -2,6 +2,9 @@
 
 Trigger: an account is created on the cluster before the migration, so the cluster has an own GTID. Control: no account is created.
 """
+import os
+import subprocess
+
 from harness import IS_CONTROL, PASSWORD, Cluster, MySQL, expect, run_scenario, wait_until
 
 ERROR_QUERY = "SELECT 1 FROM performance_schema.replication_connection_status WHERE last_error_message LIKE '%1236%'"
@@ -26,6 +29,10 @@ def scenario() -> None:
     wait_until(lambda: replica.query(ERROR_QUERY) or replica.query("SELECT 1 FROM d.t WHERE id = 3"), "an error or the last row")
     expected, actual = node.query("TABLE d.t"), replica.query("TABLE d.t")
     expect(replica.query(ERROR_QUERY) or actual == expected, f"the replica reports no error; expected {expected}, actual {actual}")
+    # A copy of the whole binlog names no state, so it passes the cutover.
+    copy = subprocess.run([f"{os.environ['MYSQL_PREFIX']}/bin/mysqlbinlog", "--no-defaults", "-h127.0.0.1", f"-P{node.port}", "-uroot", f"-p{PASSWORD}",
+                           "--read-from-remote-server", "--to-last-log", node.query("SHOW BINARY LOGS")[0][0]], capture_output=True)
+    expect(copy.returncode == 0, f"mysqlbinlog failed: {copy.stderr!r}")
 
 
 run_scenario(scenario)
