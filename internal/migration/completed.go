@@ -13,7 +13,7 @@ import (
 // runCompletedPhase ends the cutover's attempt with its result, and then watches the old source and
 // its reverse stream until Finish. It returns only with an error.
 func (c *leaderController) runCompletedPhase(ctx context.Context, current state.Record) error {
-	if current.Reverse == nil {
+	if current.Reverse == nil && (current.Fence.IsExternal || current.Fence.Schemas != nil) {
 		if err := c.recordCutoverResult(current, nil); err != nil {
 			return err
 		}
@@ -33,10 +33,21 @@ func (c *leaderController) runCompletedPhase(ctx context.Context, current state.
 		reserver.ReleasedNames, c.releasedLockNames = c.releasedLockNames, nil
 		err = reserver.ReserveLocks(startContext, session, current)
 	}
+	var supplement fence.SupplementaryFence
+	extendSupplement := func(ctx context.Context) error {
+		if c.reverse.IsLiftingFence() {
+			return nil
+		}
+		return supplement.Extend(ctx, session, current)
+	}
+	if err == nil {
+		err = extendSupplement(startContext)
+	}
 	var duties []upkeep.Duty
 	if err == nil {
 		duties, err = c.reverse.Start(startContext, session, current)
 		duties = append(duties, listFenceDuties(session, &reserver, current)...)
+		duties = append(duties, upkeep.Duty{Name: "extend the supplementary fence", Run: extendSupplement})
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -76,5 +87,8 @@ func listFenceDuties(session fence.Session, reserver *fence.LockReserver, curren
 }
 
 func (c *leaderController) recordCutoverResult(expected state.Record, reverseError error) error {
+	if expected.Reverse == nil {
+		reverseError = nil
+	}
 	return c.store.CommitEvent(&expected, state.CutoverReported{FreezeDuration: time.Duration(c.freezeDuration.Load()), ReverseFailure: state.DescribeError(reverseError)})
 }

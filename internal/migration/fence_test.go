@@ -137,7 +137,7 @@ func TestEventThatCannotBeDisabledNeedsReadOnlyDatabases(t *testing.T) {
 	k := newFakeTakeover(t, nightlyEvent)
 	k.mysql.Handle("^ALTER DEFINER.* EVENT ", mysqlfake.Fail(sqlerror.SpecificAccessDenied))
 	k.startFollowing()
-	k.addClient("OBJECT_INSTANCE_BEGIN", "9001", "1", "1")
+	k.addClient("OBJECT_INSTANCE_BEGIN", "9001", "1", "1", "shop")
 	require.Contains(t, strings.Join(k.cutOver().Notes, " "), "an event that the cutover could not disable")
 	require.Contains(t, strings.Join(k.mysql.ListStatements("^KILL 9001$|READ ONLY = 1"), "; "), "KILL 9001; READ ONLY = 1", "the holder of a metadata lock")
 
@@ -146,4 +146,13 @@ func TestEventThatCannotBeDisabledNeedsReadOnlyDatabases(t *testing.T) {
 		return state.Variables["offline_mode"] == "ON" && len(state.Channels) == 0 && state.ReadOnlyDatabases["shop"]
 	})
 	k.requireOnlyWritable(k.cluster)
+}
+
+func TestCutoverSyncsAnUnsyncedBinlog(t *testing.T) {
+	k := newFakeTakeover(t)
+	k.startFollowing()
+	k.setVariable("sync_binlog", "0")
+	k.mysql.Handle("^FLUSH .* BINARY LOGS$", mysqlfake.Return())
+	k.cutOver()
+	require.Len(t, k.mysql.ListStatements("^FLUSH .* BINARY LOGS$"), 1)
 }

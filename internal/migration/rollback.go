@@ -70,6 +70,12 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 	var resumeEvents func()
 	if err == nil {
 		c.reverse.PrepareCounters(checkContext, checked)
+		defer c.reverse.BeginFenceLift()()
+		if err = c.reverse.LiftSupplementaryFence(checkContext, checked); errors.Is(err, state.ErrSuperseded) {
+			return nil
+		}
+	}
+	if err == nil {
 		resumeEvents, err = c.pauseEvents(ctx, checkContext)
 	}
 	if err != nil {

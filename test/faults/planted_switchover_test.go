@@ -12,7 +12,7 @@ func TestPlantedSwitchoverBugsFailTheModel(t *testing.T) {
 		"a failed drain unfences the source":           {state + "rollback.go", "cmp.Or(t.Reverse.Failure, e.Failure)", "cmp.Or(t.Reverse.Failure)"},
 		"an aborted rollback keeps the cluster fenced": {state + "rollback.go", "if !t.Attempt.ClusterWasReadOnly {", "if false {"},
 		"the stream repeats the cluster's writes":      {state + "rollback.go", "t.cluster.ExecutedGTIDSet.Union", "t.cluster.SourceGTIDSet.Union"},
-		"a promotion trusts a lifted schema fence":     {state + "promote.go", " && r.Fence.Schemas == nil", ""},
+		"a promotion trusts a lifted schema fence":     {state + "promote.go", " && !r.Fence.RequiresSchemaFence()", ""},
 		"no task unfences the source":                  {state + "tasks.go", "} else if r.Attempt != nil ||", "} else if r.Attempt != nil && r.Phase != PhaseUnfencing ||"},
 		"a failed fence is ignored":                    {steps, "session.StopWrites(ctx); err != nil", "session.StopWrites(ctx); false"},
 		"the unfencing is not recorded":                {steps, "state.UnfencingBegan{}", "state.RecordKept{}"},

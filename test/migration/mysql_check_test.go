@@ -14,8 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
 
@@ -24,7 +26,24 @@ import (
 // executeUnlogged changes the source without a binlog event, even while it is fenced.
 func (k *takeover) executeUnlogged(statement string) {
 	k.t.Helper()
-	k.execute("SET sql_log_bin = 0, @fence = @@global.super_read_only", "SET GLOBAL super_read_only = 0", statement, "SET GLOBAL super_read_only = @fence")
+	session := k.openSession(k.source)
+	defer discardSession(session)
+	clustertest.Execute(k.t, session, "SET sql_log_bin = 0, @fence = @@global.super_read_only", "SET GLOBAL super_read_only = 0")
+	k.executeDespiteSchemaFence(session, statement)
+	clustertest.Execute(k.t, session, "SET GLOBAL super_read_only = @fence")
+}
+
+// executeDespiteSchemaFence requires that super_read_only is off. It makes the read-only databases writable if they refuse statement.
+// The leader sets that fence again under super_read_only.
+func (k *takeover) executeDespiteSchemaFence(session *sql.Conn, statement string) {
+	k.t.Helper()
+	err := sqlclient.Execute(k.t.Context(), session, statement)
+	for ; sqlclient.GetErrorNumber(err) == sqlerror.SchemaReadOnly; err = sqlclient.Execute(k.t.Context(), session, statement) {
+		for _, name := range k.listReadOnlyDatabases() {
+			k.execute("SET sql_log_bin = 0", "ALTER SCHEMA "+catalog.QuoteIdentifier(name)+" READ ONLY = 0")
+		}
+	}
+	require.NoError(k.t, err)
 }
 
 // waitForChecks returns the output of `migrate status` once no comparison is pending.

@@ -269,6 +269,23 @@ func TestSourceThatLosesItsOptionFileGetsTheSchemaFence(t *testing.T) {
 	k.requireOnlySourceWritable()
 }
 
+func TestSupplementaryFenceSparesReadersAndIsLiftedByRollback(t *testing.T) {
+	k, _ := newRestartableTakeover(t, 1)
+	k.execute("CREATE DATABASE archive", "ALTER SCHEMA archive READ ONLY = 1", "CREATE DATABASE other", "CREATE DATABASE unselected")
+	k.follow("--databases", database+",archive,other")
+	reader := k.openSession(k.source)
+	clustertest.Execute(t, reader, "BEGIN", "SELECT * FROM totals")
+	k.RunCLI("migrate", "cutover")
+	k.requireReadOnlyDatabases("archive", "other")
+	clustertest.Execute(t, reader, "SELECT * FROM totals", "COMMIT")
+	k.waitForCondition(k.source, "COUNT(*) FROM information_schema.SCHEMATA_EXTENSIONS WHERE OPTIONS <> '' AND SCHEMA_NAME = '"+database+"'")
+	require.EqualValues(t, errorReadOnly, tryWrite(t, k.source))
+	clustertest.Execute(t, reader, "BEGIN", "SELECT * FROM totals")
+	k.RunCLI("migrate", "rollback")
+	k.requireReadOnlyDatabases("archive")
+	k.requireOnlySourceWritable()
+}
+
 func TestSchemaFenceNamesMissingPrivileges(t *testing.T) {
 	k, _ := newRestartableTakeover(t, 1, mysqltest.NoDefaults)
 	k.execute("CREATE USER mover IDENTIFIED BY 'mover-password'", "GRANT SELECT, SHOW VIEW, TRIGGER, EVENT, RELOAD, PROCESS, REPLICATION SLAVE, "+

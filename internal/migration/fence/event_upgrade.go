@@ -22,7 +22,7 @@ func (s Session) CompleteEventFence(ctx context.Context, expected state.Record) 
 	current, err := s.store.Read()
 	if err != nil {
 		return false, err
-	} else if current.Fence.Schemas != nil {
+	} else if current.Fence.RequiresSchemaFence() {
 		err = s.ExtendSchemaFence(ctx) // An earlier call may have ended after it recorded that fence.
 		return err == nil, err
 	}

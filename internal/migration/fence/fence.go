@@ -110,8 +110,10 @@ func Plan(ctx context.Context, conn *source.Conn, current state.Record, isExtern
 	// What an earlier attempt has left is not the operator's setting.
 	if leftover := current.Fence; current.HasLeftoverFence && !leftover.IsExternal {
 		method.WasReadOnly, method.WasSuperReadOnly = method.WasReadOnly && leftover.WasReadOnly, method.WasSuperReadOnly && leftover.WasSuperReadOnly
-		method.Schemas, method.StopsEventScheduler = cmp.Or(leftover.Schemas, method.Schemas), leftover.StopsEventScheduler
-		method.PersistedValue = leftover.PersistedValue
+		method.StopsEventScheduler, method.PersistedValue = leftover.StopsEventScheduler, leftover.PersistedValue
+		if leftover.Schemas != nil {
+			method.Schemas = &state.SchemaFence{AlreadyReadOnly: leftover.Schemas.AlreadyReadOnly}
+		}
 	}
 	return method, err
 }

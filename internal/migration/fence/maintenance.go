@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/source"
@@ -20,6 +21,12 @@ const applierInitVariable = "init_slave" // MySQL has init_replica only from 8.0
 // maintenancePattern matches applierInitVariable until endMaintenance. Its group is the source's own value, in hexadecimal.
 var maintenancePattern = regexp.MustCompile(`^/\* transload ([0-9a-f]*) \*/`)
 
+// MaintenanceBatchSize is the number of DDL statements that a slow source runs well within StepTimeout.
+const MaintenanceBatchSize = 50
+
+// MaintenanceLockTimeout is the lock_wait_timeout of ExecuteUnderFence.
+const MaintenanceLockTimeout = time.Second
+
 // ExecuteUnderFence runs statements without a binlog event. The first that fails ends them, and MySQL does not report that.
 func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) error {
 	// Only a failure leaves endMaintenance to the next session.
@@ -29,8 +36,10 @@ func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) er
 	if err != nil {
 		return err
 	}
-	script := fmt.Sprintf("/* transload %x */ SET NAMES utf8mb4; SET gtid_next = AUTOMATIC; SET sql_log_bin = 0, sql_mode = '', time_zone = '+00:00', "+
-		"lock_wait_timeout = 1; %s", original, strings.Join(statements, "; "))
+	// The script first removes itself from the variable, so that no other applier runs it, however long it lasts.
+	marker := fmt.Sprintf("/* transload %x */ ", original)
+	script := fmt.Sprintf("%sSET GLOBAL %s = X'%x'; SET NAMES utf8mb4; SET gtid_next = AUTOMATIC; SET sql_log_bin = 0, sql_mode = '', time_zone = '+00:00', "+
+		"lock_wait_timeout = %.0f; %s", marker, applierInitVariable, marker+original, MaintenanceLockTimeout.Seconds(), strings.Join(statements, "; "))
 	if err := s.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = X'%x'", applierInitVariable, script)); err != nil {
 		return err
 	}

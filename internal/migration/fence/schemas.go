@@ -24,7 +24,8 @@ import (
 
 const (
 	SchemaFenceNote   = "The source reads no option file, so a restart may lift super_read_only, and " + schemaFenceEffect
-	schemaFenceEffect = "its migrated databases were also made read-only. A rollback undoes that; by hand, run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
+	schemaFenceEffect = "its migrated databases were also made read-only. " + schemaFenceRemedy
+	schemaFenceRemedy = "A rollback undoes that; by hand, run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
 )
 
 // planSchemaFence returns nil if super_read_only survives a restart of the source.
@@ -51,6 +52,9 @@ func prepareSchemaFence(ctx context.Context, conn *source.Conn, current state.Re
 	} else if finding != nil {
 		return nil, fmt.Errorf("%w: %s. Remedy: %s", errNoSchemaFence, finding.Problem, finding.Hint)
 	}
+	if current.Phase == state.PhaseCompleted && current.Fence.Schemas != nil {
+		return &state.SchemaFence{AlreadyReadOnly: current.Fence.Schemas.AlreadyReadOnly}, nil
+	}
 	readOnly, err := listReadOnlyDatabases(ctx, conn)
 	return &state.SchemaFence{AlreadyReadOnly: readOnly}, err
 }
@@ -74,7 +78,7 @@ func (s Session) completeSchemaFence(ctx context.Context, current state.Record) 
 
 // AddToSchemaFence is completeSchemaFence for the time after the cutover. It keeps super_read_only on.
 func (s Session) AddToSchemaFence(ctx context.Context, current state.Record) error {
-	if current.Fence.Schemas == nil {
+	if !current.Fence.RequiresSchemaFence() {
 		return nil
 	}
 	if err := s.ensureSuperReadOnly(ctx, current.Source); err != nil {
@@ -86,26 +90,52 @@ func (s Session) AddToSchemaFence(ctx context.Context, current state.Record) err
 // alterSchemasUnderFence makes the databases of the schema fence read-only, and changes no global setting.
 func (s Session) alterSchemasUnderFence(ctx context.Context, current state.Record) error {
 	databases, err := s.listDatabasesToAlter(ctx, current, true)
-	if err != nil || len(databases) == 0 {
-		return err
-	}
-	stop, err := s.startEndingLockHolders(ctx, current.Source, databases, "t.NAME RLIKE '^thread/sql/(slave|replica)_sql'")
 	if err != nil {
 		return err
 	}
-	defer stop()
+	return s.alterSchemasInBatches(ctx, current, databases, true)
+}
+
+// alterSchemasInBatches ends the sessions that block it.
+func (s Session) alterSchemasInBatches(ctx context.Context, current state.Record, databases []string, isReadOnly bool) error {
+	for batch := range slices.Chunk(databases, MaintenanceBatchSize) {
+		if err := s.alterSchemaBatch(ctx, current, batch, isReadOnly, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// alterSchemaBatch runs under super_read_only. It returns source.ErrRetry if one of databases keeps its option.
+func (s Session) alterSchemaBatch(ctx context.Context, current state.Record, databases []string, isReadOnly, mayEndSessions bool) error {
+	if len(databases) == 0 {
+		return nil
+	}
+	if mayEndSessions {
+		stop, err := s.startEndingLockHolders(ctx, current.Source, databases, "t.NAME RLIKE '^thread/sql/(slave|replica)_sql'")
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
 	var statements []string
 	for _, database := range databases {
-		statements = append(statements, formatSchemaAlteration(database, true))
+		statements = append(statements, formatSchemaAlteration(database, isReadOnly))
 	}
 	if err := s.ExecuteUnderFence(ctx, statements...); err != nil {
 		return err
 	}
-	remaining, err := s.listDatabasesToAlter(ctx, current, true)
-	if index := slices.IndexFunc(remaining, func(name string) bool { return slices.Contains(databases, name) }); index >= 0 {
-		return fmt.Errorf("database %s of the old source is not read-only yet: %w", catalog.QuoteIdentifier(remaining[index]), source.ErrRetry)
+	remaining, err := s.listDatabasesToAlter(ctx, current, isReadOnly)
+	index := slices.IndexFunc(databases, func(name string) bool { return slices.Contains(remaining, name) })
+	if index < 0 {
+		return err
 	}
-	return err
+	if isInstrumented, _ := s.ReadVariable(ctx, "performance_schema"); mayEndSessions && isInstrumented == "0" {
+		if err := s.EndClientSessions(ctx, "a transaction that may block ALTER SCHEMA", "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX"); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%s has failed on the old source; end the backup or the sessions that hold metadata locks there: %w", statements[index], source.ErrRetry)
 }
 
 // listDatabasesToAlter returns the databases of the schema fence whose READ ONLY option differs from isReadOnly.
@@ -174,42 +204,52 @@ func (s Session) setSchemaFence(ctx context.Context, current state.Record, isRea
 	return s.Execute(ctx, "SET SESSION sql_log_bin = 1")
 }
 
-// endLockHolders gives the client sessions that hold a metadata lock in databases a grace period to
-// release it, and kills those that keep it. A commit is never interrupted, because its client would not
-// learn the outcome. Nor is the session controlID. If waiterCondition is not empty, sessions are killed only while a thread t
-// that meets it waits for a lock.
-func endLockHolders(ctx context.Context, conn *source.Conn, databases []string, controlID uint32, waiterCondition string) error {
+// metadataLock is identified by its address and the statement that took it.
+type metadataLock struct{ connectionID, address, eventID, database string }
+
+// listLastingLocks returns the metadata locks in databases that client sessions keep throughout a grace period. It omits committing
+// sessions and the session controlID. If waiterCondition is not empty, locks count only while a thread t that meets it waits for one.
+func listLastingLocks(ctx context.Context, conn *source.Conn, databases []string, controlID uint32, waiterCondition string) (map[metadataLock]bool, error) {
 	const gracePeriod, pollInterval = 50 * time.Millisecond, 2 * time.Millisecond
 	const locksOfThreads = "performance_schema.metadata_locks l JOIN performance_schema.threads t ON t.THREAD_ID = l.OWNER_THREAD_ID"
-	query := fmt.Sprintf("SELECT t.PROCESSLIST_ID, l.OBJECT_INSTANCE_BEGIN, l.OWNER_EVENT_ID FROM %s WHERE l.LOCK_STATUS = 'GRANTED' "+
+	query := fmt.Sprintf("SELECT t.PROCESSLIST_ID, l.OBJECT_INSTANCE_BEGIN, l.OWNER_EVENT_ID, l.OBJECT_SCHEMA FROM %s WHERE l.LOCK_STATUS = 'GRANTED' "+
 		"AND l.OBJECT_TYPE IN ('TABLE', 'SCHEMA') AND l.OBJECT_SCHEMA IN (%s) AND t.CONNECTION_TYPE IS NOT NULL AND t.PROCESSLIST_ID <> %d "+
 		"AND t.THREAD_ID NOT IN (SELECT OWNER_THREAD_ID FROM performance_schema.metadata_locks WHERE OBJECT_TYPE = 'COMMIT')",
 		locksOfThreads, source.FormatStringList(databases), controlID)
 	if waiterCondition != "" {
 		query += fmt.Sprintf(" AND EXISTS (SELECT 1 FROM %s WHERE l.LOCK_STATUS = 'PENDING' AND %s)", locksOfThreads, waiterCondition)
 	}
-	// A lock is its session, its address and the statement that took it. The value is the session.
-	listLocks := func() (map[[3]string]string, error) {
+	listLocks := func() (map[metadataLock]bool, error) {
 		rows, err := conn.Query(ctx, query)
-		locks := make(map[[3]string]string, len(rows))
+		locks := make(map[metadataLock]bool, len(rows))
 		for _, row := range rows {
-			locks[[3]string(row)] = row[0]
+			locks[metadataLock{row[0], row[1], row[2], row[3]}] = true
 		}
 		return locks, err
 	}
 	held, err := listLocks()
 	for deadline := time.Now().Add(gracePeriod); err == nil && len(held) > 0 && time.Now().Before(deadline); {
 		if err := poll.Sleep(ctx, pollInterval); err != nil {
-			return err
+			return nil, err
 		}
-		var latest map[[3]string]string
+		var latest map[metadataLock]bool
 		latest, err = listLocks()
-		maps.DeleteFunc(held, func(lock [3]string, _ string) bool { return latest[lock] == "" })
+		maps.DeleteFunc(held, func(lock metadataLock, _ bool) bool { return !latest[lock] })
 	}
+	return held, err
+}
+
+// endLockHolders kills the holders of listLastingLocks. A commit is never interrupted, because its client would not learn the outcome.
+func endLockHolders(ctx context.Context, conn *source.Conn, databases []string, controlID uint32, waiterCondition string) error {
+	held, err := listLastingLocks(ctx, conn, databases, controlID, waiterCondition)
 	if err != nil {
 		return err
 	}
-	for _, session := range slices.Compact(slices.Sorted(maps.Values(held))) {
+	sessions := map[string]bool{}
+	for lock := range held {
+		sessions[lock.connectionID] = true
+	}
+	for _, session := range slices.Sorted(maps.Keys(sessions)) {
 		if id, err := strconv.ParseUint(session, 10, 64); err == nil {
 			if err := KillSession(ctx, conn, id); err != nil {
 				return fmt.Errorf("connection %d holds a metadata lock that ALTER SCHEMA needs: %w", id, err)
@@ -233,7 +273,7 @@ func (s Session) ExtendSchemaFence(ctx context.Context) error {
 func (s Session) restoreSchemaFence(ctx context.Context, expected state.Record) error {
 	// An earlier session of this task may have added the plan.
 	current, err := s.store.Read()
-	if err == nil && current.Fence.Schemas == nil {
+	if err == nil && !current.Fence.RequiresSchemaFence() {
 		if current.Fence.Schemas, err = planSchemaFence(ctx, s.Conn, current); err != nil || current.Fence.Schemas == nil {
 			return err
 		}

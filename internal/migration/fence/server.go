@@ -70,7 +70,23 @@ func (s mysqlServer) completeFence(ctx context.Context, session Session, current
 	if err := session.drainXATransactions(ctx); err != nil {
 		return err
 	}
-	return session.completeSchemaFence(ctx, current)
+	if err := session.completeSchemaFence(ctx, current); err != nil {
+		return err
+	}
+	return s.syncBinlog(ctx)
+}
+
+// syncBinlog makes the final GTID set durable if sync_binlog has changed since the preflight. After a power loss, the reverse
+// stream could not give the source its own transactions again.
+func (s mysqlServer) syncBinlog(ctx context.Context) error {
+	value, err := s.conn.ReadVariable(ctx, "sync_binlog")
+	if err != nil || value == "1" {
+		return err
+	}
+	if err = s.conn.Execute(ctx, "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS, BINARY LOGS"); source.IsAccessDenied(err) {
+		return fmt.Errorf("the source has sync_binlog = %s; set it to 1, or grant RELOAD to the source account: %w", value, err)
+	}
+	return err
 }
 
 func (s mysqlServer) listUnfenceStatements(scope unfenceScope, original state.PersistedValue) []string {

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,13 +16,13 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 )
 
-// After Finish, no leader restores a super_read_only that a restart with other options has lifted. So Finish also stores a fence
+// After Finish, no leader restores a super_read_only that a restart with other options has lifted. So Finish completes a fence
 // in the source's data, without a binlog event.
 
 // storeFence returns a sentence about what it has changed, or "".
 func (s Session) storeFence(ctx context.Context, current state.Record) (note string, err error) {
 	switch {
-	case current.Fence.IsExternal || current.Fence.Schemas != nil || !s.Capabilities().HasReplication:
+	case current.Fence.IsExternal || current.Fence.RequiresSchemaFence() || !s.Capabilities().HasReplication:
 		return "", nil
 	case s.VersionNumber() >= preflight.FirstVersionWithSchemaFence:
 		return s.storeSchemaFence(ctx, current)
@@ -41,8 +42,16 @@ func (s Session) storeSchemaFence(ctx context.Context, current state.Record) (no
 	for _, table := range current.ExcludedTables {
 		spared[table.Database] = true
 	}
-	current.Fence.Schemas = &state.SchemaFence{AlreadyReadOnly: slices.Collect(maps.Keys(spared))}
 	isUnfinished := func(err error) bool { return errors.Is(err, source.ErrRetry) }
+	if current.Fence.HasSupplementarySchemaFence() {
+		if err := poll.Retry(ctx, isUnfinished, func(ctx context.Context) error {
+			readOnly, err := s.listDatabasesToAlter(ctx, current, false)
+			return cmp.Or(err, s.alterSchemasInBatches(ctx, current, slices.DeleteFunc(readOnly, func(name string) bool { return !spared[name] }), false))
+		}); err != nil {
+			return "", err
+		}
+	}
+	current.Fence.Schemas = &state.SchemaFence{AlreadyReadOnly: slices.Collect(maps.Keys(spared))}
 	if err := poll.Retry(ctx, isUnfinished, func(ctx context.Context) error { return s.alterSchemasUnderFence(ctx, current) }); err != nil {
 		return "", err
 	}

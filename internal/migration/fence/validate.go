@@ -78,7 +78,7 @@ func CheckUnfencePrivileges(ctx context.Context, current state.Record) error {
 var errMissingPrivilege = errors.New("the read-only databases need ALTER and CONNECTION_ADMIN")
 
 func checkSchemaFencePrivileges(ctx context.Context, conn *source.Conn, current state.Record) error {
-	if current.Fence.Schemas == nil {
+	if !current.Fence.RequiresSchemaFence() {
 		return nil
 	}
 	databases, err := listReadOnlyDatabases(ctx, conn)

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
@@ -13,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/unlogged"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // The binlog lacks the AUTO_INCREMENT values of failed inserts, and an update advances no counter on MySQL 5.7.
@@ -31,19 +33,56 @@ type laggingCounter struct {
 	nextValue uint64
 }
 
-// PrepareCounters leaves to the freeze only the counters that lag or change afterward. The freeze reports any error.
+// PrepareCounters leaves to the freeze only a few counters that lag, and those that change afterward. The freeze reports any error.
 func (s *Stream) PrepareCounters(ctx context.Context, current state.Record) {
-	applied := s.store.Machine.State()
-	tables := applied.Catalog.AllTables()
-	if len(tables) < unlogged.MinProvenTableCount || WaitUntilSourceHasState(ctx, current, applied) != nil {
+	const maxPassCount = 3
+	if s.store.Machine.State().Catalog.TableCount() < unlogged.MinProvenTableCount {
 		return
 	}
-	if conn, err := source.Connect(ctx, current.Source); err == nil {
-		defer conn.Close()
-		if conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1") == nil {
-			_, _ = s.listLaggingCounters(ctx, conn, current, tables)
+	conn, err := source.Connect(ctx, current.Source)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	if conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1") != nil {
+		return
+	}
+	earlierValues := map[*catalog.Table]uint64{}
+	for passCount := 0; ; passCount++ {
+		applied := s.store.Machine.State()
+		if WaitUntilSourceHasState(ctx, current, applied) != nil {
+			return
+		}
+		lagging, err := s.listLaggingCounters(ctx, conn, current, applied.Catalog.AllTables())
+		if err != nil || len(lagging) <= fence.MaintenanceBatchSize || passCount == maxPassCount {
+			return
+		}
+		for index, counter := range lagging {
+			if earlierValue, hasLagged := earlierValues[counter.table]; hasLagged {
+				lagging[index].nextValue += counter.estimateGrowth(earlierValue)
+			}
+			earlierValues[counter.table] = counter.nextValue
+		}
+		for batch := range slices.Chunk(lagging, fence.MaintenanceBatchSize) {
+			if s.retryBeforeFreeze(ctx, current, func(ctx context.Context, session fence.Session) error {
+				return s.raiseCounters(ctx, session, current, batch)
+			}) != nil {
+				return
+			}
 		}
 	}
+}
+
+// estimateGrowth returns more values than the counter will use until the freeze, if it had earlierValue one pass ago.
+// The source skips the unused ones, so they are a small part of the column's remaining range.
+func (c laggingCounter) estimateGrowth(earlierValue uint64) uint64 {
+	const growthFactor, rangeDivisor = 16, 64
+	columnType := &c.table.Columns[c.table.FindAutoIncrementColumn()].Type
+	if !columnType.Kind.IsInteger() {
+		return 0
+	}
+	_, maximum := rowcodec.GetIntegerRange(columnType)
+	return growthFactor * min(c.nextValue-earlierValue, (maximum-min(c.nextValue, maximum))/rangeDivisor/growthFactor)
 }
 
 // listLaggingCounters requires a source that has the DDL of tables.
@@ -92,32 +131,70 @@ func (s *Stream) listLaggingCounters(ctx context.Context, conn *source.Conn, cur
 
 // carryCounters requires a source that has every transaction of the fenced cluster.
 func (s *Stream) carryCounters(ctx context.Context, session fence.Session, current state.Record) error {
-	const maxAttemptCount = 2
 	if current.Reverse == nil {
 		return nil
 	}
-	for attemptCount := 0; ; attemptCount++ {
-		lagging, err := s.listLaggingCounters(ctx, session.Conn, current, s.store.Machine.State().Catalog.AllTables())
-		if err != nil || len(lagging) == 0 {
+	lagging, err := s.listLaggingCounters(ctx, session.Conn, current, s.store.Machine.State().Catalog.AllTables())
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(lagging, fence.MaintenanceBatchSize) {
+		if err := s.raiseCounters(ctx, session, current, batch); err != nil {
 			return err
 		}
-		if attemptCount == maxAttemptCount {
-			s.store.Logger.Warn("the old source keeps a lower AUTO_INCREMENT value than the cluster", "table", lagging[0].table.QualifiedName(), "table_count", len(lagging))
+	}
+	return nil
+}
+
+// raiseCounters fails if a lock that it cannot end blocks a counter. It skips a table that the source refuses to alter.
+func (s *Stream) raiseCounters(ctx context.Context, session fence.Session, current state.Record, counters []laggingCounter) error {
+	var failedTable *catalog.Table
+	for {
+		// After DDL, the name may belong to another table on the source.
+		schema := s.store.Machine.State().Catalog
+		counters = slices.DeleteFunc(slices.Clone(counters), func(counter laggingCounter) bool { return schema.TableByID(counter.table.ID) != counter.table })
+		if len(counters) == 0 {
 			return nil
-		}
-		if attemptCount > 0 {
-			if err := endTableUsers(ctx, session, lagging); err != nil {
-				return err
-			}
 		}
 		// Under the source's defaults, ALTER TABLE could add ON UPDATE to a TIMESTAMP column, or reject a table without a primary key.
 		statements := []string{"SET sql_mode = 'NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES', explicit_defaults_for_timestamp = ON /*!80013 , sql_require_primary_key = OFF */"}
-		for _, counter := range lagging {
+		var names []ddl.Name
+		for _, counter := range counters {
 			statements = append(statements, fmt.Sprintf("ALTER TABLE %s AUTO_INCREMENT = %d, ALGORITHM = INPLACE", counter.table.QualifiedName(), counter.nextValue))
+			names = append(names, ddl.GetTableName(counter.table))
 		}
-		// After --external-fence the account may lack the privileges.
-		if err := session.ExecuteUnderFence(ctx, statements...); err != nil && (!current.Fence.IsExternal || !source.IsAccessDenied(err)) {
+		startTime := time.Now()
+		if err := session.ExecuteUnderFence(ctx, statements...); current.Fence.IsExternal && source.IsAccessDenied(err) {
+			return nil // The account may lack the privileges.
+		} else if err != nil {
 			return err
+		}
+		hasWaitedForLock := time.Since(startTime) >= fence.MaintenanceLockTimeout
+		values, err := unlogged.ReadNextValues(ctx, session.Conn, names)
+		if err != nil {
+			return err
+		}
+		var remaining []laggingCounter
+		for index, counter := range counters {
+			if values[index] != 0 && values[index] < counter.nextValue {
+				remaining = append(remaining, counter)
+			}
+		}
+		// The first statement that fails ends the script.
+		switch counters = remaining; {
+		case len(counters) == 0:
+			return nil
+		case counters[0].table != failedTable:
+			if failedTable = counters[0].table; hasWaitedForLock {
+				if err := endTableUsers(ctx, session, counters); err != nil {
+					return err
+				}
+			}
+		case hasWaitedForLock:
+			return fmt.Errorf("a lock on the source keeps the AUTO_INCREMENT value of %s from being raised; end the backup or the session that holds it", failedTable.QualifiedName())
+		default:
+			s.store.Logger.Warn("the old source keeps a lower AUTO_INCREMENT value than the cluster", "table", failedTable.QualifiedName())
+			counters = counters[1:]
 		}
 	}
 }

@@ -57,6 +57,8 @@ type Stream struct {
 	probeLock *semaphore.Weighted
 	// rollbackWaiterCount is the number of rollback requests that are in their checks.
 	rollbackWaiterCount atomic.Int32
+	// fenceLiftCount is the number of rollback requests that are between BeginFenceLift and their end.
+	fenceLiftCount atomic.Int32
 	// needsLowerReverseLag is true while a rollback waits for that.
 	needsLowerReverseLag atomic.Bool
 	// isRestartingApplier is true from beginApplierRestart until startApplier.

@@ -41,6 +41,16 @@ const (
 type SchemaFence struct {
 	// AlreadyReadOnly are the databases that stay read-only when the fence is lifted.
 	AlreadyReadOnly []string `json:"already_read_only,omitempty"`
+	// IsSupplementary means that super_read_only survives a restart with the same options. The fence is then set and lifted outside the freezes.
+	IsSupplementary bool `json:"is_supplementary,omitempty"`
+}
+
+// RequiresSchemaFence reports whether only Schemas keeps the source fenced after an ordinary restart.
+func (f Fence) RequiresSchemaFence() bool { return f.Schemas != nil && !f.Schemas.IsSupplementary }
+
+// HasSupplementarySchemaFence reports whether Schemas only guards against a restart with other options.
+func (f Fence) HasSupplementarySchemaFence() bool {
+	return f.Schemas != nil && f.Schemas.IsSupplementary
 }
 
 // IsDisabledOnReplica accepts each version's name for that status.

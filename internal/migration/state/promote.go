@@ -42,7 +42,7 @@ func (r *Record) GetFenceGuarantee() FenceGuarantee {
 	case r.Attempt.UnfenceStep == UnfenceNotSent || r.Fence.IsExternal:
 		// The operator lifts an external fence only in PhaseRolledBack.
 		return FencedContinuously
-	case r.Attempt.UnfenceStep == UnfenceUntilRestart && r.Fence.Schemas == nil:
+	case r.Attempt.UnfenceStep == UnfenceUntilRestart && !r.Fence.RequiresSchemaFence():
 		return FencedAfterRestart
 	default:
 		return FenceNotGuaranteed

@@ -4,7 +4,6 @@ It acknowledges an application's write, which the cluster never gets.
 P8: the source and the cluster never both accept writes to the migrated databases.
 Control: the source restarts with its option file.
 """
-# Depends on timing.
 import signal
 
 import pymysql

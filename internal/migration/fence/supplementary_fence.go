@@ -1,0 +1,118 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+)
+
+// Any source can restart with options that lift super_read_only. One that needs no schema fence in the freeze therefore gets
+// a supplementary one. ALTER SCHEMA locks every table of its database, so that fence is set after the freeze of a cutover,
+// and lifted before that of a rollback. super_read_only stays on in both steps.
+
+const supplementaryFenceNote = "The source's migrated databases also become read-only, so that a restart with other options accepts no write. " + schemaFenceRemedy
+
+func supportsSupplementaryFence(conn *source.Conn) bool {
+	return conn.Dialect() == source.MySQL8 && conn.VersionNumber() >= preflight.FirstVersionWithSchemaFence
+}
+
+// ListSchemaFenceNotes describes the read-only databases that a cutover with method leaves on the source.
+func ListSchemaFenceNotes(conn *source.Conn, method state.Fence) []string {
+	if method.IsExternal || method.Schemas != nil || !supportsSupplementaryFence(conn) {
+		return nil
+	}
+	return []string{supplementaryFenceNote}
+}
+
+// SupplementaryFence keeps that fence complete during one session. The zero value is ready for use.
+type SupplementaryFence struct {
+	// blockedSince is zero unless a database of the last call stayed writable.
+	blockedSince  time.Time
+	nextRetryTime time.Time
+}
+
+// Extend makes the next writable databases read-only. It leaves the holders of their metadata locks alone for proxiedReadTimeout.
+// A statement that the source rejects is only logged, because the reverse stream must continue.
+func (f *SupplementaryFence) Extend(ctx context.Context, session Session, expected state.Record) error {
+	const retryDelay = 5 * time.Second
+	if expected.Fence.IsExternal || !supportsSupplementaryFence(session.Conn) || time.Now().Before(f.nextRetryTime) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, StepTimeout)
+	defer cancel()
+	err := f.extend(ctx, session, expected)
+	if errors.Is(err, source.ErrRetry) || source.GetErrorNumber(err) != 0 {
+		session.store.Logger.Warn("a restart of the old source with other options could make it writable", "error", err)
+		f.nextRetryTime = time.Now().Add(retryDelay)
+		return nil
+	}
+	return err
+}
+
+func (f *SupplementaryFence) extend(ctx context.Context, session Session, expected state.Record) error {
+	current, err := session.planSupplementaryFence(ctx, expected)
+	if err != nil || current.Phase != state.PhaseCompleted || current.Fence.RequiresSchemaFence() {
+		return err
+	}
+	databases, err := session.listDatabasesToAlter(ctx, current, true)
+	schema := session.store.Machine.State().Catalog
+	databases = slices.DeleteFunc(databases, func(name string) bool { return schema.Database(name) == nil })
+	if err != nil || len(databases) == 0 {
+		f.blockedSince = time.Time{}
+		return err
+	}
+	// An administrator who has lifted both fences is repairing the source.
+	if found, err := Read(ctx, session.Conn); err != nil || !found.WasSuperReadOnly {
+		return err
+	}
+	if f.blockedSince.IsZero() {
+		f.blockedSince = time.Now()
+	}
+	mayEndSessions := time.Since(f.blockedSince) > proxiedReadTimeout
+	if !mayEndSessions {
+		held, err := listLastingLocks(ctx, session.Conn, databases, session.ConnectionID(), "")
+		if err != nil && !source.IsAccessDenied(err) {
+			return err
+		}
+		for lock := range held {
+			databases = slices.DeleteFunc(databases, func(name string) bool { return name == lock.database })
+		}
+	}
+	return session.alterSchemaBatch(ctx, current, databases[:min(len(databases), MaintenanceBatchSize)], true, mayEndSessions)
+}
+
+// planSupplementaryFence returns the present record, which has a schema fence.
+func (s Session) planSupplementaryFence(ctx context.Context, expected state.Record) (state.Record, error) {
+	current, err := s.store.Read()
+	if err != nil || current.Fence.Schemas != nil {
+		return current, err
+	}
+	readOnly, err := listReadOnlyDatabases(ctx, s.Conn)
+	if err != nil {
+		return current, err
+	}
+	current.Fence.Schemas = &state.SchemaFence{AlreadyReadOnly: readOnly, IsSupplementary: true}
+	return current, s.store.CommitEvent(&expected, state.SchemaFencePlanned{Schemas: current.Fence.Schemas})
+}
+
+// LiftSupplementaryFence is idempotent, and ends the sessions that block it. It returns source.ErrRetry while a database remains.
+func (s Session) LiftSupplementaryFence(ctx context.Context) error {
+	current, err := s.store.Read()
+	if err != nil || !current.Fence.HasSupplementarySchemaFence() {
+		return err
+	}
+	databases, err := s.listDatabasesToAlter(ctx, current, false)
+	if err == nil {
+		err = s.alterSchemasInBatches(ctx, current, databases, false)
+	}
+	if err != nil {
+		return fmt.Errorf("make the source's databases writable: %w", err)
+	}
+	return nil
+}
