@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/unlogged"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -44,11 +45,18 @@ func (c *leaderController) waitForReceivedTransactions(ctx context.Context, acce
 		if c.streamProgress.IsWaitingForSource() && acceptsDifferences {
 			return errors.New("a received statement cannot be applied without the source; discard it and the later transactions with `transload migrate pause` first")
 		}
-		if c.streamProgress.IsApplying(c.machine.State().SourceGTIDSet()) {
+		if c.streamProgress.IsApplying(c.machine.State().SourceGTIDSet()) || c.hasRelayedTransactions() {
 			return errors.New("the stream is still applying received transactions; repeat the command, or discard them with `transload migrate pause` first")
 		}
 		return c.epoch.Barrier(ctx)
 	})
+}
+
+// hasRelayedTransactions reports whether the stream will apply transactions that an earlier leader has received.
+func (c *leaderController) hasRelayedTransactions() bool {
+	applied := c.machine.State()
+	current, err := state.Read(applied)
+	return err == nil && current.IsFollowing() && !current.Paused && current.Failure == "" && stream.HasRelayedTransactions(applied, current.Source.Address)
 }
 
 // Promote enables writes on the cluster without the source, which is lost. The migration is then in PhaseCompleted,
@@ -86,6 +94,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			if archiveError != nil {
 				promoted.Notes = append(promoted.Notes, "The archive is behind. It cannot restore the writes after the promotion until its next backup is complete.")
 			}
+			transaction.Records = append(transaction.Records, stream.ListRelayLogDeletions(applied)...)
 			promoted.LostGTIDSet, _, promoted.LossError = c.readMissingGTIDs(applied)
 			if !request.AcceptsDataLoss {
 				promoted.LossError = errors.Join(promoted.LossError, c.validateNoKnownLoss(&current, promoted.LostGTIDSet, isSourceContained))

@@ -71,11 +71,7 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 	if err == nil {
 		c.reverse.PrepareCounters(checkContext, checked)
 		defer c.reverse.BeginFenceLift()()
-		if err = c.reverse.LiftSupplementaryFence(checkContext, checked); errors.Is(err, state.ErrSuperseded) {
-			return nil
-		}
-	}
-	if err == nil {
+		c.reverse.PrepareFenceLift(checkContext, checked)
 		resumeEvents, err = c.pauseEvents(ctx, checkContext)
 	}
 	if err != nil {

@@ -93,13 +93,12 @@ func (s Session) alterSchemasUnderFence(ctx context.Context, current state.Recor
 	if err != nil {
 		return err
 	}
-	return s.alterSchemasInBatches(ctx, current, databases, true)
+	return s.alterSchemasInBatches(ctx, current, databases, true, true)
 }
 
-// alterSchemasInBatches ends the sessions that block it.
-func (s Session) alterSchemasInBatches(ctx context.Context, current state.Record, databases []string, isReadOnly bool) error {
+func (s Session) alterSchemasInBatches(ctx context.Context, current state.Record, databases []string, isReadOnly, mayEndSessions bool) error {
 	for batch := range slices.Chunk(databases, MaintenanceBatchSize) {
-		if err := s.alterSchemaBatch(ctx, current, batch, isReadOnly, true); err != nil {
+		if err := s.alterSchemaBatch(ctx, current, batch, isReadOnly, mayEndSessions); err != nil {
 			return err
 		}
 	}

@@ -46,7 +46,7 @@ func (s Session) storeSchemaFence(ctx context.Context, current state.Record) (no
 	if current.Fence.HasSupplementarySchemaFence() {
 		if err := poll.Retry(ctx, isUnfinished, func(ctx context.Context) error {
 			readOnly, err := s.listDatabasesToAlter(ctx, current, false)
-			return cmp.Or(err, s.alterSchemasInBatches(ctx, current, slices.DeleteFunc(readOnly, func(name string) bool { return !spared[name] }), false))
+			return cmp.Or(err, s.alterSchemasInBatches(ctx, current, slices.DeleteFunc(readOnly, func(name string) bool { return !spared[name] }), false, true))
 		}); err != nil {
 			return "", err
 		}

@@ -14,7 +14,7 @@ import (
 
 // Any source can restart with options that lift super_read_only. One that needs no schema fence in the freeze therefore gets
 // a supplementary one. ALTER SCHEMA locks every table of its database, so that fence is set after the freeze of a cutover,
-// and lifted before that of a rollback. super_read_only stays on in both steps.
+// and lifted before that of a rollback, except in databases that are in use. super_read_only stays on in both steps.
 
 const supplementaryFenceNote = "The source's migrated databases also become read-only, so that a restart with other options accepts no write. " + schemaFenceRemedy
 
@@ -76,12 +76,8 @@ func (f *SupplementaryFence) extend(ctx context.Context, session Session, expect
 	}
 	mayEndSessions := time.Since(f.blockedSince) > proxiedReadTimeout
 	if !mayEndSessions {
-		held, err := listLastingLocks(ctx, session.Conn, databases, session.ConnectionID(), "")
-		if err != nil && !source.IsAccessDenied(err) {
+		if databases, err = session.omitDatabasesInUse(ctx, databases); err != nil {
 			return err
-		}
-		for lock := range held {
-			databases = slices.DeleteFunc(databases, func(name string) bool { return name == lock.database })
 		}
 	}
 	return session.alterSchemaBatch(ctx, current, databases[:min(len(databases), MaintenanceBatchSize)], true, mayEndSessions)
@@ -101,18 +97,49 @@ func (s Session) planSupplementaryFence(ctx context.Context, expected state.Reco
 	return current, s.store.CommitEvent(&expected, state.SchemaFencePlanned{Schemas: current.Fence.Schemas})
 }
 
-// LiftSupplementaryFence is idempotent, and ends the sessions that block it. It returns source.ErrRetry while a database remains.
-func (s Session) LiftSupplementaryFence(ctx context.Context) error {
-	current, err := s.store.Read()
-	if err != nil || !current.Fence.HasSupplementarySchemaFence() {
+// omitDatabasesInUse removes the databases in which a session keeps a metadata lock.
+func (s Session) omitDatabasesInUse(ctx context.Context, databases []string) ([]string, error) {
+	held, err := listLastingLocks(ctx, s.Conn, databases, s.ConnectionID(), "")
+	if err != nil && !source.IsAccessDenied(err) {
+		return nil, err
+	}
+	for lock := range held {
+		databases = slices.DeleteFunc(databases, func(name string) bool { return name == lock.database })
+	}
+	return databases, nil
+}
+
+func (s Session) listSupplementaryFence(ctx context.Context) (current state.Record, databases []string, err error) {
+	if current, err = s.store.Read(); err == nil && current.Fence.HasSupplementarySchemaFence() {
+		databases, err = s.listDatabasesToAlter(ctx, current, false)
+	}
+	return current, databases, err
+}
+
+// LiftUnusedSupplementaryFence precedes the freeze of a rollback. It ends no session, and skips the databases that are in use.
+func (s Session) LiftUnusedSupplementaryFence(ctx context.Context) error {
+	current, databases, err := s.listSupplementaryFence(ctx)
+	if err != nil || len(databases) == 0 {
 		return err
 	}
-	databases, err := s.listDatabasesToAlter(ctx, current, false)
-	if err == nil {
-		err = s.alterSchemasInBatches(ctx, current, databases, false)
+	if databases, err = s.omitDatabasesInUse(ctx, databases); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("make the source's databases writable: %w", err)
+	return s.alterSchemasInBatches(ctx, current, databases, false, false)
+}
+
+// LiftSupplementaryFence lifts the rest, and ends the sessions that block that. A lock that remains aborts the rollback at once.
+func (s Session) LiftSupplementaryFence(ctx context.Context) error {
+	const maxAttemptCount = 2
+	for attemptCount := 1; ; attemptCount++ {
+		current, databases, err := s.listSupplementaryFence(ctx)
+		if err == nil {
+			err = s.alterSchemasInBatches(ctx, current, databases, false, true)
+		}
+		if !errors.Is(err, source.ErrRetry) {
+			return err
+		} else if attemptCount == maxAttemptCount {
+			return fmt.Errorf("the source's databases stay read-only: %s", err.Error())
+		}
 	}
-	return nil
 }

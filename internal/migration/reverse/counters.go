@@ -64,7 +64,7 @@ func (s *Stream) PrepareCounters(ctx context.Context, current state.Record) {
 			earlierValues[counter.table] = counter.nextValue
 		}
 		for batch := range slices.Chunk(lagging, fence.MaintenanceBatchSize) {
-			if s.retryBeforeFreeze(ctx, current, func(ctx context.Context, session fence.Session) error {
+			if s.runBeforeFreeze(ctx, current, func(ctx context.Context, session fence.Session) error {
 				return s.raiseCounters(ctx, session, current, batch)
 			}) != nil {
 				return

@@ -54,30 +54,26 @@ func (s *Stream) BeginFenceLift() (end func()) {
 // IsLiftingFence reports whether a rollback needs the supplementary schema fence to stay lifted.
 func (s *Stream) IsLiftingFence() bool { return s.fenceLiftCount.Load() > 0 }
 
-// LiftSupplementaryFence precedes the freeze of a rollback, which would otherwise wait for the source's readers.
-func (s *Stream) LiftSupplementaryFence(ctx context.Context, checked state.Record) error {
-	return s.retryBeforeFreeze(ctx, checked, func(ctx context.Context, session fence.Session) error { return session.LiftSupplementaryFence(ctx) })
+// PrepareFenceLift leaves to the freeze only the read-only databases that are in use. The freeze reports any error.
+func (s *Stream) PrepareFenceLift(ctx context.Context, checked state.Record) {
+	_ = s.runBeforeFreeze(ctx, checked, func(ctx context.Context, session fence.Session) error {
+		return session.LiftUnusedSupplementaryFence(ctx)
+	})
 }
 
-// retryBeforeFreeze repeats step on the stream's session after transient errors. It returns state.ErrSuperseded once an attempt has followed checked.
-func (s *Stream) retryBeforeFreeze(ctx context.Context, checked state.Record, step func(context.Context, fence.Session) error) error {
+// runBeforeFreeze runs step on the stream's session, unless an attempt follows checked first.
+func (s *Stream) runBeforeFreeze(ctx context.Context, checked state.Record, step func(context.Context, fence.Session) error) error {
 	ctx, cancel := poll.CancelWhen(ctx, state.ErrSuperseded, func() bool { return s.store.HasAttemptAfter(checked) })
 	defer cancel()
-	err := poll.Retry(ctx, source.IsTransient, func(ctx context.Context) error {
-		var stepError error
-		err := s.runOnReverseSession(ctx, func(sessionContext context.Context, session fence.Session) error {
-			stepContext, cancel := context.WithCancel(sessionContext)
-			defer cancel()
-			defer context.AfterFunc(ctx, cancel)()
-			stepError = step(stepContext, session)
-			return nil // The next duty detects the loss of the session.
-		})
-		return cmp.Or(err, stepError)
+	var stepError error
+	err := s.runOnReverseSession(ctx, func(sessionContext context.Context, session fence.Session) error {
+		stepContext, cancel := context.WithCancel(sessionContext)
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+		stepError = step(stepContext, session)
+		return nil // The next duty detects the loss of the session.
 	})
-	if s.store.HasAttemptAfter(checked) {
-		return state.ErrSuperseded
-	}
-	return err
+	return cmp.Or(err, stepError)
 }
 
 func checkReverseStatus(status *Status) error {
@@ -141,7 +137,6 @@ func (s *Stream) Drain(ctx context.Context, session fence.Session, current state
 			if err := fence.CheckUnfencePrivileges(ctx, current); err != nil {
 				return err
 			}
-			// A new leader or a concurrent request may have set that fence again.
 			if err := session.LiftSupplementaryFence(ctx); err != nil {
 				return err
 			}

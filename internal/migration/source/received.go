@@ -26,6 +26,16 @@ type ReceivedTransactions struct {
 	transactions  []*binlog.Transaction
 }
 
+// NewReceivedTransactions returns a stream of transactions, which directly follow gtidSet.
+func NewReceivedTransactions(gtidSet gtid.Set, serverVersion int, transactions []*binlog.Transaction) *ReceivedTransactions {
+	return &ReceivedTransactions{gtidSet, serverVersion, transactions}
+}
+
+// EstimateTransactionMemory returns a number of bytes.
+func EstimateTransactionMemory(transaction *binlog.Transaction) int {
+	return transaction.Size + transactionOverheadBytes + len(transaction.RowsEvents)*rowsEventOverheadBytes
+}
+
 // Next is BinlogStream.Next.
 func (r *ReceivedTransactions) Next() (*binlog.Transaction, error) {
 	if len(r.transactions) == 0 {
@@ -91,7 +101,7 @@ type transactionBuffer struct {
 }
 
 func (b *transactionBuffer) add(transaction *binlog.Transaction) {
-	b.offeredBytes += int64(transaction.Size + transactionOverheadBytes + len(transaction.RowsEvents)*rowsEventOverheadBytes)
+	b.offeredBytes += int64(EstimateTransactionMemory(transaction))
 	if !b.hasOverflowed() {
 		b.transactions = append(b.transactions, transaction)
 	}

@@ -229,7 +229,7 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	monitoredUUID := f.options.Progress.sourceUUID.Load()
 	server, err := f.inspectServer(ctx, gtidSet)
 	if err != nil {
-		return err
+		return f.applyRelayLog(ctx, err)
 	}
 	gtidSet = f.epoch.Machine().State().SourceGTIDSet() // PrepareConnection may have added to it.
 	f.options.Progress.streamUUID.Store(&server.uuid)
@@ -247,19 +247,26 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	}
 
 	resolver := newResolver(f, gtidSet)
-	resolver.serverVersion, resolver.connectionContext = stream.ServerVersion(), streamContext
-	resolver.server, resolver.monitoredUUID = server, monitoredUUID
-	if server.isMySQL && f.options.replay == nil {
-		resolver.rows.serverStartTime = server.startTime
-		resolver.rows.unconfirmed, resolver.rows.unlockedWrites = confirm.NewRecorder(f.epoch.State()), &f.unlockedWrites
-		resolver.rows.spool.requireConfirmations()
+	resolver.server, resolver.monitoredUUID, resolver.connectionContext = server, monitoredUUID, streamContext
+	queue, stopRelayWriter := f.startRelayWriter(ctx, server, stream.ServerVersion())
+	defer stopRelayWriter()
+	return resolver.resolveStream(ctx, stream, queue, cancel)
+}
+
+// resolveStream runs the pipeline. cancel ends r.connectionContext.
+func (r *resolver) resolveStream(ctx context.Context, stream transactionStream, queue *relayQueue, cancel context.CancelFunc) error {
+	r.serverVersion = stream.ServerVersion()
+	if r.server.isMySQL && r.options.replay == nil {
+		r.rows.serverStartTime = r.server.startTime
+		r.rows.unconfirmed, r.rows.unlockedWrites = confirm.NewRecorder(r.epoch.State()), &r.unlockedWrites
+		r.rows.spool.requireConfirmations()
 	}
-	defer f.startConfirmations(ctx)()
-	reader := startGroupReader(streamContext, stream, f, server, &resolver.prefetchVersion)
+	defer r.startConfirmations(ctx)()
+	reader := startGroupReader(r.connectionContext, stream, r.Follower, r.server, &r.prefetchVersion, queue)
 	defer func() {
 		cancel()
 		reader.wait()
-		f.options.Progress.isConnected.Store(false)
+		r.options.Progress.isConnected.Store(false)
 	}()
-	return resolver.run(ctx, reader)
+	return r.run(ctx, reader)
 }

@@ -49,6 +49,7 @@ type groupReader struct {
 	current         *group
 	commitJoiner    commitJoiner
 	joiner          partJoiner
+	relayQueue      *relayQueue
 }
 
 // transactionStream returns transactions in commit order.
@@ -60,9 +61,9 @@ type transactionStream interface {
 	Close()
 }
 
-func startGroupReader(ctx context.Context, stream transactionStream, follower *Follower, server serverProcess, prefetchVersion *prefetchVersion) *groupReader {
+func startGroupReader(ctx context.Context, stream transactionStream, follower *Follower, server serverProcess, prefetchVersion *prefetchVersion, relayQueue *relayQueue) *groupReader {
 	reader := &groupReader{
-		groups: make(chan *group, maxQueuedGroupCount), Follower: follower, server: server, prefetchVersion: prefetchVersion,
+		groups: make(chan *group, maxQueuedGroupCount), Follower: follower, server: server, prefetchVersion: prefetchVersion, relayQueue: relayQueue,
 		queuedSize: semaphore.NewWeighted(follower.options.getMaxQueuedSize()), joiner: partJoiner{maxSize: int(follower.options.getMaxQueuedSize() / 2)},
 	}
 	reader.expansion.Store(initialExpansion)
@@ -124,6 +125,7 @@ func (r *groupReader) readStream(ctx context.Context, stream transactionStream) 
 			}
 		}
 		for _, joined := range r.joiner.addPart(transaction) {
+			r.relayQueue.add(joined)
 			r.addTransaction(ctx, joined)
 		}
 	}

@@ -57,6 +57,7 @@ type resolver struct {
 	// server is that of this connection, and monitoredUUID is Progress.sourceUUID before it was opened.
 	server        serverProcess
 	monitoredUUID *string
+	readsRelayLog bool
 	// awaited is what the source had executed at the previous call of checkForGap, and heartbeatCount is the reader's then.
 	awaited        gtid.Set
 	heartbeatCount uint64
@@ -84,7 +85,11 @@ func newResolver(follower *Follower, gtidSet gtid.Set) *resolver {
 func (r *resolver) run(ctx context.Context, reader *groupReader) error {
 	r.rows.ctx = ctx
 	r.startGeneration(1)
-	err := r.checkUnloggedState(ctx, gtid.GTID{})
+	checkState := r.checkUnloggedState
+	if r.readsRelayLog {
+		checkState = r.checkStateAfterStatement // It waits for a promotion.
+	}
+	err := checkState(ctx, gtid.GTID{})
 	if err == nil {
 		err = r.resolveGroups(ctx, reader)
 	}

@@ -1,0 +1,274 @@
+package stream
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+// A source that is lost cannot send a transaction again. So when received transactions wait, as behind a table lock or DDL,
+// the leader replicates them in records, the relay log. Any leader that cannot reach the source applies them from there.
+// A stream that advances writes no relay log: applying its backlog takes no longer than replicating it.
+
+const (
+	relayRecordPrefix = "migration/relay/"
+	// relayInterval is the time without an applied transaction after which the backlog is replicated.
+	relayInterval = 250 * time.Millisecond
+	// maxRelayBytes bounds the backlog that is kept and replicated, because every member has the records in memory.
+	maxRelayBytes = 32 << 20
+	// maxSegmentBytes is exceeded only by a segment of one transaction.
+	maxSegmentBytes = 1 << 20
+)
+
+// relaySegment is the value of one record. It continues the applied set Base of the source at Address.
+type relaySegment struct {
+	Address, ServerUUID           string
+	StartTime, ZoneChangeTime     int64
+	IsMySQL, IsMySQL57, IsCluster bool
+	ServerVersion                 int
+	// End is Base with the GTIDs of Transactions.
+	Base, End    string
+	Transactions []byte
+}
+
+// formatRelayRecordName orders the segments by their End, also those of successive connections.
+func formatRelayRecordName(end gtid.Set) string {
+	return fmt.Sprintf("%s%020d", relayRecordPrefix, end.Count())
+}
+
+// findRelaySegments returns the segments that continue the applied set of state, in order.
+func findRelaySegments(state *statemachine.State, address string) (segments []relaySegment, err error) {
+	var names []string
+	for name := range state.ScanRecords(relayRecordPrefix) {
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	reached := state.SourceGTIDSet()
+	for _, name := range names {
+		var segment relaySegment
+		if err := gob.NewDecoder(bytes.NewReader(state.Record(name))).Decode(&segment); err != nil {
+			return nil, fmt.Errorf("decode record %s: %w", name, err)
+		}
+		base, baseError := gtid.Parse(segment.Base)
+		end, endError := gtid.Parse(segment.End)
+		if baseError != nil || endError != nil {
+			return nil, fmt.Errorf("decode record %s: invalid GTID set", name)
+		}
+		if segment.Address == address && reached.ContainsSet(base) && end.ContainsSet(reached) && !end.Equal(reached) {
+			segments, reached = append(segments, segment), end
+		}
+	}
+	return segments, nil
+}
+
+// HasRelayedTransactions reports whether a Follower of the source at address can advance state without that source.
+func HasRelayedTransactions(state *statemachine.State, address string) bool {
+	segments, _ := findRelaySegments(state, address) // The Follower reports this error.
+	return len(segments) > 0
+}
+
+// ListRelayLogDeletions returns the writes that remove the relay log of state.
+func ListRelayLogDeletions(state *statemachine.State) (deletions []logentry.RecordWrite) {
+	for name := range state.ScanRecords(relayRecordPrefix) {
+		deletions = append(deletions, logentry.RecordWrite{Name: name})
+	}
+	return deletions
+}
+
+func (f *Follower) usesRelayLog() bool {
+	return f.options.Until == nil && f.options.replay == nil && f.epoch.State().AccessPolicy.Mode != logentry.AccessLoading
+}
+
+// applyRelayLog returns cause, the failure to reach the source, if the relay log has nothing to apply.
+func (f *Follower) applyRelayLog(ctx context.Context, cause error) error {
+	if !f.usesRelayLog() || !source.IsTransient(cause) {
+		return cause
+	}
+	state := f.epoch.Machine().State()
+	segments, err := findRelaySegments(state, f.options.Source.Address)
+	if err != nil {
+		return err
+	} else if len(segments) == 0 {
+		return cause
+	}
+	gtidSet, first := state.SourceGTIDSet(), segments[0]
+	reached := gtidSet.Clone()
+	var transactions []*binlog.Transaction
+	for _, segment := range segments {
+		decoded, err := binlog.DecodeTransactions(segment.Transactions)
+		if err != nil {
+			return err
+		}
+		// The segments of successive connections may overlap.
+		for _, transaction := range decoded {
+			if !reached.Contains(transaction.GTID) {
+				transactions = append(transactions, transaction)
+				reached.Add(transaction.GTID)
+			}
+		}
+	}
+	f.options.Logger.Warn("the source is unreachable; applying the transactions that the cluster has received", "transaction_count", len(transactions))
+	server := serverProcess{
+		uuid: first.ServerUUID, startTime: first.StartTime, zoneChangeTime: first.ZoneChangeTime,
+		isMySQL: first.IsMySQL, isMySQL57: first.IsMySQL57, isCluster: first.IsCluster,
+	}
+	streamContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	resolver := newResolver(f, gtidSet)
+	resolver.server, resolver.monitoredUUID, resolver.connectionContext, resolver.readsRelayLog = server, f.options.Progress.sourceUUID.Load(), streamContext, true
+	received := source.NewReceivedTransactions(gtidSet, first.ServerVersion, transactions)
+	return resolver.resolveStream(ctx, received, nil, cancel)
+}
+
+// relayQueue has the transactions that one connection has received and that may be unapplied. A nil queue keeps nothing.
+type relayQueue struct {
+	mutex   sync.Mutex
+	entries []relayEntry
+	size    int
+}
+
+// relayEntry has no transaction if it stands for those up to id that were too large to keep.
+type relayEntry struct {
+	id          gtid.GTID
+	transaction *binlog.Transaction
+	size        int
+}
+
+func (q *relayQueue) add(transaction *binlog.Transaction) {
+	if q == nil {
+		return
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	size, lastIndex := source.EstimateTransactionMemory(transaction), len(q.entries)-1
+	switch {
+	case !transaction.HasMore && !transaction.IsContinuation && size <= maxPreparedSize && q.size+size <= maxRelayBytes:
+		q.entries, q.size = append(q.entries, relayEntry{transaction.GTID, transaction, size}), q.size+size
+	case lastIndex >= 0 && q.entries[lastIndex].transaction == nil:
+		q.entries[lastIndex].id = transaction.GTID
+	default:
+		q.entries = append(q.entries, relayEntry{id: transaction.GTID})
+	}
+}
+
+// removeApplied drops the transactions of applied, and reports whether none remains.
+func (q *relayQueue) removeApplied(applied gtid.Set) (isEmpty bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.entries) > 0 && applied.Contains(q.entries[0].id) {
+		q.size -= q.entries[0].size
+		q.entries[0], q.entries = relayEntry{}, q.entries[1:]
+	}
+	return len(q.entries) == 0
+}
+
+// listNextSegment returns the transactions that directly follow base.
+func (q *relayQueue) listNextSegment(base gtid.Set) (transactions []*binlog.Transaction) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	size := 0
+	for _, entry := range q.entries {
+		if base.Contains(entry.id) {
+			continue
+		}
+		if size += entry.size; entry.transaction == nil || len(transactions) > 0 && size > maxSegmentBytes {
+			break
+		}
+		transactions = append(transactions, entry.transaction)
+	}
+	return transactions
+}
+
+// relayWriter maintains the relay log during one connection to the source.
+type relayWriter struct {
+	*Follower
+	queue *relayQueue
+	// template has the fields that all segments share.
+	template relaySegment
+	// written is the End of the last of segmentCount segments.
+	written      gtid.Set
+	segmentCount int
+}
+
+// startRelayWriter returns a nil queue if the Follower has no relay log.
+func (f *Follower) startRelayWriter(ctx context.Context, server serverProcess, serverVersion int) (queue *relayQueue, stop func()) {
+	if !f.usesRelayLog() {
+		return nil, func() {}
+	}
+	writer := &relayWriter{Follower: f, queue: &relayQueue{}, template: relaySegment{
+		Address: f.options.Source.Address, ServerUUID: server.uuid, StartTime: server.startTime, ZoneChangeTime: server.zoneChangeTime,
+		IsMySQL: server.isMySQL, IsMySQL57: server.isMySQL57, IsCluster: server.isCluster, ServerVersion: serverVersion,
+	}}
+	ctx, cancel := context.WithCancel(ctx)
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() { writer.run(ctx) })
+	return writer.queue, func() {
+		cancel()
+		goroutine.Wait()
+	}
+}
+
+func (w *relayWriter) run(ctx context.Context) {
+	var previous gtid.Set
+	for wasEmpty := true; poll.Sleep(ctx, relayInterval) == nil; {
+		state := w.epoch.Machine().State()
+		applied := state.SourceGTIDSet()
+		isEmpty := w.queue.removeApplied(applied)
+		var err error
+		if !wasEmpty && applied.Equal(previous) {
+			err = w.writeSegments(ctx, applied)
+		} else if deletions := ListRelayLogDeletions(state); len(deletions) > 0 && applied.ContainsSet(w.written) &&
+			(w.segmentCount > 0 || !HasRelayedTransactions(state, w.template.Address)) {
+			w.segmentCount, err = 0, w.epoch.Commit(ctx, &logentry.Transaction{Records: deletions})
+		}
+		if err != nil && ctx.Err() == nil {
+			w.options.Logger.Warn("received transactions could not be replicated", "error", err)
+		}
+		previous, wasEmpty = applied, isEmpty
+	}
+}
+
+func (w *relayWriter) writeSegments(ctx context.Context, applied gtid.Set) error {
+	for {
+		base := applied.Union(w.written)
+		transactions := w.queue.listNextSegment(base)
+		if len(transactions) == 0 {
+			return nil
+		}
+		segment, end := w.template, base.Clone()
+		for _, transaction := range transactions {
+			for id := range transaction.ScanGTIDs {
+				end.Add(id)
+			}
+		}
+		encoded, err := binlog.EncodeTransactions(transactions)
+		if err != nil {
+			return err
+		}
+		segment.Base, segment.End, segment.Transactions = base.String(), end.String(), encoded
+		var value bytes.Buffer
+		if err := gob.NewEncoder(&value).Encode(segment); err != nil {
+			return err
+		}
+		records := slices.DeleteFunc(ListRelayLogDeletions(w.epoch.Machine().State()), func(old logentry.RecordWrite) bool {
+			return old.Name > formatRelayRecordName(applied)
+		})
+		records = append(records, logentry.RecordWrite{Name: formatRelayRecordName(end), Value: value.Bytes()})
+		if err := w.epoch.Commit(ctx, &logentry.Transaction{Records: records}); err != nil {
+			return err
+		}
+		w.options.Logger.Debug("replicated received transactions", "gtid_set", segment.End)
+		w.written, w.segmentCount = end, w.segmentCount+1
+	}
+}
