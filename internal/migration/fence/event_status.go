@@ -16,7 +16,7 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// At its start, MySQL 8 runs the scheduler before it applies the persisted super_read_only. A cutover therefore also gives the source's
+// At its start, MySQL runs the scheduler before it applies super_read_only. A cutover therefore also gives the source's
 // enabled events the status REPLICA_SIDE_DISABLED, without a binlog event, and before the fence would refuse that.
 // If an event cannot get that status, a SchemaFence refuses its writes instead.
 
@@ -27,7 +27,7 @@ const (
 
 // PlanEventFence returns nil if DisableSourceEvents can keep a restart from running each event.
 func PlanEventFence(ctx context.Context, conn *source.Conn, current state.Record, method state.Fence) (*state.SchemaFence, error) {
-	if method.IsExternal || conn.Dialect() != source.MySQL8 {
+	if method.IsExternal || conn.Dialect() == source.Transload {
 		return nil, nil
 	}
 	enabled, err := listRunnableEvents(ctx, conn)
@@ -91,7 +91,7 @@ func listMigratedEvents(ctx context.Context, conn *source.Conn, current state.Re
 
 // DisableSourceEvents is idempotent. It fails for an event that stays enabled and that PlanEventFence has not seen.
 func (s Session) DisableSourceEvents(ctx context.Context, current state.Record) error {
-	if current.Fence.IsExternal || s.Dialect() != source.MySQL8 {
+	if current.Fence.IsExternal || s.Dialect() == source.Transload {
 		return nil
 	}
 	states, err := listMigratedEvents(ctx, s.Conn, current)

@@ -52,9 +52,6 @@ func prepareSchemaFence(ctx context.Context, conn *source.Conn, current state.Re
 	} else if finding != nil {
 		return nil, fmt.Errorf("%w: %s. Remedy: %s", errNoSchemaFence, finding.Problem, finding.Hint)
 	}
-	if current.Phase == state.PhaseCompleted && current.Fence.Schemas != nil {
-		return &state.SchemaFence{AlreadyReadOnly: current.Fence.Schemas.AlreadyReadOnly}, nil
-	}
 	readOnly, err := listReadOnlyDatabases(ctx, conn)
 	return &state.SchemaFence{AlreadyReadOnly: readOnly}, err
 }
@@ -276,7 +273,9 @@ func (s Session) restoreSchemaFence(ctx context.Context, expected state.Record) 
 		if current.Fence.Schemas, err = planSchemaFence(ctx, s.Conn, current); err != nil || current.Fence.Schemas == nil {
 			return err
 		}
-		err = s.store.CommitEvent(&expected, state.SchemaFencePlanned{Schemas: current.Fence.Schemas})
+		if err = s.store.CommitEvent(&expected, state.SchemaFencePlanned{Schemas: current.Fence.Schemas}); err == nil {
+			current, err = s.store.Read()
+		}
 	}
 	if err != nil {
 		return err

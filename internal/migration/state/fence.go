@@ -68,7 +68,11 @@ func (f Fence) HasDisabled(event source.EventState) bool {
 type SchemaFencePlanned struct{ Schemas *SchemaFence }
 
 func (e SchemaFencePlanned) apply(t *transition) error {
-	t.Fence.Schemas = e.Schemas
+	planned := *e.Schemas
+	if earlier := t.Fence.Schemas; earlier != nil { // That fence has made further databases read-only.
+		planned.AlreadyReadOnly, planned.IsSupplementary = earlier.AlreadyReadOnly, planned.IsSupplementary && earlier.IsSupplementary
+	}
+	t.Fence.Schemas = &planned
 	return nil
 }
 
