@@ -9,6 +9,10 @@
 **Fix.** Before each planned leader change, a leader with a backlog probes the source. If that does not answer, it applies the backlog first, for up to 15 s, and revokes table locks as a cutover does.
 If some remains, `transfer-leader` and an optional handover are refused. A stop logs it.
 
-**Still open.** A crash of the leader after the source's (`leader_crash_discards_received_transactions.py`). Surviving that needs the unapplied events in the Raft log, which was not attempted. `promote` requires `--accept-data-loss` then.
+**A crash** (`leader_crash_discards_received_transactions.py`). When the stream has applied nothing for 250 ms, the leader replicates its backlog in records. A leader that cannot reach the source applies them, and `promote` waits for that.
+Each record names the applied sets before and after it, so it is used only where it continues the cluster's history. Replicating everything on receipt was rejected: it doubles the log, and applying takes no longer.
+That costs up to 32 MiB of memory on each node during a stall.
+
+**Still open.** No design saves a transaction between its receipt and its replication, here up to 500 ms. Nor is a backlog saved beyond 32 MiB, or behind a transaction that is read in parts. `promote` requires `--accept-data-loss` then.
 
 **Tests.** The script, and `leader_stop_discards_received_transactions.py`. **Cost.** One login to the source before a planned change under load.

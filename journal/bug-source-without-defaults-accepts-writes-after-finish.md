@@ -9,8 +9,15 @@
 **Fix.** `finish` stores a fence in the data, through the applier and without a binlog event: read-only databases from MySQL 8.0.22 on, and otherwise locks on the accounts that `offline_mode` keeps out.
 The locks also end the stale reads from a restarted MySQL 5.7.
 
-**Still open.** Before `finish`, such a restart is writable until the leader reconnects (`source_without_defaults_accepts_writes_before_finish.py`). The stored fence is not set earlier, because it kills long reads at the cutover and in a rollback's freeze, and makes an administrator's repairs on the old source fail. That was weighed, not built.
-Before 8.0.22, accounts with `SUPER` and a source that stays readable have no stored fence. Nor has a database with excluded tables.
+**Before `finish`** (`source_without_defaults_accepts_writes_before_finish.py`). From 8.0.22 on, the leader now makes the databases read-only directly after the cutover's freeze, and a rollback undoes that just before its own.
+Setting it inside the freezes was rejected: `ALTER SCHEMA` locks every table, so it would kill the proxied reads that a cutover promises to finish, and the freeze would grow with the schema.
+It is recorded as the schema fence that earlier releases know, so they lift it too. Clients still get error 1290 first.
+A first version killed the source's readers before the rollback's freeze, also for a rollback that was then aborted. Now only the freeze does.
+That costs an administrator one more statement before a repair on the old source, and kills a reader that blocks it for a minute, or at a rollback. `TestSupplementaryFenceSparesReadersAndIsLiftedByRollback` covers it.
+
+**Still open.** A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback. Before 8.0.22 nothing is stored until `finish`.
+Locking the accounts then would end the reads that a fenced source must serve. A lock that is only written to `mysql.user` takes effect at any `FLUSH PRIVILEGES` of the reverse stream, and spares `root`. Neither was built.
+After `finish` and before 8.0.22, accounts with `SUPER` and a source that stays readable have no stored fence. Nor has a database with excluded tables.
 Triggers that reject writes would cover those. They were not built, because every dump of the old source would carry them.
 
 **Tests.** The scripts, and `TestFinishTakesOnlyACompletelyMigratedSourceOffline`. **Cost.** One statement per database in `finish`. Dropping the old databases needs the printed statement first.

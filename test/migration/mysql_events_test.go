@@ -120,11 +120,13 @@ func TestEventsOfMySQL57(t *testing.T) {
 		"CREATE EVENT idle ON SCHEDULE EVERY '1-2' YEAR_MONTH STARTS '2037-01-01' DO DO 1")
 	k.follow()
 	k.execute("CREATE DEFINER = root@localhost EVENT frequent ON SCHEDULE EVERY 1 SECOND DO " + formatRunInsert("frequent"))
+	expected := queryValue(t, k.source, eventDefinitions)
 	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
-	k.requireSameEvents()
+	require.Equal(t, expected, queryValue(t, k.connect(k.Leader()), eventDefinitions))
 	const hasRunLast = "(SELECT server FROM runs ORDER BY id DESC LIMIT 1) <=> @@server_uuid"
 	k.waitForCondition(k.connect(k.Leader()), hasRunLast)
 	k.RunCLI("migrate", "rollback")
+	k.requireSameEvents()
 	k.waitForCondition(k.source, hasRunLast)
 	require.NoError(t, eventPlan{"daily": {0}}.checkRuns(k.readRuns(k.source)))
 }

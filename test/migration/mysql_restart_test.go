@@ -6,7 +6,6 @@ import (
 	"context"
 	"database/sql"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -149,9 +148,7 @@ func TestFenceSurvivesRestartAfterFinish(t *testing.T) {
 			k, server := newRestartableTakeover(t, 1, options...)
 			k.follow()
 			k.RunCLI("migrate", "cutover", "--no-reverse-stream")
-			if !slices.Contains(options, mysqltest.NoDefaults) {
-				k.requireReadOnlyDatabases()
-			}
+			require.Contains(t, k.listReadOnlyDatabases(), database)
 			k.RunCLI("migrate", "finish")
 			k.requireNoWriteDuringRestart(server)
 			k.requireSameData()
