@@ -164,6 +164,7 @@ func checkEventStartedUnderTheFence(t *testing.T, delaySeconds int) bool {
 		clustertest.Restart(t, k.Nodes[0]) // This lets the rollback end.
 		return false
 	}
+	k.executeUnlogged("ALTER EVENT hourly ENABLE") // As after a cutover by an earlier release.
 	k.execute("SET GLOBAL event_scheduler = ON")
 	clustertest.WaitUntil(t, func() error {
 		return k.source.QueryRow("SELECT ID FROM information_schema.PROCESSLIST WHERE STATE = 'User sleep'").Scan(new(int))

@@ -260,7 +260,7 @@ func TestEventThatMySQL57StartsUnderTheFenceOfAnAbortedCutoverRunsOnce(t *testin
 	k.waitForChecks()
 	_, err := k.pauseAtFailpoint("cutover-before-fence", func() {
 		// A restart with super_read_only in the option file has the effect of the second statement.
-		k.execute("ALTER EVENT hourly ON SCHEDULE EVERY 1 HOUR STARTS NOW() + INTERVAL 5 SECOND", "SET GLOBAL super_read_only = ON, GLOBAL event_scheduler = ON")
+		k.execute("ALTER EVENT hourly ON SCHEDULE EVERY 1 HOUR STARTS NOW() + INTERVAL 5 SECOND ENABLE", "SET GLOBAL super_read_only = ON, GLOBAL event_scheduler = ON")
 		k.waitForCondition(k.source, "COUNT(*) FROM information_schema.PROCESSLIST WHERE INFO LIKE 'DO GET_LOCK(''gate%'")
 		k.executeUnlogged("CREATE TABLE differing (id INT PRIMARY KEY, extra INT)")
 		k.execute("SET GLOBAL super_read_only = OFF", "CREATE TABLE IF NOT EXISTS differing (id INT PRIMARY KEY)")
