@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
@@ -62,4 +63,24 @@ func TestRollbackRestoresTheRunningAndThePersistedSuperReadOnly(t *testing.T) {
 		k.RunCLI("migrate", "rollback")
 		require.Equal(t, expected, queryValue(t, k.source, fenceQuery), statements)
 	}
+}
+
+func TestFinishLocksTheStaleReadersOfASourceThatStaysReadable(t *testing.T) {
+	const errorAccountLocked = 3118
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		k.createLedger()
+		k.execute("CREATE DATABASE other", "CREATE USER app IDENTIFIED BY 'secret', clerk IDENTIFIED BY 'secret', mixed IDENTIFIED BY 'secret', monitor IDENTIFIED BY 'secret'",
+			"GRANT SELECT ON shop.* TO app, mixed, monitor", "GRANT SELECT (id) ON shop.entries TO clerk", "GRANT SELECT ON other.* TO mixed", "GRANT PROCESS ON *.* TO monitor")
+		k.follow("--databases", database)
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		endpoint := k.sourceEndpoint
+		endpoint.User, endpoint.Password = "app", "secret"
+		session := k.openSession(clustertest.Connect(t, endpoint, database))
+		require.Contains(t, k.RunCLI("migrate", "finish"), "ACCOUNT UNLOCK")
+		for user, expected := range map[string]int{"app": errorAccountLocked, "clerk": errorAccountLocked, "mixed": 0, "monitor": 0} {
+			require.Equal(t, expected, k.tryLoginAt(k.sourceEndpoint, user, "secret"), user)
+		}
+		_, err := session.ExecContext(t.Context(), "SELECT * FROM entries")
+		require.Error(t, err)
+	})
 }

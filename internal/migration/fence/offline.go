@@ -57,20 +57,26 @@ func RetireSource(ctx context.Context, store *recordstore.Store, current state.R
 		return err
 	})
 	if err != nil && current.Cleanup.SetsOfflineMode {
-		offlineNote = "warning: the source stays readable, and its clients get stale rows: " + state.DescribeError(err)
+		offlineNote = "warning: the source stays readable, and its clients get stale rows: " + state.DescribeError(err) + "\n" + offlineNote
 	}
 	if cause := cmp.Or(fenceError, err); !isFenceStored && !current.Fence.IsExternal {
 		fenceNote = "warning: a restart with other options could make the source writable: " + state.DescribeError(cause)
 	}
-	return strings.TrimSpace(offlineNote + "\n" + fenceNote)
+	return strings.TrimSpace(strings.TrimSpace(offlineNote) + "\n" + fenceNote)
 }
 
 func (s Session) setOfflineMode(ctx context.Context, current state.Record) (note string, err error) {
 	if !s.Capabilities().HasServerOptions {
 		return "", errors.New("it has no offline_mode")
 	}
-	if err := s.validateCompleteMigration(ctx, current); err != nil {
-		return "", err
+	if cause := s.validateCompleteMigration(ctx, current); source.IsTransient(cause) {
+		return "", cause
+	} else if cause != nil {
+		note, err := s.lockStaleReaders(ctx, current)
+		if err != nil && !source.IsAccessDenied(err) {
+			s.store.Logger.Warn("the accounts of the migrated databases could not be locked on the source", "error", err)
+		}
+		return note, cause
 	}
 	statement := "SET " + GetDurableScope(s.Conn) + " offline_mode = "
 	return "The source now accepts only accounts with CONNECTION_ADMIN or SUPER. To undo that, run " + statement + "OFF there.", s.Execute(ctx, statement+"ON")

@@ -33,14 +33,20 @@ func (s Session) storeFence(ctx context.Context, current state.Record) (note str
 	}
 }
 
-// storeSchemaFence spares the databases that have tables which the cluster lacks.
+// findPartlyMigratedDatabases returns the selected databases that have tables which the cluster lacks.
+func (s Session) findPartlyMigratedDatabases(ctx context.Context, current state.Record) (map[string]bool, error) {
+	databases, err := s.findDatabasesWithOwnTables(ctx, current)
+	for _, table := range current.ExcludedTables {
+		databases[table.Database] = true
+	}
+	return databases, err
+}
+
+// storeSchemaFence spares the partly migrated databases.
 func (s Session) storeSchemaFence(ctx context.Context, current state.Record) (note string, err error) {
-	spared, err := s.findDatabasesWithOwnTables(ctx, current)
+	spared, err := s.findPartlyMigratedDatabases(ctx, current)
 	if err != nil {
 		return "", err
-	}
-	for _, table := range current.ExcludedTables {
-		spared[table.Database] = true
 	}
 	isUnfinished := func(err error) bool { return errors.Is(err, source.ErrRetry) }
 	if current.Fence.HasSupplementarySchemaFence() {
@@ -59,12 +65,30 @@ func (s Session) storeSchemaFence(ctx context.Context, current state.Record) (no
 		"and run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0.", nil
 }
 
-// lockApplicationAccounts locks the accounts that offline_mode keeps out until a restart.
-func (s Session) lockApplicationAccounts(ctx context.Context, current state.Record) (note string, err error) {
-	query := "SELECT User, Host FROM mysql.user WHERE account_locked = 'N' AND Super_priv = 'N' AND User NOT IN ('root', " + catalog.QuoteString(current.Source.User) + ")"
+// formatApplicationAccountsQuery returns a query of mysql.user AS u for the unlocked accounts that offline_mode keeps out.
+func (s Session) formatApplicationAccountsQuery(current state.Record) string {
+	query := "SELECT User, Host FROM mysql.user u WHERE account_locked = 'N' AND Super_priv = 'N' AND User NOT IN ('root', " + catalog.QuoteString(current.Source.User) + ")"
 	if s.Dialect() == source.MySQL8 {
 		query += " AND (User, Host) NOT IN (SELECT USER, HOST FROM mysql.global_grants WHERE PRIV = 'CONNECTION_ADMIN')"
 	}
+	return query
+}
+
+// lockApplicationAccounts locks the accounts that offline_mode keeps out until a restart.
+func (s Session) lockApplicationAccounts(ctx context.Context, current state.Record) (note string, err error) {
+	alteration, err := s.lockAccounts(ctx, s.formatApplicationAccountsQuery(current))
+	if alteration == "" {
+		return "", err
+	}
+	return "The source's application accounts stay locked after any restart. " + formatUnlockHint(alteration), err
+}
+
+func formatUnlockHint(alteration string) string {
+	return "To undo that, turn super_read_only off, and run " + alteration + " ACCOUNT UNLOCK with sql_log_bin = 0."
+}
+
+// lockAccounts locks the accounts that query returns while they are unlocked. alteration is ALTER USER with their names, or "".
+func (s Session) lockAccounts(ctx context.Context, query string) (alteration string, err error) {
 	rows, err := s.Query(ctx, query)
 	if err != nil || len(rows) == 0 {
 		return "", err
@@ -73,13 +97,12 @@ func (s Session) lockApplicationAccounts(ctx context.Context, current state.Reco
 	for _, row := range rows {
 		names = append(names, catalog.QuoteIdentifier(row[0])+"@"+catalog.QuoteIdentifier(row[1]))
 	}
-	alteration := "ALTER USER " + strings.Join(names, ", ")
+	alteration = "ALTER USER " + strings.Join(names, ", ")
 	if err := s.ExecuteUnderFence(ctx, alteration+" ACCOUNT LOCK"); err != nil {
 		return "", err
 	}
 	if rows, err = s.Query(ctx, query); err == nil && len(rows) > 0 {
 		err = fmt.Errorf("account %s@%s could not be locked", catalog.QuoteIdentifier(rows[0][0]), catalog.QuoteIdentifier(rows[0][1]))
 	}
-	return "The source's application accounts stay locked after any restart. To undo that, turn super_read_only off, and run " +
-		alteration + " ACCOUNT UNLOCK with sql_log_bin = 0.", err
+	return alteration, err
 }

@@ -39,6 +39,7 @@ func (s *Stream) listCounterpartIDs(current state.Record, name ddl.Name, onSourc
 }
 
 // listCrashedTableIDs returns the MyISAM tables that may be corrupt on the source. It omits large ones, whose check would delay the reverse stream.
+// planRepair finds those when they stop the applier.
 func (s *Stream) listCrashedTableIDs(ctx context.Context, conn *source.Conn, current state.Record) (ids []uint32, err error) {
 	const maxTableBytes = 64 << 20
 	onSource, err := listMyISAMTables(ctx, conn, current)
@@ -80,7 +81,8 @@ func (r *memoryResync) planRepair(ctx context.Context, current state.Record) (*t
 		return nil, nil, err
 	}
 	isFull := strings.Contains(threads.ApplierError, "HA_ERR_RECORD_FILE_FULL")
-	if !isFull && len(current.Reverse.CrashedTableIDs) == 0 {
+	isCrashed := strings.Contains(threads.ApplierError, "is marked as crashed") || strings.Contains(threads.ApplierError, "Incorrect key file")
+	if !isFull && !isCrashed && len(current.Reverse.CrashedTableIDs) == 0 {
 		return nil, nil, nil
 	}
 	onSource, err := listMyISAMTables(ctx, r.session.Conn, current)
@@ -88,7 +90,8 @@ func (r *memoryResync) planRepair(ctx context.Context, current state.Record) (*t
 		repair, ids := tableRepair{serverStart: current.Reverse.ServerStart}, r.stream.listCounterpartIDs(current, name, onSource)
 		if quoted := catalog.QuoteQualifiedName(name.Database, name.Name); isFull && strings.Contains(threads.ApplierError, " table "+name.Database+"."+name.Name+";") {
 			repair.statement = "ALTER TABLE " + quoted + " MAX_ROWS = 0"
-		} else if len(ids) > 0 && !slices.ContainsFunc(ids, func(id uint32) bool { return !slices.Contains(current.Reverse.CrashedTableIDs, id) }) {
+		} else if len(ids) > 0 && (isCrashed && namesTableFile(threads.ApplierError, name) ||
+			!slices.ContainsFunc(ids, func(id uint32) bool { return !slices.Contains(current.Reverse.CrashedTableIDs, id) })) {
 			repair.statement = "REPAIR TABLE " + quoted
 		}
 		if repair.statement != "" && !slices.Contains(r.stream.reverseSource.attemptedRepairs, repair) {
@@ -96,6 +99,12 @@ func (r *memoryResync) planRepair(ctx context.Context, current state.Record) (*t
 		}
 	}
 	return nil, nil, err
+}
+
+// namesTableFile reports whether message has the path of the table's files. It misses a name that MySQL encodes there.
+func namesTableFile(message string, name ddl.Name) bool {
+	path := "/" + name.Database + "/" + name.Name
+	return strings.Contains(message, path+"'") || strings.Contains(message, path+".MYI'")
 }
 
 // repairTables runs each repair that is due, and returns the record afterward.

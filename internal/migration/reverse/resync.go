@@ -101,6 +101,8 @@ type memoryResync struct {
 	tableNames source.TableNames
 	// heapLimit is the max_heap_table_size of the applier.
 	heapLimit uint64
+	// recordedCatalog is that of the last call of recordMemoryTables.
+	recordedCatalog *catalog.Catalog
 	// required is the cluster's GTID set after the last table that was logged.
 	required gtid.Set
 }
@@ -109,7 +111,7 @@ type memoryResync struct {
 func (r *memoryResync) begin(ctx context.Context, expected state.Record) error {
 	current, err := r.repairTables(ctx, expected)
 	if err == nil && current.Reverse != nil {
-		err = r.resumeDeferred(expected, current.Reverse)
+		err = cmp.Or(r.recordMemoryTables(expected, current.Reverse), r.resumeDeferred(expected, current.Reverse))
 	}
 	if err != nil {
 		return err
@@ -221,16 +223,41 @@ func (r *memoryResync) recordImplicitTruncations(ctx context.Context, expected s
 	return r.stream.store.CommitEvent(&expected, state.ImplicitTruncationsFound{GTIDSet: found, ConvertedTableIDs: r.listConvertedTableIDs(current, statements)})
 }
 
-// listConvertedTableIDs returns the tables of the implicit truncations in statements that are no longer in MEMORY on either side.
+// listConvertedTableIDs returns the tables of the implicit truncations in statements that are no longer in MEMORY in the cluster,
+// and that listMemoryTables does not find. A name that the cluster lacks may be that of any former MEMORY table.
 func (r *memoryResync) listConvertedTableIDs(current state.Record, statements []string) (ids []uint32) {
-	for _, table := range r.stream.store.Machine.State().Catalog.AllTables() {
+	tables := r.stream.store.Machine.State().Catalog.AllTables()
+	hasUnknownName := slices.ContainsFunc(statements, func(text string) bool {
+		return !strings.HasPrefix(text, "DROP") && !slices.ContainsFunc(tables, func(table *catalog.Table) bool { return isTruncationOf(text, ddl.GetTableName(table)) })
+	})
+	for _, table := range tables {
 		name := ddl.GetTableName(table)
+		mayBeRenamed := hasUnknownName && current.Reverse != nil && slices.Contains(current.Reverse.MemoryTableIDs, table.ID)
 		if table.Engine != source.MemoryEngine && current.IncludesDatabase(table.Database) && !r.tableNames.Contains(name) &&
-			slices.ContainsFunc(statements, func(text string) bool { return isTruncationOf(text, name) }) {
+			(mayBeRenamed || slices.ContainsFunc(statements, func(text string) bool { return isTruncationOf(text, name) })) {
 			ids = append(ids, table.ID)
 		}
 	}
 	return ids
+}
+
+// recordMemoryTables keeps ReverseStream.MemoryTableIDs complete.
+func (r *memoryResync) recordMemoryTables(expected state.Record, recorded *state.ReverseStream) error {
+	schema := r.stream.store.Machine.State().Catalog
+	if schema == r.recordedCatalog {
+		return nil
+	}
+	var ids []uint32
+	for _, table := range schema.AllTables() {
+		if table.Engine == source.MemoryEngine || slices.Contains(recorded.MemoryTableIDs, table.ID) {
+			ids = append(ids, table.ID)
+		}
+	}
+	slices.Sort(ids)
+	if r.recordedCatalog = schema; slices.Equal(ids, recorded.MemoryTableIDs) {
+		return nil
+	}
+	return r.stream.store.CommitEvent(&expected, state.MemoryTablesSeen{TableIDs: ids})
 }
 
 // findImplicitTruncations reads candidates, a subset of executed, from the source's binlog.
@@ -278,6 +305,9 @@ func isTruncationOf(text string, name ddl.Name) bool {
 func (r *memoryResync) advance(ctx context.Context, expected state.Record) error {
 	current, err := r.stream.store.Read()
 	if err != nil || current.Reverse == nil {
+		return err
+	}
+	if err := r.recordMemoryTables(expected, current.Reverse); err != nil {
 		return err
 	}
 	if repair, _, err := r.planRepair(ctx, current); err != nil || repair != nil {

@@ -35,6 +35,8 @@ type ReverseStream struct {
 	IsResyncDeferred bool `json:"is_refill_deferred,omitempty"`
 	// CrashedTableIDs are the tables outside MEMORY that the refill includes.
 	CrashedTableIDs []uint32 `json:"crashed_table_ids,omitempty"`
+	// MemoryTableIDs are the tables that a leader has seen in MEMORY since the cutover.
+	MemoryTableIDs []uint32 `json:"memory_table_ids,omitempty"`
 	// ResentTableIDs are the tables that an operator has added to the next refill.
 	ResentTableIDs []uint32 `json:"resent_table_ids,omitempty"`
 	// OriginalHeapLimit is the source's max_heap_table_size if the refill may have raised that, and otherwise 0.

@@ -165,6 +165,17 @@ func (e HeapLimitIncreasePlanned) apply(t *transition) error {
 	return nil
 }
 
+// MemoryTablesSeen replaces ReverseStream.MemoryTableIDs.
+type MemoryTablesSeen struct{ TableIDs []uint32 }
+
+func (e MemoryTablesSeen) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrSuperseded
+	}
+	t.Reverse.MemoryTableIDs = e.TableIDs
+	return nil
+}
+
 // ResyncResumed makes a deferred resync due.
 type ResyncResumed struct{}
 

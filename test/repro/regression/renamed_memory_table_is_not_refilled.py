@@ -1,9 +1,7 @@
-"""A MEMORY table that is converted and renamed while the old source is down stays empty there, which prevents the rollback.
+"""A MEMORY table that is converted and renamed while the old source is down is refilled there, so that the rollback succeeds.
 
 The cut link lets the applier convert the table before the leader lists the MEMORY tables. Control: the table keeps its name.
-Cause: the leader refills the cluster's table that has the name of the one that the restart has emptied.
 """
-# Depends on timing.
 from harness import IS_CONTROL, Cluster, Link, MySQL, expect, run_scenario, wait_until
 
 

@@ -1,0 +1,67 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+)
+
+// A source that keeps other data cannot go offline. Finish then locks the accounts that can use nothing but migrated databases,
+// whose rows become stale.
+
+// lockStaleReaders returns a sentence about what it has changed, or "".
+func (s Session) lockStaleReaders(ctx context.Context, current state.Record) (note string, err error) {
+	query, err := s.formatStaleReadersQuery(ctx, current)
+	if err != nil || query == "" {
+		return "", err
+	}
+	// The process list does not show the host of an account, so a user name counts only if all its accounts do.
+	rows, err := s.Query(ctx, "SELECT User FROM mysql.user GROUP BY User HAVING MIN((User, Host) IN ("+query+"))")
+	if err != nil {
+		return "", err
+	}
+	alteration, err := s.lockAccounts(ctx, query)
+	if err != nil || alteration == "" {
+		return "", err
+	}
+	if users := slices.Concat(rows...); len(users) > 0 {
+		err = s.EndClientSessions(ctx, "a connection that would read stale rows",
+			"SELECT ID FROM information_schema.PROCESSLIST WHERE CAST(USER AS BINARY) IN ("+source.FormatStringList(users)+")")
+	}
+	return "The source's accounts that can use only migrated databases are locked. " + formatUnlockHint(alteration), err
+}
+
+// formatStaleReadersQuery returns a query for the accounts that have privileges on completely migrated databases, and no other
+// privilege, role or proxy. It returns "" if there is no such database.
+func (s Session) formatStaleReadersQuery(ctx context.Context, current state.Record) (string, error) {
+	spared, err := s.findPartlyMigratedDatabases(ctx, current)
+	if err != nil {
+		return "", err
+	}
+	databases, err := source.ListMigratedDatabases(ctx, s.Conn, current.Selection)
+	if databases = slices.DeleteFunc(databases, func(name string) bool { return spared[name] }); err != nil || len(databases) == 0 {
+		return "", err
+	}
+	globalColumns, err := s.Query(ctx, "SELECT COLUMN_NAME FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = 'mysql' AND TABLE_NAME = 'user' AND RIGHT(COLUMN_NAME, 5) = '_priv'")
+	if err != nil || len(globalColumns) == 0 {
+		return "", err
+	}
+	// MySQL gives a session the database privileges of each row of its user name whose host matches, so the host is ignored.
+	grants := fmt.Sprintf("SELECT User, CAST(Db AS BINARY) IN (%s) AS is_migrated FROM (SELECT User, REPLACE(Db, CONCAT(CHAR(92 USING ascii), '_'), '_') AS Db FROM mysql.db "+
+		"UNION SELECT User, Db FROM mysql.tables_priv UNION SELECT User, Db FROM mysql.procs_priv) AS all_grants", source.FormatStringList(databases))
+	conditions := []string{
+		s.formatApplicationAccountsQuery(current),
+		"'Y' NOT IN (" + strings.Join(slices.Concat(globalColumns...), ", ") + ")",
+		"User IN (SELECT User FROM (" + grants + ") AS grants GROUP BY User HAVING MIN(is_migrated))",
+		"NOT EXISTS (SELECT 1 FROM mysql.db WHERE User = '')",
+		"NOT EXISTS (SELECT 1 FROM mysql.proxies_priv p WHERE u.User IN (p.User, p.Proxied_user))",
+	}
+	if s.Dialect() == source.MySQL8 {
+		conditions = append(conditions, "@@global.mandatory_roles = ''", "User NOT IN (SELECT USER FROM mysql.global_grants UNION SELECT TO_USER FROM mysql.role_edges)")
+	}
+	return strings.Join(conditions, " AND "), nil
+}
