@@ -21,7 +21,7 @@ func newProceedWithoutCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "proceed-without ADDRESS...",
 		Short:   "After a power loss, let the intact majority serve without dead machines",
-		Long:    "Lets a majority of the voters stop waiting for the members with these peer or SQL addresses.\n" + waiverRisk,
+		Long:    "Lets a majority of the voters stop waiting for the dead or empty members with these peer or SQL addresses.\n" + waiverRisk,
 		Example: "  transload member proceed-without db5:4000 --cluster db1:4000 --accept-risk",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -49,7 +49,7 @@ func newProceedWithoutCommand() *cobra.Command {
 		}
 		status, err := session.client.WaitForLeader(ctx)
 		if err == nil {
-			fmt.Fprintf(session.progressOutput, "%s leads. Replace the dead machines, or remove them with `transload member remove`.\n", status.Leader)
+			fmt.Fprintf(session.progressOutput, "%s leads. Replace any dead machines, or remove them with `transload member remove`.\n", status.Leader)
 		}
 		return err
 	})

@@ -53,6 +53,9 @@ type testCluster struct {
 	// acknowledged must be in every node's state, and refused in none.
 	acknowledged, rejected []string
 	valueCount             int
+
+	// nodesWithLostDisks got an empty or old disk since the cluster was last whole.
+	nodesWithLostDisks []*testNode
 }
 
 type testNode struct {

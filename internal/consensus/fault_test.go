@@ -152,16 +152,27 @@ func (c *testCluster) startReaders() (stop func() (readCount int64)) {
 	return stop
 }
 
-// waitUntilWhole waits until every node is a voter that has caught up.
+// waitUntilWhole waits until every node is a voter that has caught up. While two lost disks are not replaced, a third node
+// that reboots cannot rule out being a third loss. The test then acts as the operator, but only if it took those two disks
+// itself, so that any other wait still fails.
 func (c *testCluster) waitUntilWhole() {
 	c.t.Helper()
 	c.waitUntil("every node is a voter that has caught up", func() bool {
+		isJoining := func(node *testNode) bool { return node.node().Status().Role == RoleJoining }
+		if lost := c.nodesWithLostDisks; len(lost) == 2 && isJoining(lost[0]) && isJoining(lost[1]) {
+			for _, node := range c.listOthers(lost...) {
+				if strings.Contains(node.node().Status().WaitingFor, errEmptyQuorum.Error()) {
+					require.NoError(c.t, node.waiveMembers(lost...))
+				}
+			}
+		}
 		return !slices.ContainsFunc(c.nodes, func(node *testNode) bool {
 			require.NoError(c.t, node.node().Err())
 			// The read comes first: during it an old disk may turn into a learner.
 			return node.node().ReadIndex(c.ctx) != nil || node.node().Self().Learner
 		})
 	})
+	c.nodesWithLostDisks = nil
 }
 
 // injectFault applies one random fault, lets it last, and undoes it.
@@ -206,7 +217,7 @@ func (c *testCluster) injectFault(random *rand.Rand, oldDisks map[*testNode]*vfs
 	default:
 		// Disks are lost only from a whole cluster, so that they stay a minority.
 		c.waitUntilWhole()
-		stopped = minority
+		stopped, c.nodesWithLostDisks = minority, minority
 		for _, node := range stopped {
 			node.kill()
 			node.disk, oldDisks[node] = oldDisks[node], node.copyDisk()

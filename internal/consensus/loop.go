@@ -33,7 +33,7 @@ type loopState struct {
 	termStartIndex     uint64
 	published          readState
 	incomingLinkCounts map[uint64]int
-	// initialCommitIndex is the commit index at the start of the replica or of the current term.
+	// initialCommitIndex is the result of computeMinimumReadIndex at the start of the replica or of the current term.
 	initialCommitIndex uint64
 	// readyVoterIDs is the last result of leaderHistory.recordHealth.
 	readyVoterIDs []uint64
@@ -279,7 +279,7 @@ func (r *replica) publishState(entries []*raftpb.Entry) {
 	term, isLeader := r.status.GetTerm(), r.status.RaftState == raft.StateLeader
 	hasTermChanged := term != previous.GetTerm()
 	if hasTermChanged {
-		r.initialCommitIndex = r.committedIndex
+		r.initialCommitIndex = r.computeMinimumReadIndex(term)
 	}
 
 	if previous.RaftState == raft.StateLeader && (!isLeader || hasTermChanged) {

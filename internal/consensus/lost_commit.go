@@ -12,6 +12,33 @@ import (
 var errLostCommit = fmt.Errorf("%w: it has committed writes that the cluster has lost by `member proceed-without` or --trust-disk; "+
 	"keep it to recover them, and start this node with an empty one", ErrForeignDirectory)
 
+// overrideTermIncrement is added to the term at a waiver or TrustDisk. A silent member may have led the next terms, and only another
+// term distinguishes its entries from their replacements.
+const overrideTermIncrement = 1000
+
+// skipForgottenTerms precedes the first replica of a directory that only Config.TrustDisk has made current. It leaves a running
+// leader in its term, so that its heartbeat still shows whether this node has lost an acknowledged entry.
+func (n *Node) skipForgottenTerms(peers peerStatusSet) error {
+	configuration, highestTerm := n.identity.Configuration, n.log.State().Term
+	for _, described := range peers.descriptions {
+		if described.Configuration != nil && described.Configuration.ClusterID == configuration.ClusterID {
+			highestTerm = max(highestTerm, described.Term)
+		}
+	}
+	if leader, hasLeader := peers.findLeader(configuration.ClusterID); hasLeader && leader.Term == highestTerm || configuration.IsOnlyVoter(n.identity.ID) {
+		return nil
+	}
+	return n.raiseTerm(highestTerm+overrideTermIncrement, 0)
+}
+
+// computeMinimumReadIndex returns the lowest commit index of a leader of term that has committed in term, and has this node's entries.
+func (r *replica) computeMinimumReadIndex(term uint64) uint64 {
+	if committedTerm, err := r.node.log.Term(r.committedIndex); err == nil && committedTerm < term {
+		return r.committedIndex + 1
+	}
+	return r.committedIndex
+}
+
 // findCommonEntry returns the last entry up to the commit index that message, a leader's append, carries or names. If two logs share an
 // entry, they share all earlier ones.
 func (r *replica) findCommonEntry(message *raftpb.Message) (last entryID, found bool) {

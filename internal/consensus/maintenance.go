@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -78,7 +79,11 @@ func (r *replica) diagnoseMissingLeader() error {
 		return err
 	}
 	if floor := r.voteFloor.Load(); floor != nil {
-		if polled, err := evaluatePoll(r.id, newest, result); err == nil && polled.newestEntry.isOlderThan(*floor) {
+		switch polled, err := evaluatePoll(r.id, newest, result); {
+		case !polled.newestEntry.isOlderThan(*floor):
+		case errors.Is(err, errEmptyQuorum):
+			return err // Only verifyDisk accepts a waiver.
+		case err == nil:
 			r.voteFloor.CompareAndSwap(floor, &polled.newestEntry)
 			notify(r.appender.wake)
 		}

@@ -86,3 +86,49 @@ func TestReadmittedNodeWithItsStoredRemovalWaitsInAPartition(t *testing.T) {
 	cluster.setPartition()
 	cluster.requireConverged(cluster.nodes...)
 }
+
+// The lost entries have the term that follows the last one that the other two directories know.
+func TestNodeStopsAfterAnOverrideHasLostItsTerm(t *testing.T) {
+	t.Parallel()
+	for name, override := range map[string]func(cluster *testCluster){
+		"waiver": func(cluster *testCluster) {
+			for _, node := range cluster.nodes[:2] {
+				node.removeWatermark()
+				node.elapseTrustDelay()
+			}
+			cluster.restartWithWaiver()
+		},
+		"trust": func(cluster *testCluster) {
+			cluster.nodes[0].removeWatermark()
+			cluster.nodes[0].startWithTrust()
+			cluster.startNodes(cluster.nodes[1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t, 3)
+			restored, dead := cluster.nodes[0], cluster.nodes[2]
+			for _, node := range cluster.nodes {
+				node.kill()
+			}
+			oldDisk := restored.copyDisk()
+			cluster.startNodes(restored, dead)
+			cluster.writeValues(20, 0)
+			lostEntry := restored.node().loadLastEntry()
+			cluster.waitUntil("the commit index is stored", func() bool {
+				cluster.writeValues(1, 0)
+				return dead.node().log.State().Commit >= lostEntry.Index
+			})
+			lastEntry := dead.node().loadLastEntry()
+			dead.kill()
+			restored.kill()
+			restored.disk = oldDisk
+			override(cluster)
+			_, term := cluster.waitForLeader(cluster.nodes[:2]...)
+			require.Greater(t, term, lastEntry.Term+1)
+			cluster.writeTo(cluster.nodes[:2], int(lastEntry.Index), 0, false)
+			cluster.startNodes(dead)
+			require.Error(t, dead.node().ReadIndex(cluster.ctx))
+			require.ErrorIs(t, dead.waitForFault(), errLostCommit)
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -24,11 +25,15 @@ import (
 //
 // The answers of a mere majority do not suffice. Some may come from other old disks,
 // and a silent voter may hold a forgotten response and complete its quorum later.
+// Nor do all answers, if this node and the voters with empty disks are a quorum:
+// whatever only they had acknowledged is lost if this node's disk is old.
 //
 // The node then never votes in a term that was reached, follows no earlier leader,
 // and votes only for a log that is as new as the floor until its own is.
 
 const barrierService = "barrier"
+
+var errEmptyQuorum = errors.New("the operator, because only this node and voters without data may have had the last writes")
 
 // pollResult summarizes the answers of the other voters.
 type pollResult struct {
@@ -53,6 +58,7 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 	}
 	var reportedLeaderID uint64
 	responseCount := 0
+	var emptyAddresses []string
 	// A learner is a voter already if its promotion was committed without the knowledge of those who answer.
 	// Learners are promoted unaided, so those who answer may also be a minority in which every disk is old.
 	// The only voter would also send entries to a learner that has joined, and may follow another leader by now.
@@ -71,6 +77,9 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 			polled.awaitedMembers = append(polled.awaitedMembers, result.describeAwaitedMember(member))
 		}
 		if described.Member.ID != member.ID || described.Role == RoleJoining {
+			if !member.Learner {
+				emptyAddresses = append(emptyAddresses, member.PeerAddress)
+			}
 			continue // If it has answered, its disk is one of the lost minority.
 		}
 		if !member.Learner {
@@ -106,6 +115,8 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 		return polled, fmt.Errorf("every other voter to answer (%d did not), or a leader that commits without this node", len(polled.awaitedMembers))
 	case responseCount < requiredCount:
 		return polled, fmt.Errorf("%d other voters to answer (%d did)", requiredCount, responseCount)
+	case len(emptyAddresses) > 0 && responseCount <= configuration.VoterCount()-configuration.Quorum() && !result.hasWaiver:
+		return polled, fmt.Errorf("%w (if no remaining directory is an old copy, run `transload member proceed-without %s`)", errEmptyQuorum, strings.Join(emptyAddresses, " "))
 	case reportedLeaderID != 0 && !polled.hasLeader:
 		return polled, fmt.Errorf("the leader of term %d to answer or be replaced", polled.highestTerm)
 	}
@@ -143,7 +154,8 @@ func (n *Node) verifyDisk() (*entryID, error) {
 			return nil, errNotMember
 		}
 		n.publishIdentity()
-		polled, err := evaluatePoll(n.identity.ID, n.identity.Configuration, result.withEmptyMembers(n.listWaivedMembers()))
+		waived := n.applyWaiver(result)
+		polled, err := evaluatePoll(n.identity.ID, n.identity.Configuration, waived)
 		n.verification.Store(&pendingVerification{polled.awaitedMembers, n.mayHavePermanentWatermark()})
 		// A member that has lost its id has no vote, but can prove that more than a minority of the disks is damaged.
 		if index := result.findKnownCommitIndex(n.identity.Configuration.ClusterID); err == nil && index > max(polled.newestEntry.Index, n.loadLastEntry().Index) {
@@ -168,13 +180,16 @@ func (n *Node) verifyDisk() (*entryID, error) {
 			}
 		}
 		if err == nil {
+			if waived.hasWaiver && !polled.hasLeader {
+				polled.highestTerm += overrideTermIncrement
+			}
 			var voteFloor *entryID
 			if voteFloor, err = n.acceptPoll(polled); !errors.Is(err, errEntriesUnavailable) {
 				return voteFloor, err
 			}
 		}
 		if n.isTrusted() {
-			return nil, nil
+			return nil, n.skipForgottenTerms(result)
 		}
 		n.setWaitingFor("%v, since this node cannot rule out that its data directory is an old copy%s; %s", err, result.formatFailures(), n.formatOverrideHint())
 		if err := poll.Sleep(n.ctx, n.config.ElectionTimeout/5); err != nil {

@@ -59,8 +59,13 @@ func checkPollRule(t *testing.T, configuration *membership.Configuration, states
 	self := configuration.Members[0]
 	own := result.descriptions[self.PeerAddress]
 	delete(result.descriptions, self.PeerAddress)
+	minority := (len(states) - 1) / 2
 	polled, err := evaluatePoll(self.ID, configuration, result)
-	switch minority := (len(states) - 1) / 2; {
+	if counts[voterEmpty] > 0 && counts[voterEmpty]+1 >= configuration.Quorum() {
+		require.Error(t, err, "voter 0 and the empty voters are a quorum in states %v", states)
+		polled, err = evaluatePoll(self.ID, configuration, result.withEmptyMembers(nil))
+	}
+	switch {
 	case counts[voterSilent] > 0 || counts[voterEmpty] > minority:
 		require.Error(t, err, "states %v", states)
 	case counts[voterEmpty]+counts[voterOld] <= minority:
@@ -117,5 +122,17 @@ func checkPollRuleAfterChange(t *testing.T, members []Member, old, current *memb
 	}
 	if polled, err := evaluatePoll(1, result.findNewestConfiguration(old), result); err == nil {
 		require.Equal(t, committed, polled.newestEntry, "vote floor for voters %v, states %v and holders %05b", current.Members, states, holderMask)
+	}
+}
+
+func TestPollAwaitsARemovedAddressWhileAnEarlierReleaseCanLead(t *testing.T) {
+	for version, expectedCount := range map[uint64]int{10: 1, 11: 0} {
+		members := []Member{{ID: 1, PeerAddress: "a", EntryFormatVersion: 11}, {ID: 2, PeerAddress: "b", EntryFormatVersion: version}}
+		configuration := &membership.Configuration{Members: members, RemovedAddresses: []string{"c"}}
+		polled, _ := evaluatePoll(1, configuration, peerStatusSet{
+			asker:        description{Member: members[0], InitialPeers: []string{"a", "b", "c"}},
+			descriptions: map[string]description{"b": {Member: members[1], Configuration: configuration}},
+		})
+		require.Len(t, polled.awaitedMembers, expectedCount, "format version %d", version)
 	}
 }

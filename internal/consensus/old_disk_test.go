@@ -34,23 +34,45 @@ func TestRebootedQuorumWaitsForEveryVoter(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 }
 
-func TestRebootsBesideAMinorityOfEmptyDisksNeedNoOverride(t *testing.T) {
+func TestRebootsBesideEmptyDisksNeedAWaiverOnlyIfTheyMayBeAQuorum(t *testing.T) {
 	t.Parallel()
 	for nodeCount := 3; nodeCount <= 7; nodeCount++ {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
 			cluster := startTestCluster(t, nodeCount)
 			emptyCount := (nodeCount - 1) / 2
 			for _, stopped := range [][]*testNode{cluster.nodes[:emptyCount+1], cluster.nodes} {
+				// A voter that has not stored a promotion would count fewer voters.
+				cluster.waitUntil("every node knows every voter", func() bool {
+					return !slices.ContainsFunc(cluster.nodes, func(node *testNode) bool { return node.node().views.load().configuration.VoterCount() < nodeCount })
+				})
 				for index, node := range stopped {
 					if node.cutPower(nil); index < emptyCount {
 						node.wipe()
 					}
 				}
 				cluster.startNodes(stopped...)
+				if nodeCount%2 == 1 {
+					for _, node := range stopped[emptyCount:] {
+						node.waitForReason(errEmptyQuorum.Error())
+					}
+					for _, node := range stopped[emptyCount:] {
+						require.NoError(t, node.waiveMembers(stopped[:emptyCount]...))
+					}
+				}
 				cluster.requireConverged(cluster.nodes...)
 			}
 		})
 	}
+}
+
+func TestOldDiskBesideAnEmptyDiskElectsNobody(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	holder, forgetful, uninformed := loseAcknowledgedWrites(cluster)
+	holder.wipe()
+	forgetful.removeWatermark()
+	cluster.startNodes(holder, forgetful, uninformed)
+	forgetful.waitForReason("`transload member proceed-without " + holder.config.PeerAddress + "`")
+	cluster.requireNoLeader()
 }
 
 // loseAcknowledgedWrites leaves the only copy of some acknowledged writes on

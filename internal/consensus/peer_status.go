@@ -92,6 +92,8 @@ type peerStatusSet struct {
 	asker description
 	// isDiscoveryComplete is true if the members that this node does not know had time to dial it before the query.
 	isDiscoveryComplete bool
+	// hasWaiver is true if the operator has confirmed that no responding directory is an old copy.
+	hasWaiver bool
 }
 
 // queryPeers asks the initial peers, the unexpected ones and the members of configuration, or if that is nil the last known voters.

@@ -19,7 +19,7 @@ func (n *Node) superviseReplicas() error {
 			ended, err = n.runReplica(voteFloor)
 		}
 		switch {
-		case n.ctx.Err() != nil, errors.Is(err, errNotMember):
+		case n.ctx.Err() != nil, errors.Is(err, errNotMember), errors.Is(err, errEmptyQuorum):
 			continue
 		case errors.Is(err, errSnapshotStaged):
 			n.setWaitingFor("the installation of a snapshot")
@@ -62,6 +62,10 @@ func (n *Node) prepareReplica() (voteFloor *entryID, err error) {
 	if !n.isCurrent {
 		if voteFloor, err = n.verifyDisk(); err != nil || voteFloor != nil {
 			return voteFloor, err
+		}
+	} else if !n.trustTime.IsZero() && !n.identity.Configuration.IsOnlyVoter(n.identity.ID) {
+		if err := n.skipForgottenTerms(n.queryPeers(n.ctx, n.identity.ID, n.identity.Configuration)); err != nil {
+			return nil, err
 		}
 	}
 	if isUnverified && n.identity.Configuration.IsOnlyVoter(n.identity.ID) {

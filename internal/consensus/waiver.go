@@ -11,7 +11,7 @@ import (
 	"github.com/transload/transload/internal/consensus/membership"
 )
 
-// A waiver is the operator's declaration that silent members are dead. The poll of verifyDisk then counts each like a member
+// A waiver is the operator's declaration that silent or empty members are dead. The poll of verifyDisk then counts each like a member
 // with an empty disk, so it still needs a quorum of directories and still sets a vote floor. See journal/dead-machine-after-power-loss.md.
 
 // waiverLifetime keeps a waiver that had no effect from taking effect unattended. It exceeds trustDelay.
@@ -72,7 +72,9 @@ func (n *Node) ProceedWithout(ctx context.Context, request WaiverRequest) (Waive
 	if !result.IsWaiting {
 		return result, nil
 	}
-	result.DelaySeconds = n.getWaiverDelay().Seconds()
+	if len(pending.awaitedMembers) > 0 {
+		result.DelaySeconds = n.getWaiverDelay().Seconds()
+	}
 	if current.configuration.IsOnlyVoter(current.id) {
 		return result, errors.New("this node is the only voter, so no other can confirm its data directory; `transload status` names the options")
 	}
@@ -105,7 +107,7 @@ func (n *Node) ProceedWithout(ctx context.Context, request WaiverRequest) (Waive
 
 func validateWaiver(id uint64, configuration *membership.Configuration, peers peerStatusSet, members []Member) error {
 	for _, member := range members {
-		if _, hasResponded := peers.descriptions[member.PeerAddress]; hasResponded || member.ID == id {
+		if described, hasResponded := peers.descriptions[member.PeerAddress]; hasResponded && described.Role != RoleJoining || member.ID == id {
 			return fmt.Errorf("%s is running", member.PeerAddress)
 		}
 	}
@@ -115,9 +117,9 @@ func validateWaiver(id uint64, configuration *membership.Configuration, peers pe
 	return nil
 }
 
-// withEmptyMembers returns a copy in which those of members that are silent respond as nodes with an empty disk do.
+// withEmptyMembers returns a copy with a waiver, in which those of members that are silent respond as nodes with an empty disk do.
 func (s peerStatusSet) withEmptyMembers(members []Member) peerStatusSet {
-	s.descriptions = maps.Clone(s.descriptions)
+	s.descriptions, s.hasWaiver = maps.Clone(s.descriptions), true
 	for _, member := range members {
 		if _, hasResponded := s.descriptions[member.PeerAddress]; !hasResponded {
 			s.descriptions[member.PeerAddress] = description{Role: RoleJoining}
@@ -135,10 +137,15 @@ func (n *Node) getWaiverDelay() time.Duration {
 	return max(0, time.Until(n.earlierCopyExpiryTime))
 }
 
-// listWaivedMembers returns the members of a waiver that is in effect.
-func (n *Node) listWaivedMembers() []Member {
-	if current := n.waiver.Load(); current != nil && time.Now().Before(current.expiryTime) && n.getWaiverDelay() == 0 {
-		return current.members
+// applyWaiver returns peers as changed by a waiver that is in effect. An empty member that responds has learned this node's
+// incarnation, so only the waiver of a silent one is delayed.
+func (n *Node) applyWaiver(peers peerStatusSet) peerStatusSet {
+	switch current := n.waiver.Load(); {
+	case current == nil || time.Now().After(current.expiryTime):
+		return peers
+	case n.getWaiverDelay() > 0:
+		return peers.withEmptyMembers(nil)
+	default:
+		return peers.withEmptyMembers(current.members)
 	}
-	return nil
 }

@@ -6,14 +6,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// waiveMembers sends a confirmed waiver of members to the node.
+func (n *testNode) waiveMembers(members ...*testNode) error {
+	request := WaiverRequest{IsConfirmed: true}
+	for _, member := range members {
+		request.Addresses = append(request.Addresses, member.config.PeerAddress)
+	}
+	_, err := n.node().ProceedWithout(n.cluster.ctx, request)
+	return err
+}
+
 // restartWithWaiver starts the first two nodes, and declares the third dead on both.
 func (c *testCluster) restartWithWaiver() {
 	c.startNodes(c.nodes[:2]...)
 	c.nodes[0].waitForReason("every other voter to answer (1 did not)")
 	for _, node := range c.nodes[:2] {
 		c.waitUntil("the node waits", func() bool { return node.node().Status().WaitingFor != "" })
-		_, err := node.node().ProceedWithout(c.ctx, WaiverRequest{Addresses: []string{c.nodes[2].config.PeerAddress}, IsConfirmed: true})
-		require.NoError(c.t, err)
+		require.NoError(c.t, node.waiveMembers(c.nodes[2]))
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 const (
@@ -222,10 +224,13 @@ func omitAddress(addresses []string, address string) []string {
 }
 
 // ExcludesVoterAt reports whether the node at peerAddress was removed or never votes. A leader promotes a later member at that address
-// only after every voter has learned of it.
+// only after every voter has learned of it, unless it runs an earlier release.
 func (c *Configuration) ExcludesVoterAt(peerAddress string) bool {
 	member, isMember := c.FindByAddress(peerAddress)
-	return member.NeverVotes || !isMember && slices.Contains(c.RemovedAddresses, peerAddress)
+	hasEarlierRelease := slices.ContainsFunc(c.Members, func(other Member) bool {
+		return other.EntryFormatVersion != 0 && other.EntryFormatVersion < uint64(logentry.FeatureRemovedAddresses)
+	})
+	return member.NeverVotes || !isMember && !hasEarlierRelease && slices.Contains(c.RemovedAddresses, peerAddress)
 }
 
 // ListChanges returns the single-member changes that turn c into next.

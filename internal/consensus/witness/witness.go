@@ -40,6 +40,8 @@ const (
 	kindActive recordKind = iota + 1
 	// kindUnverified is that of a log that may be an old copy. It only keeps the modification time.
 	kindUnverified
+	// kindClock is that of the file beside a witness. Its sequence is the result of readBootTime at the last refresh.
+	kindClock
 )
 
 // Verdict is what a witness says about a log.
@@ -62,6 +64,8 @@ type Watermark struct {
 	path  string
 	file  *os.File // nil until Activate succeeds
 	token uint64
+	// readBootTime is the function of that name, except in tests.
+	readBootTime func() (bootTime time.Time, isKnown bool)
 	// stopRefresh ends the goroutine of Activate.
 	stopRefresh context.CancelFunc
 	refresher   sync.WaitGroup
@@ -69,12 +73,13 @@ type Watermark struct {
 
 // New returns the witness of a member without touching its file.
 func New(directory, clusterID string, memberID uint64) *Watermark {
-	return &Watermark{path: filepath.Join(directory, fmt.Sprintf("%s-%d", clusterID, memberID))}
+	return &Watermark{path: filepath.Join(directory, fmt.Sprintf("%s-%d", clusterID, memberID)), readBootTime: readBootTime}
 }
 
 // Check compares the file with a log whose last batch has the given sequence.
 // The token distinguishes the histories of copies of one data directory.
 // idleDuration is a lower bound on the time since the member last took part in Raft with that log.
+// If the clock was set since then, that time is unknown, and so is a log that is not Behind.
 func (w *Watermark) Check(token, sequence uint64) (verdict Verdict, idleDuration time.Duration) {
 	record, readErr := os.ReadFile(w.path)
 	info, statErr := os.Stat(w.path)
@@ -87,7 +92,7 @@ func (w *Watermark) Check(token, sequence uint64) (verdict Verdict, idleDuration
 		return Unknown, 0
 	case sequence < recorded:
 		return Behind, 0
-	case idleDuration < 0: // The clock was set back.
+	case idleDuration < 0 || w.wasClockSet():
 		return Unknown, 0
 	case kind == kindActive:
 		return Current, idleDuration
@@ -111,7 +116,10 @@ func (w *Watermark) Activate(token, sequence uint64) error {
 	w.file, w.token, w.stopRefresh = file, token, cancel
 	w.refresher.Go(func() {
 		for poll.Sleep(ctx, refreshInterval) == nil {
-			_ = os.Chtimes(w.path, time.Time{}, time.Now()) // It fails if the file was deleted, which Check then reports.
+			// It fails if the file was deleted, which Check then reports.
+			if os.Chtimes(w.path, time.Time{}, time.Now()) == nil {
+				_ = w.recordClock() // After a failure, Check can only overestimate a step of the clock.
+			}
 		}
 	})
 	return nil
@@ -131,8 +139,15 @@ func (w *Watermark) writeRecord(record [recordSize]byte) error {
 		return err
 	}
 	removeExpiredFiles(directory)
+	if err := overwriteFile(w.path, record); err != nil {
+		return err
+	}
+	return w.recordClock()
+}
+
+func overwriteFile(path string, record [recordSize]byte) error {
 	// Without O_TRUNC, a crash leaves the previous record.
-	file, err := os.OpenFile(w.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
@@ -157,7 +172,7 @@ func (w *Watermark) Record(sequence uint64) error {
 // Remove deletes the file, so that a later Check returns Unknown.
 func (w *Watermark) Remove() error {
 	w.Close()
-	return removeIfVisible(w.path)
+	return errors.Join(removeIfVisible(w.path), removeIfVisible(w.path+clockSuffix))
 }
 
 // removeIfVisible ignores a path that cannot be inspected, since it cannot be read either.

@@ -71,3 +71,21 @@ func TestVerdicts(t *testing.T) {
 	require.NoError(t, watermark.Remove())
 	require.NoFileExists(t, watermark.path)
 }
+
+func TestSettingTheClockMakesTheIdleDurationUnknown(t *testing.T) {
+	watermark := New(filepath.Join(t.TempDir(), "witness"), "cluster", 1)
+	bootTime := time.Now()
+	watermark.readBootTime = func() (time.Time, bool) { return bootTime, true }
+	// The process has been down for two hours. A step of the clock moves the boot time, and changes the file's age.
+	for _, step := range []time.Duration{-time.Hour, time.Hour} {
+		require.NoError(t, watermark.Activate(7, 4))
+		watermark.Close()
+		require.Equal(t, Current, getVerdict(watermark, 7, 4))
+		bootTime = bootTime.Add(step)
+		require.NoError(t, os.Chtimes(watermark.path, time.Time{}, time.Now().Add(-2*time.Hour-step)))
+		verdict, idleDuration := watermark.Check(7, 4)
+		require.Equal(t, Unknown, verdict)
+		require.Zero(t, idleDuration)
+		require.Equal(t, Behind, getVerdict(watermark, 7, 3))
+	}
+}

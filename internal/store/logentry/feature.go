@@ -43,6 +43,8 @@ const (
 	FeatureZones Feature = 10
 	// FeatureNonVoters: every leader keeps membership.Member.NeverVotes, and does not promote such a member.
 	FeatureNonVoters Feature = 10
+	// FeatureRemovedAddresses: every leader keeps the removed addresses, and promotes a member at one only after every voter knows of it.
+	FeatureRemovedAddresses Feature = 11
 	// FeatureFunctionsVersion3: no member computes keys with the functions and the collation weights of release 96ea947.
 	FeatureFunctionsVersion3 Feature = 11
 )
