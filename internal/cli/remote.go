@@ -61,7 +61,7 @@ func newRemoteCommand(command *cobra.Command, run func(context.Context, *remote)
 		session := &remote{arguments: arguments, output: command.OutOrStdout(), progressOutput: command.ErrOrStderr(), printsJSON: printsJSON}
 		for _, address := range addresses {
 			session.endpoints = append(session.endpoints, sqlclient.Endpoint{
-				Address: address, User: user, Password: password, TLS: tlsConfig, TrustsLoopback: authorityPath == "",
+				Address: address, User: user, Password: password, TLS: tlsConfig, TrustsLoopback: authorityPath == "" && !skipsVerification,
 			})
 		}
 		session.client = admin.NewClient(session.endpoints)

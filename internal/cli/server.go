@@ -42,7 +42,7 @@ func (f *serverFlags) register(command *cobra.Command, version string) {
 	addEncryptionKeyFlag(command, &f.encryptionKeyPath)
 	flags.StringVar(&config.SQLListenAddress, "listen", ports.FormatAddress(defaultSQLPort), "`address` on which to serve SQL")
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "`address` on which to serve health checks, metrics and the status page")
-	flags.StringVar(&f.pagePasswordPath, "page-password-file", "", "`file` with a password for the status page, which otherwise is served on loopback only")
+	flags.StringVar(&f.pagePasswordPath, "page-password-file", "", "`file` with a password for the status page, which otherwise is served only to root and this user, on loopback")
 	flags.StringVar(&f.certificatePath, "sql-tls-cert", "", "certificate `file` with which to offer TLS to SQL clients")
 	flags.StringVar(&f.keyPath, "sql-tls-key", "", "key `file` of --sql-tls-cert")
 	flags.Var((*byteSize)(&config.MemoryBudget), "memory", "memory budget of the process (default: half of the machine's or cgroup's memory; less on loopback)")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -11,15 +12,87 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-// staleAccountsInterval separates the checks for stream.StaleAccountsRecordName.
-const staleAccountsInterval = 250 * time.Millisecond
+const (
+	// staleAccountsInterval separates the checks for stream.StaleAccountsRecordName.
+	staleAccountsInterval = 250 * time.Millisecond
+	// sourceAccountsInterval separates the reads of the source's accounts. It grows to sourceAccountsIdleFactor times a read's duration.
+	sourceAccountsInterval   = 10 * time.Second
+	sourceAccountsIdleFactor = 100
+	// unloggedChangeMarker takes the place of a GTID in stream.StaleAccountsRecordName.
+	unloggedChangeMarker = "(not in the binlog)"
+)
+
+// monitorSourceAccounts finds the changes of accounts of which the binlog has no sign: statements with sql_log_bin = 0, and direct edits
+// that FLUSH LOCAL PRIVILEGES or a restart has put into effect.
+func (c *leaderController) monitorSourceAccounts(ctx context.Context) {
+	previous, err := accounts.Decode(c.machine.State().Record(accounts.RecordName))
+	for delay := sourceAccountsInterval; err == nil && poll.Sleep(ctx, delay) == nil; {
+		current, readErr := state.Read(c.machine.State())
+		if readErr != nil || current.Attempt != nil { // A cutover copies the accounts itself.
+			continue
+		}
+		startTime := time.Now()
+		server, executed, readErr := readSourceAccounts(ctx, current, c.machine.State())
+		if readErr == nil {
+			delay = max(sourceAccountsInterval, sourceAccountsIdleFactor*time.Since(startTime))
+			previous, readErr = c.markUnloggedAccountChange(ctx, server, executed, previous)
+		}
+		if readErr != nil {
+			c.logger.Debug("cannot compare the source's accounts", "error", readErr)
+		}
+	}
+}
+
+// markUnloggedAccountChange marks the accounts as stale if server has a change since previous that the stream has not applied with
+// executed. It returns the accounts with which the next read is to be compared.
+func (c *leaderController) markUnloggedAccountChange(ctx context.Context, server *load.ServerState, executed gtid.Set, previous *accounts.Set) (*accounts.Set, error) {
+	if err := c.waitForSourceGTIDSet(ctx, executed); err != nil {
+		return previous, err
+	}
+	isChanged, err := server.HasUncopiedChange(previous, c.machine.State())
+	if err == nil && isChanged {
+		err = c.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: stream.StaleAccountsRecordName, Value: []byte(unloggedChangeMarker)}}})
+	}
+	if err != nil {
+		return previous, err
+	}
+	return server.GetCarriedAccounts(), nil
+}
+
+// readSourceAccounts also returns a GTID set that includes each logged change of the accounts that it has read.
+func readSourceAccounts(ctx context.Context, current state.Record, applied *statemachine.State) (server *load.ServerState, executed gtid.Set, err error) {
+	conn, err := source.Connect(ctx, current.Source)
+	if err != nil {
+		return nil, executed, err
+	}
+	defer conn.Close()
+	if server, err = load.ReadServerState(ctx, conn); err != nil {
+		return nil, executed, err
+	}
+	executed, err = conn.ReadExecutedGTIDSet(ctx)
+	if err == nil && !executed.ContainsSet(applied.SourceGTIDSet()) {
+		err = fmt.Errorf("the server at %s lacks transactions that the cluster has applied", current.Source.Address)
+	}
+	return server, executed, err
+}
+
+func (c *leaderController) waitForSourceGTIDSet(ctx context.Context, executed gtid.Set) error {
+	return c.waitForState(ctx, func(applied *statemachine.State) (bool, error) {
+		return applied.SourceGTIDSet().ContainsSet(executed), nil
+	})
+}
 
 // repairStaleAccounts copies the accounts again whenever the stream has marked them as stale, until ctx ends.
 func (c *leaderController) repairStaleAccounts(ctx context.Context) {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watcher.Go(func() { c.monitorSourceAccounts(ctx) })
 	for poll.Sleep(ctx, staleAccountsInterval) == nil {
 		_ = poll.Retry(ctx, func(err error) bool { // Only the end of ctx stops the retries.
 			c.logger.Warn("cannot copy the source's accounts again; retrying", "error", err)
@@ -39,23 +112,9 @@ func (c *leaderController) recopyAccounts(ctx context.Context) error {
 	if err != nil || current.Attempt != nil { // A cutover copies the accounts itself.
 		return err
 	}
-	conn, err := source.Connect(ctx, current.Source)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	server, err := load.ReadServerState(ctx, conn)
-	if err != nil {
-		return err
-	}
-	executed, err := conn.ReadExecutedGTIDSet(ctx)
-	if err == nil && !executed.ContainsSet(before.SourceGTIDSet()) {
-		err = fmt.Errorf("the server at %s lacks transactions that the cluster has applied", current.Source.Address)
-	}
+	server, executed, err := readSourceAccounts(ctx, current, before)
 	if err == nil {
-		err = c.waitForState(ctx, func(applied *statemachine.State) (bool, error) {
-			return applied.SourceGTIDSet().ContainsSet(executed), nil
-		})
+		err = c.waitForSourceGTIDSet(ctx, executed)
 	}
 	transaction := &logentry.Transaction{Conditions: logentry.Conditions{Records: []logentry.RecordWrite{{Name: stream.StaleAccountsRecordName, Value: marker}}}}
 	if err == nil {

@@ -86,7 +86,10 @@ func (s *session) executeAccountStatement(ctx context.Context, parsed *accounts.
 			}
 			return err
 		}
-		if err := epoch.Commit(ctx, transaction); !errors.Is(err, statemachine.ErrConditionFailed) {
+		if err = epoch.Commit(ctx, transaction); err == nil {
+			s.server.announceAccountChange()
+		}
+		if !errors.Is(err, statemachine.ErrConditionFailed) {
 			return txn.ConvertError(err)
 		}
 	}

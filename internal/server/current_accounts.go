@@ -10,7 +10,8 @@ import (
 	"github.com/transload/transload/internal/sql/accounts"
 )
 
-// A privilege counts only in accounts that are current. Root is exempt where it inspects a node, which must work without a quorum.
+// A privilege counts only in accounts that are current. Root is exempt where it inspects a node, which must work without a quorum,
+// if its login is confirmed or it has the access token.
 
 // accessTokenVariable is the user variable in which a client presents the content of Config.AccessTokenPath.
 const accessTokenVariable = "transload_access_token"
@@ -33,6 +34,9 @@ func (s *session) checkCurrentPrivilege(ctx context.Context, anyOf accounts.Priv
 
 // mayAccessOtherSessions reports whether the session's privileges on the sessions of other users count now.
 func (s *session) mayAccessOtherSessions(ctx context.Context) bool {
+	if client := s.process.client; client != nil && client.unconfirmedAccount != nil {
+		return s.isRoot() && s.hasAccessToken()
+	}
 	return s.server.refreshAccounts(ctx) || s.isRoot()
 }
 

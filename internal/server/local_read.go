@@ -33,3 +33,24 @@ func (c *connection) catchUpWithSession(ctx context.Context, parsed *statement) 
 	c.isAheadOfNode = err != nil
 	return err
 }
+
+// announceAccountChange precedes the acknowledgement of an account statement, which the leader has applied.
+func (s *Server) announceAccountChange() {
+	s.reportUsage(usageReport{Kind: usageAccountChange, Index: s.config.Pipeline.Machine().State().AppliedIndex})
+}
+
+func (s *Server) recordAccountChange(index uint64) {
+	s.usage.mutex.Lock()
+	defer s.usage.mutex.Unlock()
+	s.usage.accountChangeIndex.Store(max(index, s.usage.accountChangeIndex.Load()))
+}
+
+// catchUpWithAccounts keeps a local read from using accounts that this node knows to be outdated.
+func (c *connection) catchUpWithAccounts(ctx context.Context, parsed *statement) error {
+	server := c.server
+	if !c.session.engine.ReadsLocally() || server.usage.accountChangeIndex.Load() <= server.config.Pipeline.Machine().State().AppliedIndex ||
+		c.session.isRoot() || parsed.engine == nil || parsed.getEffects().UsesOnlyVariables() || parsed.keyword.Is("COMMIT") || parsed.keyword.Is("ROLLBACK") {
+		return nil
+	}
+	return server.config.Cluster.ReadIndex(ctx)
+}

@@ -82,6 +82,9 @@ func (c *connection) confirmLogin(ctx context.Context, level confirmation) error
 		return fatalError{sqlerror.New(sqlerror.OptionPrevents, "This node did not know of the proxy at login; the statement was not executed, and the connection is closed")}
 	}
 	if isCurrent {
+		if err := server.recheckLoginLimits(set.Lookup(c.process.Account)); err != nil {
+			return fatalError{err}
+		}
 		c.unconfirmedAccount = nil
 	} else if level == confirmationRequired {
 		return newNoQuorumError("This node is behind its leader or has no quorum, so it cannot confirm the login; the statement was not executed")

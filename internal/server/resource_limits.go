@@ -37,15 +37,35 @@ func (s *Server) recordConnection(account *accounts.Account) error {
 	return nil
 }
 
+// recheckLoginLimits applies the counts of the other nodes to a login that this node may have counted alone.
+func (s *Server) recheckLoginLimits(account *accounts.Account) error {
+	s.usage.endRetryDelays()
+	if account.Lockout.IsEnabled() {
+		var others accounts.Usage
+		others.MergeFailedLogins(account.Name, s.reportUsage(newUsageReport(usageLogins, account)).FailedLogins)
+		if err := others.RecordLogin(account, true, true, time.Now()); err != nil {
+			return err
+		}
+	}
+	return s.checkConnectionCount(account, s.processes.countConnections(account.Name))
+}
+
 // checkConnectionLimits takes the number of connections that the account has on this node, with the new one.
 func (s *Server) checkConnectionLimits(account *accounts.Account, connectionCount int) error {
+	if err := s.checkConnectionCount(account, connectionCount); err != nil {
+		return err
+	}
+	return s.recordConnection(account)
+}
+
+func (s *Server) checkConnectionCount(account *accounts.Account, connectionCount int) error {
 	limit := cmp.Or(account.MaxConnections, s.config.Engine.GetGlobalNumber("max_user_connections"))
 	if connectionCount <= limit {
 		connectionCount += s.reportUsage(newUsageReport(usageConnectionCount, account)).ConnectionCount
 	}
 	switch {
 	case limit == 0 || connectionCount <= limit:
-		return s.recordConnection(account)
+		return nil
 	case account.MaxConnections > 0:
 		return accounts.NewResourceError(account, "max_user_connections", limit)
 	}
@@ -58,9 +78,9 @@ func countsAsUpdate(parsed *statement) bool {
 	case effects.KindWrite, effects.KindDDL, effects.KindTemporaryDDL:
 		return true
 	case effects.KindAccount:
-		return !parsed.keyword.Is("FLUSH") && !parsed.keyword.Is("SET")
+		return !parsed.keyword.Is("FLUSH") && (parsed.account == nil || !parsed.account.SetsRoles())
 	default:
-		return false
+		return parsed.keyword.Is("OPTIMIZE") || parsed.getEffects().ExplainsWrite
 	}
 }
 

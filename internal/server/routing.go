@@ -49,6 +49,9 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result engin
 	if err := c.catchUpWithSession(ctx, parsed); err != nil {
 		return result, false, err
 	}
+	if err := c.catchUpWithAccounts(ctx, parsed); err != nil {
+		return result, false, err
+	}
 	switch routing.SelectRoute(c.getPlacement(), parsed.getEffects(), c.session.needsLeader(parsed)) {
 	case routing.Local:
 		// A commit ID binds the transaction to a term, so a planned leader change must know of that transaction.

@@ -37,6 +37,8 @@ const (
 	usageStatements usageKind = "statements"
 	// usageConnectionCount records nothing.
 	usageConnectionCount usageKind = "connection_count"
+	// usageAccountChange has only an Index. Earlier releases ignore it.
+	usageAccountChange usageKind = "account_change"
 )
 
 // usageReport includes the limits, since the receiver may not have applied their last change.
@@ -47,6 +49,8 @@ type usageReport struct {
 	HourlyLimits accounts.HourlyLimits `json:"hourly_limits"`
 	QueryCount   int                   `json:"query_count"`
 	UpdateCount  int                   `json:"update_count"`
+	// Index is an applied log index that includes an account statement.
+	Index uint64 `json:"index,omitempty"`
 }
 
 type usageOutcome struct {
@@ -56,10 +60,12 @@ type usageOutcome struct {
 	ConnectionCount int `json:"connection_count"`
 }
 
-// sharedUsage is the sending side of usageService.
+// sharedUsage is a node's state for usageService.
 type sharedUsage struct {
 	// peers maps a member's ID to its *usagePeer.
 	peers sync.Map
+	// accountChangeIndex is the highest Index of a usageAccountChange report.
+	accountChangeIndex atomic.Uint64
 
 	mutex             sync.Mutex
 	pendingStatements map[accounts.Name]usageReport
@@ -85,6 +91,8 @@ func (s *Server) recordUsage(reports ...usageReport) (outcome usageOutcome) {
 			outcome.Rejection, _ = sqlerror.As(usage.RecordConnection(account, now))
 		case usageConnectionCount:
 			outcome.ConnectionCount = s.processes.countConnections(report.Account)
+		case usageAccountChange:
+			s.recordAccountChange(report.Index)
 		case usageStatements:
 			usage.AddStatements(account, report.QueryCount, report.UpdateCount, now)
 		}
@@ -114,6 +122,14 @@ func (s *Server) reportUsage(reports ...usageReport) (total usageOutcome) {
 		total.FailedLogins = total.FailedLogins.Merge(outcome.FailedLogins)
 	}
 	return total
+}
+
+// endRetryDelays makes the next report go to every member.
+func (u *sharedUsage) endRetryDelays() {
+	u.peers.Range(func(_, peer any) bool {
+		peer.(*usagePeer).retryTime.Store(nil)
+		return true
+	})
 }
 
 func (s *Server) reportUsageToPeer(ctx context.Context, member consensus.Member, reports []usageReport) usageOutcome {

@@ -59,6 +59,8 @@ type Transport struct {
 
 	mutex    sync.Mutex
 	handlers map[string]Handler
+
+	connections openConnections
 }
 
 // New binds the listen address. Streams are accepted only after Serve.
@@ -76,6 +78,10 @@ func New(options Options) (*Transport, error) {
 		created.listener = listener
 	}
 	created.ctx, created.cancel = context.WithCancel(context.Background())
+	if options.TLS != nil {
+		created.connections.byID = map[connectionID]openConnection{}
+		created.group.Go(created.monitorAuthorities)
+	}
 	return created, nil
 }
 
@@ -110,6 +116,9 @@ func (t *Transport) Handle(service string, handler Handler) {
 }
 
 func (t *Transport) findHandler(hello Hello) (Handler, error) {
+	if hello.Service == confirmationService {
+		return NewCallHandler(t.confirmConnections), nil
+	}
 	if err := t.options.Authorize(hello); err != nil {
 		return nil, err
 	}
@@ -145,14 +154,18 @@ func (t *Transport) Serve() {
 
 func (t *Transport) serveConnection(connection net.Conn, endHandshake func()) {
 	stream := connection
+	var config *tls.Config
 	if t.options.TLS != nil {
-		stream = tls.Server(connection, t.options.TLS.GetConfig())
+		config = t.options.TLS.GetConfig()
+		stream = tls.Server(connection, config)
 	}
 	var hello Hello
 	var handler Handler
 	err := runHandshake(t.ctx, connection, func() (err error) {
-		hello, handler, err = t.runServerHandshake(stream)
-		return err
+		if hello, handler, err = t.runServerHandshake(stream); err != nil {
+			return err
+		}
+		return t.recordConnection(stream, hello.FromAddress, config, false)
 	})
 	endHandshake()
 	if err != nil {
@@ -190,12 +203,19 @@ func (t *Transport) Dial(ctx context.Context, address string, hello Hello) (net.
 	}
 	connection = eventloop.NewSocket(connection)
 	stream := connection
+	var config *tls.Config
 	if t.options.TLS != nil {
-		config := t.options.TLS.GetConfig().Clone()
+		config = t.options.TLS.GetConfig().Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
 		stream = tls.Client(connection, config)
 	}
-	if err := runHandshake(ctx, connection, func() error { return t.runClientHandshake(stream, hello) }); err != nil {
+	err = runHandshake(ctx, connection, func() error {
+		if err := t.runClientHandshake(stream, hello); err != nil {
+			return err
+		}
+		return t.recordConnection(stream, address, config, true)
+	})
+	if err != nil {
 		return nil, fmt.Errorf("connect to peer %s: %w", address, err)
 	}
 	return stream, nil

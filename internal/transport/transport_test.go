@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -128,4 +129,48 @@ func TestReadFrameRefusesDamagedAndOversizedFrames(t *testing.T) {
 	frame[FrameHeaderSize]++
 	_, err = ReadFrame(bytes.NewReader(frame), nil, 7)
 	require.ErrorContains(t, err, "checksum")
+}
+
+func TestRemovedAuthorityKeepsOnlyTheConnectionsThatAMemberConfirms(t *testing.T) {
+	const host = "127.0.0.1"
+	oldDirectory, newDirectory := t.TempDir(), t.TempDir()
+	serverFiles, memberFiles, outdatedFiles := generateConfig(t, oldDirectory, host), &CertificateFiles{}, &CertificateFiles{}
+	memberFiles.current.Store(serverFiles.current.Load())
+	outdatedFiles.current.Store(serverFiles.current.Load())
+	server, serverAddress := startTransport(t, "", serverFiles)
+	member, memberAddress := startTransport(t, "", memberFiles)
+	outdated, outdatedAddress := startTransport(t, "", outdatedFiles)
+	server.Handle("echo", func(ctx context.Context, _ Hello, stream net.Conn) {
+		defer CloseWhenDone(ctx, stream)()
+		_, _ = io.Copy(stream, stream)
+	})
+	exchangeByte := func(stream net.Conn) error {
+		_, writeErr := stream.Write([]byte{1})
+		_, readErr := stream.Read([]byte{0})
+		return errors.Join(writeErr, readErr)
+	}
+	openStream := func(client *Transport, fromAddress string) net.Conn {
+		stream, err := client.Dial(t.Context(), serverAddress, Hello{Service: "echo", FromAddress: fromAddress})
+		require.NoError(t, err)
+		t.Cleanup(CloseWhenDone(t.Context(), stream))
+		require.NoError(t, exchangeByte(stream))
+		return stream
+	}
+	memberStream := openStream(member, memberAddress)
+	outdatedStreams := []net.Conn{openStream(outdated, outdatedAddress), openStream(outdated, memberAddress), openStream(outdated, serverAddress)}
+
+	replacement := generateConfig(t, newDirectory, host).current.Load()
+	combined := replacement.config.Clone()
+	combined.RootCAs = replacement.config.RootCAs.Clone()
+	oldAuthority, err := os.ReadFile(filepath.Join(oldDirectory, host, AuthorityCertificateName))
+	require.NoError(t, err)
+	require.True(t, combined.RootCAs.AppendCertsFromPEM(oldAuthority))
+	memberFiles.current.Store(&loadedCertificate{config: combined})
+	serverFiles.current.Store(replacement)
+	for _, stream := range outdatedStreams {
+		require.NoError(t, stream.SetReadDeadline(time.Now().Add(time.Minute)))
+		_, err := stream.Read([]byte{0})
+		require.ErrorIs(t, err, io.EOF)
+	}
+	require.NoError(t, exchangeByte(memberStream))
 }

@@ -86,3 +86,56 @@ func testSharedPlanPrivileges(t *testing.T, endpoint sqlclient.Endpoint) {
 	root.execute("REVOKE SELECT ON secret FROM " + role)
 	withRole.requireError(1142, query)
 }
+
+func testGrantOptionAlone(t *testing.T, endpoint sqlclient.Endpoint) {
+	database := createDatabase(t, endpoint, "CREATE TABLE t (a INT)", "CREATE PROCEDURE p() DO 1")
+	for object, expected := range map[string]struct {
+		databaseCount, tableCount string
+		showTablesError, useError uint16
+	}{"*.*": {"0", "0", 1044, 1044}, database + ".*": {"1", "0", 1044, 1044}, "t": {"1", "1", 0, 1044}, "PROCEDURE p": {"1", "0", 0, 0}} {
+		user := createUser(t, endpoint, "caching_sha2_password")
+		connect(t, endpoint, database).execute("GRANT GRANT OPTION ON " + object + " TO " + user.User)
+		c := connect(t, user, "")
+		c.requireRows(expected.databaseCount, "SELECT COUNT(*) FROM information_schema.schemata WHERE schema_name = '"+database+"'")
+		require.Equal(t, expected.databaseCount == "1", c.query("SHOW DATABASES LIKE '"+database+"'") == database, object)
+		c.requireRows(expected.tableCount, "SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = '"+database+"'")
+		requireErrorNumber(t, expected.showTablesError, c.try("SHOW TABLES FROM "+database), object)
+		requireErrorNumber(t, expected.useError, c.try("USE "+database), object)
+	}
+}
+
+func testRowAliasPrivileges(t *testing.T, endpoint sqlclient.Endpoint) {
+	const upsert = "INSERT INTO t VALUES (1, 2, 3) "
+	user, database := createUser(t, endpoint, "caching_sha2_password"), createDatabase(t, endpoint, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)")
+	root := connect(t, endpoint, database)
+	root.execute("GRANT INSERT, UPDATE ON t TO " + user.User)
+	c := connect(t, user, database)
+	c.execute(upsert + "AS n ON DUPLICATE KEY UPDATE a = 1")
+	c.requireError(1143, upsert+"AS n ON DUPLICATE KEY UPDATE a = n.a")
+	c.requireError(1143, upsert+"ON DUPLICATE KEY UPDATE a = VALUES(a)")
+	root.execute("GRANT SELECT (a) ON t TO " + user.User)
+	c.execute(upsert+"AS n ON DUPLICATE KEY UPDATE b = n.a", upsert+"AS n (x, y, z) ON DUPLICATE KEY UPDATE b = y")
+	c.requireError(1143, upsert+"AS n (x, y, z) ON DUPLICATE KEY UPDATE a = z")
+}
+
+func testDefinerNeedsExecute(t *testing.T, endpoint sqlclient.Endpoint) {
+	user, database := createUser(t, endpoint, "caching_sha2_password"), createDatabase(t, endpoint)
+	root := connect(t, endpoint, database)
+	root.execute("GRANT CREATE ROUTINE ON "+database+".* TO "+user.User, "CREATE DEFINER = "+user.User+" PROCEDURE assigned() DO 1")
+	root.requireError(1370, "CALL assigned()")
+	connect(t, user, database).execute("CREATE PROCEDURE own() DO 1", "CALL own()")
+}
+
+func testHourlyUpdateKinds(t *testing.T, endpoint sqlclient.Endpoint) {
+	database := createDatabase(t, endpoint, "CREATE TABLE t (a INT)")
+	for statement, expectedError := range map[string]uint16{
+		"SET PASSWORD = 'first'": 1226, "SET DEFAULT ROLE NONE TO ACCOUNT": 1226, "OPTIMIZE TABLE t": 1226, "EXPLAIN DELETE FROM t": 1226,
+		"SET ROLE NONE": 0, "ANALYZE TABLE t": 0, "EXPLAIN SELECT * FROM t": 0,
+	} {
+		user := createUser(t, endpoint, "caching_sha2_password")
+		connect(t, endpoint, "").execute("GRANT ALL ON "+database+".* TO "+user.User, "ALTER USER "+user.User+" WITH MAX_UPDATES_PER_HOUR 1")
+		c := connect(t, user, database)
+		c.execute(strings.Replace(statement, "ACCOUNT", user.User, 1))
+		requireErrorNumber(t, expectedError, c.try("DELETE FROM t"), statement)
+	}
+}

@@ -32,6 +32,8 @@ var protocolTests = []clientTest{
 	{"prepared_settings", testPreparedSettings}, {"function_transaction", testFunctionStartsTransaction},
 	{"prepared_binding", testPreparedBinding}, {"definers", testDefiners}, {"write_privileges", testWritePrivileges},
 	{"view_accounts", testViewAccounts}, {"temporary_load", testLoadIntoTemporaryTable}, {"definition_privileges", testDefinitionPrivileges},
+	{"grant_option_alone", testGrantOptionAlone}, {"row_alias_privileges", testRowAliasPrivileges}, {"definer_execute", testDefinerNeedsExecute},
+	{"hourly_update_kinds", testHourlyUpdateKinds},
 	{"merged_table_privileges", testMergedTablePrivileges}, {"cursors", testCursors},
 	{"shared_plan_privileges", testSharedPlanPrivileges},
 	{"revoke_all", testRevokeAllLevels}, {"system_objects", testSystemUserObjects}, {"orphans", testOrphanedDefiners},

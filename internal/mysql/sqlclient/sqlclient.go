@@ -6,11 +6,14 @@ import (
 	"crypto/tls"
 	"database/sql"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
+
+	"github.com/transload/transload/internal/base/localuser"
 )
 
 const connectTimeout = 3 * time.Second
@@ -22,7 +25,8 @@ type Endpoint struct {
 	Password string
 	// TLS is nil for an unencrypted connection.
 	TLS *tls.Config
-	// TrustsLoopback replaces TLS with encryption without verification if Address is a loopback address.
+	// TrustsLoopback replaces TLS if Address is a loopback address: the connection is encrypted, and the server's process must not
+	// belong to another regular user.
 	TrustsLoopback bool
 }
 
@@ -44,7 +48,7 @@ func (e Endpoint) Open(database string) *sql.DB {
 	config.Net, config.Addr, config.DBName = "tcp", e.Address, database
 	config.User, config.Passwd, config.TLS = e.User, e.Password, e.TLS
 	if e.TrustsLoopback && IsLoopback(e.Address) {
-		config.TLS = &tls.Config{InsecureSkipVerify: true}
+		_ = config.Apply(mysql.BeforeConnect(verifyServerUser)) // This option never fails.
 	}
 	if e.Address == "" {
 		// The driver would send the password to its default address.
@@ -60,6 +64,22 @@ func (e Endpoint) Open(database string) *sql.DB {
 		panic(err) // NewConnector rejects only options that are not set here.
 	}
 	return sql.OpenDB(connector)
+}
+
+// verifyServerUser changes the config of one connection, so that no other user of this machine gets the password by listening on its port.
+func verifyServerUser(_ context.Context, config *mysql.Config) error {
+	var connection net.Conn
+	config.DialFunc = func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+		connection, err = new(net.Dialer).DialContext(ctx, network, address)
+		return connection, err
+	}
+	config.TLS = &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(tls.ConnectionState) error {
+		if err := localuser.CheckServer(connection.LocalAddr().(*net.TCPAddr).AddrPort(), connection.RemoteAddr().(*net.TCPAddr).AddrPort()); err != nil {
+			return &tls.CertificateVerificationError{Err: fmt.Errorf("%w, so it gets no password without --tls-skip-verify", err)}
+		}
+		return nil
+	}}
+	return nil
 }
 
 // FormatURL returns the endpoint, with its password, in the form that `migrate start --source` takes.

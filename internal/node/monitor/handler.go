@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
@@ -22,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/transload/transload/internal/base/localuser"
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/node/admin"
@@ -45,7 +47,7 @@ type Node interface {
 	CheckReady(ctx context.Context) error
 }
 
-// NewHandler returns the endpoints of node. With an empty pagePassword, only loopback clients get the status page.
+// NewHandler returns the endpoints of node. With an empty pagePassword, only root and the node's user on loopback get the status page.
 func NewHandler(node Node, pagePassword string, extraCollectors ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{node})
@@ -141,10 +143,22 @@ func restrictAccess(password string, next http.Handler) http.HandlerFunc {
 			http.Error(writer, "the status page needs its password", http.StatusUnauthorized)
 		case password == "" && !isLoopbackRequest(request):
 			http.Error(writer, "the status page is served on loopback only, unless the node has --page-password-file", http.StatusForbidden)
+		case password == "" && isForAnotherUser(request):
+			http.Error(writer, "the status page is served only to root and the node's user, and not through a proxy, unless the node has --page-password-file", http.StatusForbidden)
 		default:
 			next.ServeHTTP(writer, request)
 		}
 	}
+}
+
+// isForAnotherUser reports whether a loopback request comes from a proxy, or from a user who cannot read the node's files.
+func isForAnotherUser(request *http.Request) bool {
+	if request.Header.Get("Forwarded") != "" || request.Header.Get("X-Forwarded-For") != "" {
+		return true
+	}
+	server, isTCP := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	client, _ := netip.ParseAddrPort(request.RemoteAddr)
+	return isTCP && localuser.CheckClient(server.AddrPort(), client) != nil
 }
 
 // isLoopbackRequest also checks the Host header, which reveals a foreign web page whose name resolves to loopback.

@@ -43,6 +43,14 @@ func TestStatusPageNeedsLoopbackOrPassword(t *testing.T) {
 	}
 }
 
+func TestStatusPageWithoutAPasswordRefusesAProxy(t *testing.T) {
+	request, response := httptest.NewRequest(http.MethodGet, "http://localhost/status.json", nil), httptest.NewRecorder()
+	request.RemoteAddr = "127.0.0.1:1"
+	request.Header.Set("X-Forwarded-For", "192.0.2.1")
+	NewHandler(readyNode{}, "").ServeHTTP(response, request)
+	require.Equal(t, http.StatusForbidden, response.Code)
+}
+
 // partitionedNode has no quorum while its leader is empty.
 type partitionedNode struct {
 	readyNode

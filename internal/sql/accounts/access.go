@@ -100,20 +100,23 @@ func (a *Access) CheckGlobal(anyOf Privilege, dynamic ...string) error {
 		strings.Join(append(anyOf.Names(), dynamic...), " or "))
 }
 
-// getDatabasePrivileges includes the global ones. Of an account's matching patterns only the most specific counts.
+// getDatabasePrivileges includes the global ones.
 func (a *Access) getDatabasePrivileges(database string) Privilege {
-	privileges := a.global
 	if strings.EqualFold(database, "information_schema") {
 		return Select
 	}
-	var granted Privilege
+	return a.global | a.getDatabaseGrants(database)
+}
+
+// getDatabaseGrants returns the privileges at the level of the database. Of an account's matching patterns only the most specific counts.
+func (a *Access) getDatabaseGrants(database string) (granted Privilege) {
 	for _, holder := range a.holders {
 		granted |= holder.getDatabaseGrant(database)
 	}
 	for _, wider := range a.widerAccounts {
 		granted = cmp.Or(granted, wider.getDatabaseGrant(database))
 	}
-	return privileges | granted
+	return granted
 }
 
 func (a *Account) getDatabaseGrant(database string) (best Privilege) {
@@ -167,23 +170,37 @@ func (a *Access) CheckDatabase(required Privilege, database string) error {
 	return nil
 }
 
-// CheckUse requires some privilege on the database or on an object in it (error 1044), as USE and SHOW TABLES do.
+// collectObjectPrivileges returns the privileges of the grants on objects of the database at one of levels.
+func (a *Access) collectObjectPrivileges(database string, levels ...Level) Privilege {
+	return a.collectPrivileges(func(object Object) bool { return object.Database == database && slices.Contains(levels, object.Level) })
+}
+
+// CheckUse requires some privilege on the database or on an object in it (error 1044), as USE does. GRANT OPTION counts only on a routine.
 func (a *Access) CheckUse(database string) error {
-	inside := a.collectPrivileges(func(object Object) bool { return object.Level != DatabaseLevel && object.Database == database })
-	if (a.getDatabasePrivileges(database)|inside)&databasePrivileges&^GrantOption == 0 {
+	privileges := a.getDatabasePrivileges(database) | a.collectObjectPrivileges(database, TableLevel, ColumnLevel)
+	if privileges&databasePrivileges&^GrantOption|a.collectObjectPrivileges(database, ProcedureLevel, FunctionLevel) == 0 {
 		return a.newDatabaseError(database)
 	}
 	return nil
 }
 
+// CheckShowTables is CheckUse for SHOW TABLES, where GRANT OPTION also counts on a table.
+func (a *Access) CheckShowTables(database string) error {
+	if a.collectObjectPrivileges(database, TableLevel) != 0 {
+		return nil
+	}
+	return a.CheckUse(database)
+}
+
 // CanSeeDatabase reports whether SHOW DATABASES and information_schema list the database.
 func (a *Access) CanSeeDatabase(database string) bool {
-	return a.HasGlobal(ShowDatabases) || a.CheckUse(database) == nil
+	return a.HasGlobal(ShowDatabases) || a.getDatabaseGrants(database) != 0 || a.CheckShowTables(database) == nil
 }
 
 // CanSeeTable reports whether SHOW TABLES and information_schema list the table or view.
 func (a *Access) CanSeeTable(database, table string) bool {
-	return a.getAnyColumnPrivileges(database, table)&tablePrivileges&^GrantOption != 0
+	own := Object{Level: TableLevel, Database: database, Name: table}
+	return a.getAnyColumnPrivileges(database, table)&tablePrivileges&^GrantOption != 0 || a.collectPrivileges(func(object Object) bool { return object == own }) != 0
 }
 
 // CheckShowTable requires some privilege on the whole table (error 1142), as SHOW CREATE TABLE does.

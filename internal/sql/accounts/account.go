@@ -66,8 +66,8 @@ type Account struct {
 	Metadata string `json:"metadata,omitempty"`
 	// IsLocal marks an account that a client of this cluster created, and that no source has. A source's statements neither change nor drop it.
 	IsLocal bool `json:"is_local,omitempty"`
-	// HasLostExecute is true once a REVOKE has included EXECUTE.
-	HasLostExecute bool `json:"has_lost_execute,omitempty"`
+	// NeedsExecuteGrant is false only for an account of an earlier release from which no REVOKE has taken EXECUTE; see CheckRoutineDefiner.
+	NeedsExecuteGrant bool `json:"has_lost_execute,omitempty"`
 	// MaxConnections limits the account's connections to each node. Zero is no limit.
 	MaxConnections int     `json:"max_connections,omitempty"`
 	Grants         []Grant `json:"grants,omitempty"`

@@ -50,9 +50,9 @@ func (s *Set) CheckDefiner(actor *Access, definer Name) error {
 }
 
 // CheckRoutineDefiner requires that the account may execute a routine that it defines. Releases up to 443ddc7 stored no grant for a
-// creator, so CREATE ROUTINE stands for it until EXECUTE is revoked from the account.
+// creator, so for an account from before an upgrade CREATE ROUTINE stands for it until EXECUTE is revoked.
 func (a *Access) CheckRoutineDefiner(routine *catalog.Object) error {
-	if len(a.holders) > 0 && !a.holders[0].HasLostExecute && a.CheckDatabase(CreateRoutine, routine.Database) == nil {
+	if len(a.holders) > 0 && !a.holders[0].NeedsExecuteGrant && a.CheckDatabase(CreateRoutine, routine.Database) == nil {
 		return nil
 	}
 	return a.CheckRoutine(Execute, GetRoutineLevel(routine.Kind), routine.Database, routine.Name)

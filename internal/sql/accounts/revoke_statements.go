@@ -94,7 +94,7 @@ func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
 			return a.newNoTableGrantError(clause.object.Name)
 		}
 	}
-	a.HasLostExecute = a.HasLostExecute || clause.static&Execute != 0
+	a.NeedsExecuteGrant = a.NeedsExecuteGrant || clause.static&Execute != 0
 	var held Privilege
 	revokesGrantOption := clause.static&GrantOption != 0
 	if clause.static == GrantOption && len(clause.dynamic) > 0 { // Beside only dynamic privileges, it leaves the static ones their option.

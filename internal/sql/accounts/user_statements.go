@@ -42,7 +42,7 @@ func (p *parser) parseCreateUser() {
 			return err
 		}
 		for _, specification := range specifications {
-			account := &Account{Name: specification.name, Plugin: CachingSHA2Plugin, DefaultRoles: defaultRoles}
+			account := &Account{Name: specification.name, Plugin: CachingSHA2Plugin, DefaultRoles: defaultRoles, NeedsExecuteGrant: true}
 			account.PasswordChangedAt = e.session.Time
 			if err := e.configureAccount(account, specification, options); err != nil {
 				return err
@@ -68,7 +68,7 @@ func (p *parser) parseCreateRole() {
 			return err
 		}
 		for _, name := range names {
-			role := &Account{Name: name, Plugin: CachingSHA2Plugin, Locked: true, PasswordExpired: true}
+			role := &Account{Name: name, Plugin: CachingSHA2Plugin, Locked: true, PasswordExpired: true, NeedsExecuteGrant: true}
 			if _, err := e.create("CREATE ROLE", role, ifNotExists); err != nil {
 				return err
 			}

@@ -61,6 +61,8 @@ type column struct {
 	source *item
 	// base is the column that a column of a writable view shows unchanged, or nil.
 	base *column
+	// aliased is the stored column behind a column of an upsert's row alias, or nil. Reading either needs the same privilege.
+	aliased *column
 	// isCommon is true if USING names the column, so that * shows it even if it is invisible.
 	isCommon bool
 }
@@ -137,6 +139,9 @@ func (c *column) read() plan.Expression {
 	}
 	if c.source != nil {
 		c.source.recordReads()
+	}
+	if c.aliased != nil {
+		c.aliased.read()
 	}
 	return c.value
 }

@@ -31,7 +31,11 @@ func (i *insertion) defineRowAlias() namespace {
 		// As in MySQL, the names are those of the stored table even if the destination is a view.
 		columns[index], row.Output[index] = Column{Name: stored.Name, Type: stored.Type, IsNullable: true}, i.getRejectedColumn(stored)
 	}
-	return newNamespace(i.newTable(i.syntax.RowAlias, nil, relation{node: row, columns: requireDistinctNames(renameColumns(columns, i.syntax.ColumnAliases))}))
+	alias := i.newTable(i.syntax.RowAlias, nil, relation{node: row, columns: requireDistinctNames(renameColumns(columns, i.syntax.ColumnAliases))})
+	for index, stored := range i.stored {
+		alias.columns[index].aliased = stored
+	}
+	return newNamespace(alias)
 }
 
 // bindUpsert sets result.Upsert if there are assignments. others has the names that they see besides those of the destination.

@@ -69,6 +69,8 @@ type Set struct {
 	ReadOnly, ReadWrite, ConsistentSnapshot bool
 	// Chains is true for COMMIT or ROLLBACK with AND CHAIN.
 	Chains bool
+	// ExplainsWrite is true for EXPLAIN of a write.
+	ExplainsWrite bool
 	// The remaining fields apply to KindSet.
 	setsGlobal, setsAutocommit, hasSeveralAssignments bool
 	// mayStartTransactionLate is MayStartTransaction for the values after the first.

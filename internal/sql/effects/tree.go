@@ -40,7 +40,7 @@ func FromTree(command ast.Command) Set {
 	case *ast.Show, *ast.ShowCreate:
 		set.Kind = KindShow
 	case *ast.Explain:
-		set.Kind = KindExplain
+		set.Kind, set.ExplainsWrite = KindExplain, command.Query != nil && command.Query.Writes
 	case *ast.GetDiagnostics:
 		set.Kind = KindGetDiagnostics
 	case *ast.Signal:

@@ -83,7 +83,12 @@ func checkReference(access *accounts.Access, reference *binder.Reference) error 
 	if len(reference.Updated) > 0 {
 		updateError = checkColumns(accounts.Update, reference.Updated)
 	}
-	if len(reference.Read) > 0 || reference.IsListedTarget || !reference.IsTarget && !reference.IsDestination {
+	if reference.IsDestination {
+		// MySQL names the column here even if the account may read none.
+		for _, column := range reference.Read {
+			selectError = cmp.Or(selectError, access.CheckColumn(accounts.Select, reference.Database, reference.Name, column))
+		}
+	} else if len(reference.Read) > 0 || reference.IsListedTarget || !reference.IsTarget {
 		selectError = checkColumns(accounts.Select, reference.Read)
 	}
 	return cmp.Or(deleteError, insertError, updateError, selectError)

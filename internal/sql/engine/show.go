@@ -92,7 +92,7 @@ func (s *Session) findListed(ctx *expression.Context, name ast.Name) (_ ast.Name
 			if name.Name != "" && !access.CanSeeTable(name.Database, name.Name) {
 				return access.CheckTable(accounts.Select, name.Database, name.Name)
 			}
-			return access.CheckUse(name.Database)
+			return access.CheckShowTables(name.Database)
 		})
 	}
 	if err == nil && name.Name != "" {

@@ -1,0 +1,9 @@
+# A local read outlasted a REVOKE (K58)
+
+- **Found by:** An independent model's test.
+- **Symptom:** A session with `local` reads kept reading after an acknowledged `REVOKE` or `DROP USER`, while its node lagged or was cut off.
+- **Cause:** Such a read asks nobody, so it used the accounts that its node had applied.
+- **Fix:** Before it acknowledges an account statement, the leader sends its index to the other nodes. Until a node has applied that index, the local reads of every account but `root` wait for a read index.
+- **What remains:** A node that is cut off. It sees the same as if the others had died, and local reads exist to work then. A lease would end them in every loss of the quorum, so it was not built. `local_read_uses_applied_accounts.py` shows that a MySQL replica does the same.
+- **Test:** `TestLocalReadOnALaggingFollowerWaitsForAnAcknowledgedRevoke`.
+- **Cost:** One more round trip for each account statement, and 1 s every 6 s while a node is silent. On a lagging node, any account statement delays the local reads once.

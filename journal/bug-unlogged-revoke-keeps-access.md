@@ -1,0 +1,10 @@
+# An account that the source revoked without a binlog event kept its access (K57)
+
+- **Found by:** An independent model's review; the rest of [an earlier bug](bug-edited-account-keeps-access-after-promote.md).
+- **Symptom:** After `DROP USER` with `sql_log_bin = 0`, or a direct edit that `FLUSH LOCAL PRIVILEGES` or a restart put into effect, the account worked on the cluster until the cutover, and for good after `promote`.
+- **Cause:** Only a binlog event or a cutover made the leader read the accounts again.
+- **Fix:** While it follows, the leader reads them every 10 s, and waits until the stream has passed that read. If an account then differs both from its copy and from the previous read, it marks the accounts as stale, and the existing repair copies them.
+  The second condition keeps a change that an operator made on the cluster from being reverted every 10 s.
+- **What remains:** A change in the last interval before the source is lost.
+- **Test:** `unlogged_revoke_keeps_access.py`.
+- **Cost:** One short connection to the source every 10 s. The interval grows so that it is busy for at most 1% of the time. The first read of a new leader has no predecessor, so it does revert such changes, as any other copy of the accounts does.
