@@ -38,13 +38,18 @@ func TestAccountLimitsApplyToLoginsAndStatements(t *testing.T) {
 	requireOutcome(t, 0, root, "FLUSH USER_RESOURCES")
 	requireOutcome(t, 0, session, "INSERT INTO d.t VALUES (1)")
 	requireOutcome(t, 1226, session, "INSERT INTO d.t VALUES (2)")
-	requireOutcome(t, 3892, session, "SET PASSWORD = 'next'")
-	requireOutcome(t, 3891, session, "SET PASSWORD = 'next' REPLACE 'old'")
+	requireOutcome(t, 1226, session, "SET PASSWORD = 'next'")
+	requireOutcome(t, 0, session, "SELECT 1")
 	requireOutcome(t, 1226, session, "SELECT 1")
-	requireOutcome(t, 0, root, "FLUSH USER_RESOURCES")
+	requirePasswordChange := func(expectedNumber uint16, statement string) {
+		requireOutcome(t, 0, root, "FLUSH USER_RESOURCES")
+		requireOutcome(t, expectedNumber, session, statement)
+	}
+	requirePasswordChange(3892, "SET PASSWORD = 'next'")
+	requirePasswordChange(3891, "SET PASSWORD = 'next' REPLACE 'old'")
 	requireOutcome(t, 0, root, "SET GLOBAL password_reuse_interval = 1, GLOBAL max_user_connections = 1")
-	requireOutcome(t, 0, session, "SET PASSWORD = 'next' REPLACE 'new'")
-	requireOutcome(t, 3638, session, "SET PASSWORD = 'next' REPLACE 'next'")
+	requirePasswordChange(0, "SET PASSWORD = 'next' REPLACE 'new'")
+	requirePasswordChange(3638, "SET PASSWORD = 'next' REPLACE 'next'")
 	requireLogin(1203, "next")
 }
 

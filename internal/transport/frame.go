@@ -15,8 +15,8 @@ import (
 const (
 	// FrameHeaderSize covers a frame's payload size u32 and CRC-32C u32.
 	FrameHeaderSize = 8
-	// maximumJSONSize bounds a JSON frame from an authenticated peer.
-	maximumJSONSize = 64 << 20
+	// maximumJSONSize bounds a JSON frame from an authenticated peer. It holds the largest log entry, of 64 MiB, in base64.
+	maximumJSONSize = 96 << 20
 )
 
 // SealFrame fills in the header of frame, whose payload starts at FrameHeaderSize.

@@ -174,3 +174,12 @@ func TestRemovedAuthorityKeepsOnlyTheConnectionsThatAMemberConfirms(t *testing.T
 	}
 	require.NoError(t, exchangeByte(memberStream))
 }
+
+func TestJSONFrameHoldsTheLargestLogEntry(t *testing.T) {
+	const entrySize = 64 << 20
+	var buffer bytes.Buffer
+	require.NoError(t, WriteJSON(&buffer, make([]byte, entrySize)))
+	entry, err := ReadJSON[[]byte](&buffer)
+	require.NoError(t, err)
+	require.Equal(t, entrySize, len(entry))
+}
