@@ -5,6 +5,7 @@
 - **Cause:** Only a binlog event or a cutover made the leader read the accounts again.
 - **Fix:** While it follows, the leader reads them every 10 s, and waits until the stream has passed that read. If an account then differs both from its copy and from the previous read, it marks the accounts as stale, and the existing repair copies them.
   The second condition keeps a change that an operator made on the cluster from being reverted every 10 s.
+- **What failed:** A login of its own locked the migration's account after a change of its password (`identity_probes_lock_source_account.py`). It now takes over the connection of the address check, so an account with `MAX_CONNECTIONS_PER_HOUR` compares only every 5 minutes.
 - **What remains:** A change in the last interval before the source is lost.
 - **Test:** `unlogged_revoke_keeps_access.py`.
-- **Cost:** One short connection to the source every 10 s. The interval grows so that it is busy for at most 1% of the time. The first read of a new leader has no predecessor, so it does revert such changes, as any other copy of the accounts does.
+- **Cost:** One read of the accounts every 10 s. The interval grows so that the reads take at most 1% of the time. The first read of a new leader has no predecessor, so it does revert such changes, as any other copy of the accounts does.

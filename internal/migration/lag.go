@@ -70,7 +70,7 @@ func (c *leaderController) monitorLag(ctx context.Context, current state.Record)
 	c.streamProgress.SetSourceUUID(serverUUID)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	address := &source.AddressMonitor{Config: current.Source, ServerUUID: serverUUID, OnChange: cancel}
+	address := &source.AddressMonitor{Config: current.Source, ServerUUID: serverUUID, OnChange: cancel, Connections: c.probeConnections}
 	c.sourceAddress.Store(address)
 	monitor := &lagMonitor{}
 	for count := 0; ; count++ {

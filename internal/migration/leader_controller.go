@@ -48,6 +48,8 @@ type leaderController struct {
 	proxyState
 	lagMonitor    atomic.Pointer[lagMonitor]
 	sourceAddress atomic.Pointer[source.AddressMonitor]
+	// probeConnections passes on the logins of sourceAddress. Further logins could lock the account, or use up its hourly limit.
+	probeConnections chan *source.Conn
 	// releasedLockNames are the named locks whose holders the last cutover has ended. Only switchTask uses them.
 	releasedLockNames []string
 	// preparedSnapshot is the result of prepareFreeze, or nil.
@@ -62,6 +64,7 @@ type leaderController struct {
 func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Epoch) *leaderController {
 	c := &leaderController{manager: manager, epoch: epoch, machine: manager.config.Machine, logger: manager.config.Logger}
 	c.ctx, c.cancel = context.WithCancel(ctx)
+	c.probeConnections = make(chan *source.Conn)
 	c.store, c.throttle = recordstore.New(c.ctx, epoch, c.machine, c.logger), rate.NewLimiter(rate.Inf, 1)
 	config := manager.config
 	c.reverse = reverse.New(c.store, reverse.Config{

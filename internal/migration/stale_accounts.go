@@ -33,12 +33,20 @@ const (
 func (c *leaderController) monitorSourceAccounts(ctx context.Context) {
 	previous, err := accounts.Decode(c.machine.State().Record(accounts.RecordName))
 	for delay := sourceAccountsInterval; err == nil && poll.Sleep(ctx, delay) == nil; {
+		var conn *source.Conn
+		select {
+		case conn = <-c.probeConnections:
+		case <-ctx.Done():
+			return
+		}
+		// A cutover copies the accounts itself, and a Transload source logs every change.
 		current, readErr := state.Read(c.machine.State())
-		if readErr != nil || current.Attempt != nil { // A cutover copies the accounts itself.
+		if readErr != nil || current.Attempt != nil || !conn.Capabilities().HasServerOptions {
+			conn.Close()
 			continue
 		}
 		startTime := time.Now()
-		server, executed, readErr := readSourceAccounts(ctx, current, c.machine.State())
+		server, executed, readErr := readSourceAccounts(ctx, conn, current, c.machine.State())
 		if readErr == nil {
 			delay = max(sourceAccountsInterval, sourceAccountsIdleFactor*time.Since(startTime))
 			previous, readErr = c.markUnloggedAccountChange(ctx, server, executed, previous)
@@ -65,12 +73,8 @@ func (c *leaderController) markUnloggedAccountChange(ctx context.Context, server
 	return server.GetCarriedAccounts(), nil
 }
 
-// readSourceAccounts also returns a GTID set that includes each logged change of the accounts that it has read.
-func readSourceAccounts(ctx context.Context, current state.Record, applied *statemachine.State) (server *load.ServerState, executed gtid.Set, err error) {
-	conn, err := source.Connect(ctx, current.Source)
-	if err != nil {
-		return nil, executed, err
-	}
+// readSourceAccounts also returns a GTID set that includes each logged change of the accounts that it has read. It closes conn.
+func readSourceAccounts(ctx context.Context, conn *source.Conn, current state.Record, applied *statemachine.State) (server *load.ServerState, executed gtid.Set, err error) {
 	defer conn.Close()
 	if server, err = load.ReadServerState(ctx, conn); err != nil {
 		return nil, executed, err
@@ -112,7 +116,11 @@ func (c *leaderController) recopyAccounts(ctx context.Context) error {
 	if err != nil || current.Attempt != nil { // A cutover copies the accounts itself.
 		return err
 	}
-	server, executed, err := readSourceAccounts(ctx, current, before)
+	conn, err := source.Connect(ctx, current.Source)
+	if err != nil {
+		return err
+	}
+	server, executed, err := readSourceAccounts(ctx, conn, current, before)
 	if err == nil {
 		err = c.waitForSourceGTIDSet(ctx, executed)
 	}

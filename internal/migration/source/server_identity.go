@@ -43,6 +43,8 @@ type AddressMonitor struct {
 	ServerUUID string
 	// OnChange gets a transient error, on another goroutine.
 	OnChange func(error)
+	// Connections gets the connection of a login that has reached ServerUUID, if a receiver is waiting. The receiver closes it.
+	Connections chan<- *Conn
 
 	// serverState has read_only and gtid_executed, and changed at changeTime.
 	serverState                     []string
@@ -129,14 +131,19 @@ func (m *AddressMonitor) CheckNow(ctx context.Context) (executed gtid.Set, err e
 	if m.isDenied.Store(IsAccessDenied(err)); err != nil {
 		return executed, err
 	}
-	defer conn.Close()
 	current, err := conn.ReadVariable(ctx, "server_uuid")
+	if err == nil && current == m.ServerUUID {
+		m.confirmationTime.Store(new(time.Now()))
+		select {
+		case m.Connections <- conn:
+		default:
+			conn.Close()
+		}
+		return executed, nil
+	}
+	defer conn.Close()
 	if err != nil {
 		return executed, err
-	}
-	if current == m.ServerUUID {
-		m.confirmationTime.Store(new(time.Now()))
-		return executed, nil
 	}
 	m.confirmationTime.Store(nil)
 	defer m.OnChange(fmt.Errorf("%s now leads to server %s instead of %s: %w", m.Config.Address, current, m.ServerUUID, ErrRetry))
