@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/engine"
 )
 
 // controlLock is held on the source by the one session that may change its state.
@@ -44,6 +45,9 @@ func StartSession(ctx context.Context, store *recordstore.Store, conn *source.Co
 	if err = rejectOwnCluster(ctx, store, conn); err == nil {
 		// While the fence waits for a running write statement, all other writers wait too.
 		err = conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", source.DisableStatisticsCache)
+	}
+	if err == nil && conn.Dialect() == source.Transload {
+		err = conn.Execute(ctx, fmt.Sprintf("SET @%s = '%s'", engine.FenceOwnerVariable, gtid.FormatUUID(store.Machine.State().ServerUUID)))
 	}
 	if err == nil {
 		err = takeControlLock(ctx, store, conn, expected)

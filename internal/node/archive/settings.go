@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/base/objectstore"
+	"github.com/transload/transload/internal/migration/recordstore"
 	migrationstate "github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/server/binlogserver"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/store/commit"
@@ -84,6 +86,14 @@ func (s unloggedSettings) newTransaction(state *statemachine.State) (*logentry.T
 	set, err := accounts.Decode(record)
 	if err != nil {
 		return nil, err
+	}
+	// The transaction that has finished the migration has also dropped this account.
+	if previous, err := migrationstate.Read(state); err != nil {
+		return nil, err
+	} else if s.FinishedMigration != nil && previous.Reverse != nil {
+		if set, err = set.ApplyReplicated(accounts.Session{}, recordstore.FormatDropUser(binlogserver.ReverseUser)); err != nil {
+			return nil, err
+		}
 	}
 	return transaction, set.ReplaceReserved(s.ReservedAccounts).AddToTransaction(transaction, record)
 }

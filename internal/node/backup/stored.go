@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -37,36 +38,40 @@ func (f File) GetObjectName() string {
 	return dataDirectory + "/" + f.Name
 }
 
+// repeatedManifestPattern excludes an operator's files, such as manifest.json.sha256 or a copy with a date.
+var repeatedManifestPattern = regexp.MustCompile("^" + regexp.QuoteMeta(repeatedManifestPrefix) + `0\d{5}$`)
+
 // readManifest returns the manifest of the last attempt. A late request of an earlier one may have replaced manifestFileName.
-func readManifest(ctx context.Context, store objectstore.Store) ([]byte, error) {
-	content, err := objectstore.ReadBytes(ctx, store, manifestFileName)
-	if err != nil {
-		return nil, err
+func readManifest(ctx context.Context, store objectstore.Store) (content []byte, name string, err error) {
+	if content, err = objectstore.ReadBytes(ctx, store, manifestFileName); err != nil {
+		return nil, "", err
 	}
 	names, err := store.List(ctx, "")
-	if names = filterNames(names, repeatedManifestPrefix); err != nil || len(names) == 0 {
-		return content, err
+	if names = slices.DeleteFunc(names, func(name string) bool { return !repeatedManifestPattern.MatchString(name) }); err != nil || len(names) == 0 {
+		return content, manifestFileName, err
 	}
-	return objectstore.ReadBytes(ctx, store, slices.Max(names))
+	name = slices.Max(names)
+	content, err = objectstore.ReadBytes(ctx, store, name)
+	return content, name, err
 }
 
 // Open reads the manifest of the backup that an Output has saved in store.
 func Open(ctx context.Context, store objectstore.Store) (Stored, error) {
 	stored := Stored{Store: store, GetObjectName: File.GetObjectName}
-	content, err := readManifest(ctx, store)
+	content, name, err := readManifest(ctx, store)
 	if errors.Is(err, fs.ErrNotExist) {
 		return stored, fmt.Errorf("this is not a complete backup: %w", err)
 	} else if err != nil {
 		return stored, err
 	}
 	if err := json.Unmarshal(content, &stored.Manifest); err != nil {
-		return stored, fmt.Errorf("%w: %s: %w", ErrDamaged, manifestFileName, err)
+		return stored, fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
 	}
 	if stored.FormatVersion != formatVersion && stored.FormatVersion != checksumNamesFormatVersion {
 		return stored, fmt.Errorf("the backup has format version %d, and this release reads versions up to %d", stored.FormatVersion, checksumNamesFormatVersion)
 	}
 	if checksum, err := stored.computeChecksum(); err != nil || checksum != stored.SHA256 {
-		return stored, fmt.Errorf("%w: the checksum of %s does not match", ErrDamaged, manifestFileName)
+		return stored, fmt.Errorf("%w: the checksum of %s does not match", ErrDamaged, name)
 	}
 	for _, file := range stored.Files {
 		err = errors.Join(err, file.validateName())

@@ -203,9 +203,12 @@ func (s *Session) setReadOnly(ctx *expression.Context, name string, isOn bool) e
 			return err
 		}
 	}
+	if mayCommit, err := s.recordFenceOwner(&transaction, state); !mayCommit {
+		return err
+	}
 	if err := epoch.Commit(ctx, &transaction); !errors.Is(err, statemachine.ErrConditionFailed) {
 		s.hasCommitted = s.hasCommitted || err == nil
 		return err
 	}
-	return sqlerror.New(sqlerror.OptionPrevents, "The migration changed during the statement, so %s was not changed", name)
+	return sqlerror.New(sqlerror.OptionPrevents, "The migration or the fence changed during the statement, so %s was not changed", name)
 }
