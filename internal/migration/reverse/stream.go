@@ -145,7 +145,7 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 		return err
 	}
 	if missing := recorded.Skipped.Subtract(executed); !missing.IsEmpty() {
-		if err := markExecuted(ctx, session, missing); err != nil {
+		if err := markExecuted(ctx, session, current.Source, missing); err != nil {
 			return err
 		}
 	}
@@ -211,46 +211,4 @@ type Status struct {
 	// IsRelaxed says that the source may have more applier workers, in order to keep up.
 	IsRelaxed bool   `json:"relaxed,omitempty"`
 	Error     string `json:"error,omitempty"`
-}
-
-// markPurged adds the transactions of set that the source lacks to its gtid_purged.
-func markPurged(ctx context.Context, session fence.Session, set gtid.Set) error {
-	if err := session.Execute(ctx, "SET gtid_next = AUTOMATIC"); err != nil {
-		return err
-	}
-	executed, err := session.ReadExecutedGTIDSet(ctx)
-	if err != nil {
-		return err
-	}
-	return session.Execute(ctx, "SET GLOBAL gtid_purged = "+catalog.QuoteString("+"+set.Subtract(executed).String()))
-}
-
-// markExecuted adds set to the source's gtid_executed. It commits empty transactions, which super_read_only allows, because
-// the source refuses each replica that lacks a part of its gtid_purged. MySQL 5.7 cannot extend that variable.
-func markExecuted(ctx context.Context, session fence.Session, set gtid.Set) error {
-	// Each needs three round trips and a sync, which delay the reverse stream.
-	const minCount, maxCount, timeoutWithoutReplicas = 100, 10_000, 5 * time.Second
-	hasTimeout := false
-	if session.Dialect() != source.MySQL57 && set.Count() > minCount {
-		replicas, err := session.Query(ctx, "SHOW REPLICAS")
-		if err != nil && !source.IsRejection(err) {
-			return err
-		}
-		if hasTimeout = len(replicas) == 0; set.Count() > maxCount {
-			return markPurged(ctx, session, set)
-		}
-	}
-	startTime, committedCount := time.Now(), uint64(0)
-	for origin, interval := range set.Intervals() {
-		for id := (gtid.GTID{Source: origin, Number: interval.First}); id.Number <= interval.Last; id.Number++ {
-			if err := session.Execute(ctx, "SET gtid_next = "+catalog.QuoteString(id.String()), "BEGIN", "COMMIT"); err != nil {
-				return err
-			}
-			if committedCount++; hasTimeout && committedCount%minCount == 0 &&
-				time.Since(startTime)/time.Duration(committedCount)*time.Duration(set.Count()-committedCount) > timeoutWithoutReplicas {
-				return markPurged(ctx, session, set)
-			}
-		}
-	}
-	return session.Execute(ctx, "SET gtid_next = AUTOMATIC")
 }
