@@ -59,16 +59,18 @@ func DependsOnTableCollation(ctx *expression.Context, environment Environment, t
 	}
 	// The text of a number or date is ASCII, which has the same bytes in most character sets.
 	mayChangeBytes := sqlvalue.IsWide(collation) || collation == catalog.CollationBinary || collation.CharsetName() != "utf8mb4" && !sqlvalue.IsASCII(text)
-	countUses := func(bound plan.RowExpression) (useCount int) {
+	// A merge of the table's collation with that of a literal can give a third one.
+	listUses := func(bound plan.RowExpression) (uses []catalog.Collation) {
 		expression.Visit(bound.Value, func(e plan.Expression) {
-			call, isCall := e.(*expression.Call)
-			if isCall && (call.Function.DependsOnCollation(collation) || mayChangeBytes && call.Type().Collation == collation) {
-				useCount++
+			if call, isCall := e.(*expression.Call); isCall {
+				if uses = append(uses, call.Function.ListCollations()...); mayChangeBytes && call.Type().Collation == collation {
+					uses = append(uses, collation)
+				}
 			}
 		})
-		return useCount
+		return uses
 	}
-	return countUses(stored) != countUses(inDefault)
+	return !slices.Equal(listUses(stored), listUses(inDefault))
 }
 
 func (b *binder) bindRowExpression(table *catalog.Table, tree ast.Expression) (bound plan.RowExpression, err error) {

@@ -103,6 +103,9 @@ func (f *Function) DependsOnCollation(collation catalog.Collation) bool {
 	return slices.Contains(f.collations, collation)
 }
 
+// ListCollations returns the collations for which DependsOnCollation is true.
+func (f *Function) ListCollations() []catalog.Collation { return f.collations }
+
 // MarkNegated says that the function is the operand of an odd number of NOTs. It must be called before execution.
 func (f *Function) MarkNegated() { f.isNegated = true }
 

@@ -53,6 +53,7 @@ func bindJSONSearch(b *binder) *Function {
 	}
 	// The strings of the document are literals in utf8mb4_bin.
 	collation := b.mergeCollations(true, typeJSONResultText, b.types[patternIndex]).Collation
+	b.recordCollation(collation)
 	if collation.CharsetName() != "utf8mb4" {
 		return b.reject("JSON_SEARCH for a string in the character set %s", collation.CharsetName())
 	}

@@ -47,7 +47,9 @@ func newRegexpFunction(b *binder, positionIndex, flagsIndex int) *regexpFunction
 	} else if (isBinary || b.types[1].IsBinaryString()) && b.name != "regexp_like" {
 		b.Reject("%s of binary strings", b.name)
 	}
-	return &regexpFunction{b.name, b.mergeCollations(true, b.types[:2]...), flagsIndex, positionIndex}
+	rule := b.mergeCollations(true, b.types[:2]...)
+	b.recordCollation(rule.Collation)
+	return &regexpFunction{b.name, rule, flagsIndex, positionIndex}
 }
 
 // getRegexpText returns an argument in UTF-8. MySQL reads a binary string as latin1.

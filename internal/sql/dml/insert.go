@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/store/commit"
@@ -163,6 +164,11 @@ func (r *insertion) storeRow(ctx *expression.Context, row rowcodec.Row, hasGener
 	case !w.ForeignKeyChecks:
 	case hasSelfReference(r.Table): // The row may be its own parent.
 		checks.BeforeEntries, checks.AfterWrite = func() error { return w.lockOtherParents(ctx, r.Table, nil, row) }, checkParents
+		if err := w.checkForeignKeys(ctx, r.Table, listEarlySelfReferences(r.Table), nil, row); sqlerror.HasNumber(err, sqlerror.NoReferencedRow) {
+			checks.AfterWrite = func() error { return err } // A duplicate comes first.
+		} else if err != nil {
+			return false, err
+		}
 	default:
 		checks.BeforeEntries = checkParents
 	}

@@ -116,10 +116,10 @@ func (r *insertion) assignInput(ctx *expression.Context, row rowcodec.Row, index
 	if row[columnIndex], err = r.writer.store(ctx, r.Table, columnIndex, input.Value, input.Type); err != nil {
 		return err
 	}
-	if row[columnIndex] == nil && !column.Nullable && !column.AutoIncrement && !r.isLenient && !r.hasBeforeTrigger {
-		return newNullError(column)
+	if row[columnIndex] == nil && !column.Nullable && !column.AutoIncrement && !r.hasBeforeTrigger { // Its warning precedes those of later columns.
+		row[columnIndex], err = replaceNull(ctx, column, r.isLenient)
 	}
-	return nil
+	return err
 }
 
 // evaluateOnPartialRow evaluates e for the input with the given index, before the later ones are in row.

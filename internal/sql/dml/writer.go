@@ -159,20 +159,27 @@ func (w *Writer) validateRow(ctx *expression.Context, rules *Rules, before, row 
 }
 
 // replaceNulls enforces NOT NULL.
-func replaceNulls(ctx *expression.Context, table *catalog.Table, row rowcodec.Row, includesGenerated, isLenient bool) error {
+func replaceNulls(ctx *expression.Context, table *catalog.Table, row rowcodec.Row, includesGenerated, isLenient bool) (err error) {
 	for i := range row {
 		if column := &table.Columns[i]; row[i] == nil && !column.Nullable && (column.Generated == nil || includesGenerated) {
-			problem := newNullError(column)
-			if !isLenient {
-				return problem
-			} else if column.Type.Kind == catalog.KindGeometry { // It has no implicit default, and IGNORE does not cover this number.
-				return sqlerror.New(sqlerror.BadNullErrorNotIgnored, "Column '%s' cannot be null", column.Name)
+			if row[i], err = replaceNull(ctx, column, isLenient); err != nil {
+				return err
 			}
-			expression.Warn(ctx, problem)
-			row[i] = newNullReplacement(column)
 		}
 	}
 	return nil
+}
+
+// replaceNull returns what the NOT NULL column stores for NULL, with a warning. It fails unless isLenient.
+func replaceNull(ctx *expression.Context, column *catalog.Column, isLenient bool) (rowcodec.Value, error) {
+	problem := newNullError(column)
+	if !isLenient {
+		return nil, problem
+	} else if column.Type.Kind == catalog.KindGeometry { // It has no implicit default, and IGNORE does not cover this number.
+		return nil, sqlerror.New(sqlerror.BadNullErrorNotIgnored, "Column '%s' cannot be null", column.Name)
+	}
+	expression.Warn(ctx, problem)
+	return newNullReplacement(column), nil
 }
 
 // newNullReplacement returns what a NOT NULL column stores for NULL. For an ENUM that is the error value, not its default.

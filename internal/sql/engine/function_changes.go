@@ -102,10 +102,36 @@ func (b definitionBinder) hasChangedSince(version int, table *catalog.Table, tex
 		bound, err := b.session.bindRowExpression(b.ctx, table, text)
 		// The changes before version 1 are not listed.
 		hasChanged = err == nil && (version == 0 || version < 2 && hasChangedCharacterSet(text, bound.Value) || expression.Contains(bound.Value, isChangedCall) ||
+			version < 3 && expression.Contains(bound.Value, hasChangedConversion) ||
 			version < 3 && binder.DependsOnTableCollation(b.ctx, &environment{session: b.session, ctx: b.ctx}, table, text))
 		return err
 	})
 	return hasChanged
+}
+
+// hasChangedConversion reports whether release 96ea947 may convert e to or from another type differently, in any function or in a store:
+// the sign of the last member of a SET, and the backslash of sjis.
+func hasChangedConversion(e expression.Expression) bool {
+	const maxSetSize = 64
+	t := e.Type()
+	return t.Kind == catalog.KindSet && len(t.Labels) == maxSetSize || isSJIS(t.Collation)
+}
+
+func isSJIS(collation catalog.Collation) bool {
+	return collation != 0 && collation.CharsetName() == "sjis"
+}
+
+// readsUCA400Weights reports whether an expression of table compares text in a collation whose weights of U+FFFF have changed.
+func (b definitionBinder) readsUCA400Weights(table *catalog.Table, text string) (isFound bool) {
+	_ = b.run(func() error { // As in hasChangedSince.
+		bound, err := b.session.bindRowExpression(b.ctx, table, text)
+		isFound = err == nil && expression.Contains(bound.Value, func(e expression.Expression) bool {
+			call, isCall := e.(*expression.Call)
+			return isCall && slices.ContainsFunc(call.Function.ListCollations(), catalog.Collation.IsUCA400)
+		})
+		return err
+	})
+	return isFound
 }
 
 // adaptToEarlierRelease returns the definition in which text has the value that release 96ea947 computed for target, which may be nil.
@@ -158,6 +184,18 @@ func (e *Engine) findStaleKeys(state *statemachine.State, table *catalog.Table) 
 	return stale
 }
 
+// findKeysToCheck returns the result of findStaleKeys together with the keys that differ only for text with U+FFFF. Those stay in use until the check.
+func (e *Engine) findKeysToCheck(state *statemachine.State, table *catalog.Table) staleKeys {
+	version := state.GetTableFunctionsVersion(table.ID)
+	if version >= 3 || !slices.ContainsFunc(table.Indexes, table.IsIndexOnExpression) {
+		return e.findStaleKeys(state, table)
+	}
+	b := e.newDefinitionBinder(context.Background(), state.Catalog)
+	return listKeysOfExpressions(version, table, func(text string) bool {
+		return b.hasChangedSince(version, table, text) || b.readsUCA400Weights(table, text)
+	})
+}
+
 // hasReplacedIndex reports whether newest, which may be nil, lacks an index of table.
 func hasReplacedIndex(table, newest *catalog.Table) bool {
 	return newest != table && newest != nil && slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool {
@@ -165,13 +203,18 @@ func hasReplacedIndex(table, newest *catalog.Table) bool {
 	})
 }
 
-func (b definitionBinder) listStaleKeys(version int, table *catalog.Table) (stale staleKeys) {
+func (b definitionBinder) listStaleKeys(version int, table *catalog.Table) staleKeys {
+	return listKeysOfExpressions(version, table, func(text string) bool { return b.hasChangedSince(version, table, text) })
+}
+
+// listKeysOfExpressions returns the keys of table that depend on an expression that satisfies isChanged, or on a store that differs from that of version.
+func listKeysOfExpressions(version int, table *catalog.Table, isChanged func(text string) bool) (stale staleKeys) {
 	var changedColumns []int
 	hasChanged := func(text string) bool {
-		return slices.ContainsFunc(changedColumns, func(input int) bool { return table.Columns[input].MayBeReadBy(text) }) || b.hasChangedSince(version, table, text)
+		return slices.ContainsFunc(changedColumns, func(input int) bool { return table.Columns[input].MayBeReadBy(text) }) || isChanged(text)
 	}
 	for columnIndex, column := range table.Columns {
-		if column.IsVirtual() && (hasChanged(column.Generated.Expression) || version < 2 && column.Type.Collation.IsSwe7()) {
+		if column.IsVirtual() && (hasChanged(column.Generated.Expression) || version < 2 && column.Type.Collation.IsSwe7() || version < 3 && isSJIS(column.Type.Collation)) {
 			changedColumns = append(changedColumns, columnIndex)
 		}
 	}

@@ -74,7 +74,8 @@ func ConvertValue(ctx *expression.Context, definition *sysvar.Definition, value 
 		return nil, nil
 	} else if value.IsNull() {
 		return nil, sysvar.NewWrongValueError(definition.Name, "NULL")
-	} else if class := value.Type.Class(); acceptsCollationID(definition) && (class == sqlvalue.ClassDecimal || class == sqlvalue.ClassDouble) {
+	} else if class := value.Type.Class(); (acceptsCollationID(definition) || definition.GetType().Class() == sqlvalue.ClassInteger) &&
+		(class == sqlvalue.ClassDecimal || class == sqlvalue.ClassDouble) {
 		return nil, &sqlerror.Error{Number: sqlerror.WrongTypeForVariable, SQLState: "42000", Message: "Incorrect argument type to variable '" + definition.Name + "'"}
 	}
 	text, err := expression.ToText(ctx, value.Datum, value.Type)
