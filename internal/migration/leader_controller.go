@@ -69,7 +69,7 @@ func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Ep
 	config := manager.config
 	c.reverse = reverse.New(c.store, reverse.Config{
 		Transactions: config.Transactions, SQLAddress: config.SQLAddress, PurgedGTIDSet: config.PurgedGTIDSet, ListPeerSQLAddresses: config.ListPeerSQLAddresses,
-		ReportRetry: c.switchTask.setRetryError,
+		NewReplicaRules: config.Engine.NewReplicaRules, ReportRetry: c.switchTask.setRetryError,
 	})
 	c.shadowValidation.Store(rehearsal.New())
 	c.comparer = comparison.New(c.store, comparison.Config{

@@ -221,6 +221,10 @@ func (s *switchSession) LiftFence(ctx context.Context) error {
 	return s.Lift(ctx, s.current, fence.Permanently)
 }
 
+func (s *switchSession) DisableEndedEvents(ctx context.Context) error {
+	return s.Session.DisableEndedEvents(ctx, s.leader.Machine.State(), s.current)
+}
+
 func (s *switchSession) RestoreEvents(ctx context.Context) (warnings []string, err error) {
 	if s.current.Phase == PhaseUnfencing {
 		return s.EnableSourceEvents(ctx, s.current)

@@ -225,10 +225,10 @@ func (w *rowWrite) execute(ctx context.Context, beforeEntries func() error) erro
 	if err != nil {
 		return err
 	}
-	change := logentry.RowChange{TableID: table.ID, SettingsNumber: t.addRowSettings(logging.After), Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}
+	change := logentry.RowChange{TableID: table.ID, SettingsNumber: logentry.AddRowSettings(&t.rowSettings, logging.After), Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}
 	if w.after != nil && (!bytes.Equal(w.oldKey, w.newKey) || logging.SplitsUpdate) {
 		if w.before != nil {
-			t.changes.add(logentry.RowChange{TableID: table.ID, SettingsNumber: t.addRowSettings(logging.Before), Key: w.oldKey, Before: w.encodedBefore, KeyChanged: !logging.SplitsUpdate}, 0)
+			t.changes.add(logentry.RowChange{TableID: table.ID, SettingsNumber: logentry.AddRowSettings(&t.rowSettings, logging.Before), Key: w.oldKey, Before: w.encodedBefore, KeyChanged: !logging.SplitsUpdate}, 0)
 		}
 		change.Key, change.Before = w.newKey, nil
 	}

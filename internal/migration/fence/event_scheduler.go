@@ -192,6 +192,15 @@ func (s Session) RestoreEvents(ctx context.Context, applied *statemachine.State,
 	return warnings, lastTime, err
 }
 
+// DisableEndedEvents runs those of ListEventRestorations that disable an event. RestoreEvents reports a refusal.
+func (s Session) DisableEndedEvents(ctx context.Context, applied *statemachine.State, current state.Record) error {
+	statements, _, err := ListEventRestorations(ctx, s.Conn, applied, current)
+	if err == nil {
+		_, err = s.runEventRestorations(ctx, slices.DeleteFunc(statements, func(ofEvent []string) bool { return strings.HasSuffix(ofEvent[len(ofEvent)-1], " ENABLE") }))
+	}
+	return err
+}
+
 // runEventRestorations runs the statements of each event, and returns a sentence for each refusal.
 func (s Session) runEventRestorations(ctx context.Context, statements [][]string) (warnings []string, err error) {
 	for _, eventStatements := range statements {

@@ -19,6 +19,7 @@ import (
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/storage"
@@ -376,7 +377,9 @@ func (s *Stream) logTableAgain(ctx context.Context, id uint32, heapLimit uint64,
 	if err == nil && rowCount == 0 {
 		future, err = submit(ctx, &logentry.Transaction{Origin: logentry.OriginClient})
 	} else if err == nil {
-		future, err = s.store.Epoch.SubmitLarge(ctx, commit.LargeTransaction{VisitRows: newInsertSource(view, table), Binlog: &logentry.BinlogDetails{}, Submit: submit})
+		details := &logentry.BinlogDetails{}
+		inserts := addRowSettings(newInsertSource(view, table), table, s.config.NewReplicaRules(view.Catalog), details)
+		future, err = s.store.Epoch.SubmitLarge(ctx, commit.LargeTransaction{VisitRows: inserts, Binlog: details, Submit: submit})
 	}
 	if err == nil {
 		err = future.Wait(s.store.Epoch.Context())
@@ -404,6 +407,26 @@ func (s *Stream) logCounter(ctx context.Context, table *catalog.Table) error {
 	return s.store.Epoch.Commit(ctx, &logentry.Transaction{Origin: logentry.OriginClient, Statement: &logentry.Statement{
 		SQL: fmt.Sprintf("ALTER TABLE %s AUTO_INCREMENT = %d", table.QualifiedName(), max(lastValue, lastValue+1)), Database: table.Database, SQLMode: "NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES",
 	}})
+}
+
+// addRowSettings gives each of inserts the settings under which a replica computes its generated values. It adds those to details.
+func addRowSettings(inserts logentry.RowSource, table *catalog.Table, rules *replicarules.Rules, details *logentry.BinlogDetails) logentry.RowSource {
+	return func(visit func([]logentry.RowChange) error) error {
+		return inserts(func(changes []logentry.RowChange) error {
+			for index := range changes {
+				row, err := rowcodec.DecodeRow(nil, table, changes[index].After)
+				if err != nil {
+					return err
+				}
+				settings, err := rules.FindStoredRowSettings(table, row)
+				if err != nil {
+					return err
+				}
+				changes[index].SettingsNumber = logentry.AddRowSettings(&details.Settings, settings)
+			}
+			return visit(changes)
+		})
+	}
 }
 
 // newInsertSource returns an insert for each row of table.

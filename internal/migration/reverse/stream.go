@@ -20,6 +20,7 @@ import (
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/server/binlogserver"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/replicarules"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
@@ -43,6 +44,8 @@ type Config struct {
 	// PurgedGTIDSet returns the transactions that this node's binlog lacks, and ListPeerSQLAddresses the other reachable members.
 	PurgedGTIDSet        func() gtid.Set
 	ListPeerSQLAddresses func() []string
+	// NewReplicaRules serves the rows that are logged again.
+	NewReplicaRules func(*catalog.Catalog) *replicarules.Rules
 	// ReportRetry gets an error that does not end the session.
 	ReportRetry func(error)
 }

@@ -53,6 +53,13 @@ func OpenTables(ctx context.Context, conn *Conn, names []ddl.Name) error {
 		queries = append(queries, strings.Join(chunk, " UNION ALL "))
 	}
 	_, err := conn.QueryAll(ctx, queries)
+	if isDateModeError(err) { // Query allows more dates only for the tables that need that.
+		for _, query := range selects {
+			if _, err = conn.Query(ctx, query); err != nil {
+				break
+			}
+		}
+	}
 	if GetErrorNumber(err) == sqlerror.NoSuchTable {
 		return fmt.Errorf("the stream has not applied the last DDL (%s): %w", err.Error(), ErrRetry)
 	}

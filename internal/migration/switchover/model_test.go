@@ -301,6 +301,7 @@ func (s *sessionModel) LiftFence(context.Context) error {
 func (s *sessionModel) CopySettings(context.Context) ([]string, error)  { return nil, s.execute(nil) }
 func (s *sessionModel) EndReverseStream(context.Context) error          { return s.execute(nil) }
 func (s *sessionModel) RestoreEvents(context.Context) ([]string, error) { return nil, s.execute(nil) }
+func (s *sessionModel) DisableEndedEvents(context.Context) error        { return s.execute(nil) }
 func (s *sessionModel) Close()                                          {}
 
 func (s *sessionModel) ResumeEvents(context.Context) ([]string, []logentry.RecordWrite, error) {

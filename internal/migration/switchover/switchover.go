@@ -63,6 +63,8 @@ type Session interface {
 	// LiftFenceUntilRestart keeps the persisted fence, which LiftFence also removes.
 	LiftFenceUntilRestart(ctx context.Context) error
 	LiftFence(ctx context.Context) error
+	// DisableEndedEvents is the part of RestoreEvents that enables none.
+	DisableEndedEvents(ctx context.Context) error
 	// RestoreEvents gives the source's events their status. ResumeEvents starts its scheduler, and returns the writes that
 	// keep the cluster from repeating a run.
 	RestoreEvents(ctx context.Context) (warnings []string, err error)
@@ -177,19 +179,22 @@ func (r phaseRun) restoreSource(ctx context.Context, session Session) error {
 }
 
 // completeRollback follows the freeze. The persisted fence outlasts the events that the cluster has completed, which a
-// restart of the source would otherwise run again.
+// restart of the source would otherwise run again. The others are enabled after its removal, because it would fail their runs.
 func (r phaseRun) completeRollback(ctx context.Context, session Session) error {
 	if err := session.LiftFenceUntilRestart(ctx); err != nil {
 		return err
 	}
-	statusWarnings, err := session.RestoreEvents(ctx)
-	if err != nil {
+	if err := session.DisableEndedEvents(ctx); err != nil {
 		return err
 	}
 	if err := session.LiftFence(ctx); err != nil {
 		return err
 	}
 	failpoint.Trigger("after-unfence")
+	statusWarnings, err := session.RestoreEvents(ctx)
+	if err != nil {
+		return err
+	}
 	if err := session.EndReverseStream(ctx); err != nil {
 		return err
 	}

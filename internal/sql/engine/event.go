@@ -92,8 +92,10 @@ func (e *Engine) CompleteEvent(ctx context.Context, event *catalog.Object) error
 	s := e.NewSession(SessionOptions{Account: accounts.GetDefiner(event)})
 	defer s.Close()
 	name := catalog.QuoteQualifiedName(event.Database, event.Name)
+	session := s.newDDLSession(s.NewContext(ctx))
+	session.Collation = event.Collation // ALTER EVENT on a MySQL replica stores the logged one.
 	_, err = schemachange.Execute(ctx, epoch, schemachange.Request{
-		Session: s.newDDLSession(s.NewContext(ctx)), SQL: generic.IfElse(event.Schedule.IsPreserved, "ALTER EVENT "+name+" DISABLE", "DROP EVENT IF EXISTS "+name),
+		Session: session, SQL: generic.IfElse(event.Schedule.IsPreserved, "ALTER EVENT "+name+" DISABLE", "DROP EVENT IF EXISTS "+name),
 		Locks: s.getSchemaLocks(), Base: logentry.Transaction{Origin: logentry.OriginClient},
 		Validate: func(*ddl.Result) error {
 			return generic.IfElse(epoch.State().Catalog.Object(event.Kind, event.Database, event.Name) == event, nil, errEventChanged)

@@ -37,6 +37,13 @@ func (h replicaHost) NewEvaluator() replicarules.Evaluator {
 	return replicaEvaluator{Session: h.engine.NewSession(SessionOptions{}), writer: h.Session}
 }
 
+// NewReplicaRules returns the rules of a session with the global settings, for the tables of schema.
+func (e *Engine) NewReplicaRules(schema *catalog.Catalog) *replicarules.Rules {
+	s := e.NewSession(SessionOptions{}) // It takes no lock, and so needs no closing.
+	s.statement.catalog = schema
+	return replicarules.New(replicaHost{s}, &s.values.Settings)
+}
+
 // replicaEvaluator implements replicarules.Evaluator with a session that takes no lock, and so needs no closing.
 type replicaEvaluator struct {
 	*Session

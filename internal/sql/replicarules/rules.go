@@ -98,10 +98,7 @@ func (r *Rules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logg
 	}
 	limits, err := r.GetSourceLimits()
 	if dependencies.HasExpressions {
-		if sqlMode := r.host.SQLMode(); r.sessionMode != sqlMode {
-			// The row may have been written with IGNORE, which a binlog does not carry. A replica parses the table's expressions in this mode.
-			r.sessionMode, r.loggedMode = sqlMode, ddl.RemoveModes(ddl.RemoveStrictModes(sqlMode), "NO_BACKSLASH_ESCAPES")
-		}
+		r.updateLoggedMode()
 		mode := r.selectLoggedMode(table, dependencies, before, after)
 		logging.Before.SQLMode, logging.After.SQLMode = mode, mode
 		beforeZone, afterZone := r.selectTimeZones(table, dependencies, before, after)
@@ -141,6 +138,37 @@ func (r *Rules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logg
 		logging.Record = r.newUncertainRecord(table, after)
 	}
 	return logging, err
+}
+
+func (r *Rules) updateLoggedMode() {
+	if sqlMode := r.host.SQLMode(); r.sessionMode != sqlMode {
+		// The row may have been written with IGNORE, which a binlog does not carry. A replica parses the table's expressions in this mode.
+		r.sessionMode, r.loggedMode = sqlMode, ddl.RemoveModes(ddl.RemoveStrictModes(sqlMode), "NO_BACKSLASH_ESCAPES")
+	}
+}
+
+// FindStoredRowSettings returns the settings for logging an insert of row, whose writer is unknown.
+func (r *Rules) FindStoredRowSettings(table *catalog.Table, row rowcodec.Row) (logentry.RowSettings, error) {
+	dependencies := r.host.GetRowDependencies(table)
+	if !dependencies.HasExpressions {
+		return logentry.RowSettings{}, nil
+	}
+	limits, err := r.GetSourceLimits()
+	if err != nil {
+		return logentry.RowSettings{}, err
+	}
+	r.updateLoggedMode()
+	var zone *time.Location
+	if hasZoneDependentKey(table) {
+		zone = r.searchTimeZones(table, row, r.host.GetGlobalTimeZone())
+	} else {
+		zone = r.findTimeZone(table, row)
+	}
+	settings := logentry.RowSettings{TimeZone: formatLoggedZone(zone), SQLMode: r.selectLoggedMode(table, dependencies, row)}
+	if !r.reproducesRow(table, row, zone) {
+		settings = cmp.Or(r.findWriterSettings(table, row, limits), settings)
+	}
+	return settings, nil
 }
 
 // GetMaxRowCount implements txn.ReplicaRules.

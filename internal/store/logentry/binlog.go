@@ -30,6 +30,18 @@ type BinlogDetails struct {
 // RowSettings are the session settings under which a replica evaluates the generated columns and checks of a row.
 type RowSettings struct{ TimeZone, SQLMode string }
 
+// AddRowSettings returns the RowChange.SettingsNumber of settings in all, which becomes BinlogDetails.Settings.
+func AddRowSettings(all *[]RowSettings, settings RowSettings) (number uint32) {
+	if settings == (RowSettings{}) {
+		return 0
+	}
+	index := slices.Index(*all, settings)
+	if index < 0 {
+		index, *all = len(*all), append(*all, settings)
+	}
+	return uint32(index + 1)
+}
+
 // CountGTIDs returns how many of the cluster's own GTIDs the transaction takes.
 func (t *Transaction) CountGTIDs() uint64 {
 	if t.Binlog != nil {
