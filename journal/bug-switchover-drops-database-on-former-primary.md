@@ -19,6 +19,6 @@ Other own GTIDs of the standby restored a dropped account, or stopped the former
 **What failed.** Executed minus final was not enough after a recopy: the cutover's own commit then logs the marker, whose number has to be predicted.
 The set is not recorded for a partial migration, or for a promotion during a rollback. There the cluster's own transactions are real writes that a follower needs.
 
-**Limits.** A cluster whose cutover ran on an earlier release has no such set. An account that may not call `TRANSLOAD ADMIN` cannot read it.
+**Limits.** A cluster whose cutover ran on an earlier release has no such set. [A later test](bug-follower-replays-trial-import-of-new-primary.md) found three more cases.
 
 **Cost.** One query for each connection of the stream. Accounts of a standby can be changed only on its primary. **Tests.** The four scripts.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
@@ -60,6 +61,10 @@ func (c *leaderController) prepareStream(ctx context.Context, conn *source.Conn,
 		return err
 	}
 	position := c.machine.State().SourceGTIDSet()
+	// A copy of that cluster's own rows has a transaction of it. Any other would execute them on the rows of their common source.
+	if primary.WillSupersede && !position.IsEmpty() && !strings.Contains(position.String(), primary.ServerUUID) {
+		return fmt.Errorf("%s still follows its own source, and is followed once it is promoted or cut over to: %w", address, source.ErrRetry)
+	}
 	skipped := primary.listSkippedGTIDs(position)
 	if skipped.IsEmpty() {
 		return nil

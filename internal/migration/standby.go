@@ -37,6 +37,8 @@ type StandbyRelation struct {
 	// FinalGTIDSet is the set of its source with which the cluster began to accept writes. SupersededGTIDSet is that of state.Record.
 	FinalGTIDSet      string   `json:"final_gtid_set,omitempty"`
 	SupersededGTIDSet gtid.Set `json:"superseded_gtid_set,omitzero"`
+	// WillSupersede means that the cluster follows a source, and has transactions that its cutover or promotion will supersede.
+	WillSupersede bool `json:"will_supersede,omitempty"`
 }
 
 // listSkippedGTIDs returns the transactions of the cluster that a follower with position must never apply.
@@ -71,6 +73,8 @@ func ReadStandbyRelation(applied *statemachine.State) (StandbyRelation, error) {
 	relation := StandbyRelation{
 		ServerUUID: gtid.FormatUUID(applied.ServerUUID), SourceUUID: current.GetServerUUID(),
 		IsPartial: current.IsPartial(), MayBePrimary: current.CheckStandbyMayStart() == nil,
+		WillSupersede: applied.AccessPolicy.Mode.AcceptsSource() && (!current.SupersededGTIDSet.IsEmpty() ||
+			!current.IsPartial() && !applied.SourceGTIDSet().ContainsSet(applied.OwnGTIDSet())),
 	}
 	if current.Phase == PhaseCompleted && current.Cutover != nil {
 		relation.FinalGTIDSet, relation.SupersededGTIDSet = current.Cutover.FinalGTIDSet, current.SupersededGTIDSet
@@ -188,5 +192,6 @@ func readPrimaryRelation(ctx context.Context, conn *source.Conn) (StandbyRelatio
 	return result.Response, err
 }
 
-// errRelationWithheld means that the account lacks the privilege for StandbyRelationOperation, or the primary's release lacks that.
+// errRelationWithheld means that the account lacks the privilege for StandbyRelationOperation, which is SUPER up to release 96ea947,
+// or the primary's release lacks that operation.
 var errRelationWithheld = errors.New("the primary does not describe its migration")

@@ -91,6 +91,9 @@ func (s *session) authorizeAdmin(ctx context.Context, operation string) error {
 		if err := s.requireConfirmedLogin(ctx); err != nil {
 			return err
 		}
+		if operation == s.server.config.ReplicaOperation {
+			return s.checkCurrentPrivilege(ctx, accounts.Super|accounts.ReplicationSlave)
+		}
 		return s.checkCurrentPrivilege(ctx, accounts.Super)
 	}
 	// The status for root must not wait for a quorum.

@@ -29,6 +29,7 @@ func (e Started) apply(t *transition) error {
 	e.Requested.RunNumber, e.Requested.AttemptNumber = t.RunNumber+1, t.AttemptNumber
 	t.Record = e.Requested
 	t.nextPhase, t.StartedAt, t.HasEvents = PhaseLoading, e.Time.UTC(), true
+	t.SupersededGTIDSet = t.cluster.ExecutedGTIDSet.FilterByUUID(t.cluster.ServerUUID)
 	t.effects.RequiresNoTables, t.effects.ResetGTIDSet = true, &gtid.Set{}
 	t.restrictAccess(logentry.AccessLoading)
 	return nil

@@ -84,8 +84,8 @@ type Record struct {
 	ComparedServerUUID string `json:"compared_server_uuid,omitempty"`
 	// SourceIsCluster means that this server is a Transload cluster, to which no rule for a fault of MySQL applies.
 	SourceIsCluster bool `json:"source_is_cluster,omitempty"`
-	// SupersededGTIDSet has the cluster's own transactions from before its cutover or promotion. The source's data has replaced
-	// their effects, so a cluster that has that data must skip them.
+	// SupersededGTIDSet has the cluster's own transactions from before its cutover or promotion, or from before the start of a partial
+	// migration. The source's data has replaced their effects, so a cluster that has that data must skip them.
 	SupersededGTIDSet gtid.Set `json:"superseded_gtid_set,omitzero"`
 	// LastLateRunTime is the latest time, in Unix seconds, for which any recurring event has had a late run on the source.
 	// The source does not record that as the event's start, so neither side may run a time up to this one.

@@ -44,7 +44,7 @@ func (e StandbyStarted) apply(t *transition) error {
 func (r *Record) IsPartial() bool { return len(r.Databases)+len(r.ExcludedTables) > 0 }
 
 // recordSupersededGTIDs precedes the opening of a cluster that has finalSet of its source.
-// Beside a partial migration, clients write to other databases, and a follower needs those transactions.
+// Beside a partial migration, clients write to other databases, and a follower needs those transactions, so the set of Started stays.
 // It also needs those of a cluster that has not followed its source since an earlier cutover.
 func (t *transition) recordSupersededGTIDs(finalSet gtid.Set) {
 	if !t.IsPartial() && t.cluster.AccessMode.AcceptsSource() {
