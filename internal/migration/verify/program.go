@@ -115,7 +115,7 @@ func compareObject(ctx context.Context, queryConn *source.Conn, definition sourc
 		comparison.addPart("database collation", hasCollation(definition.DatabaseCollation, databaseCollation, definition.ServerVersion), false)
 	}
 	// ALTER EVENT replaces the definer.
-	comparison.addPart("definer", hasDefiner(onSource, object, queryConn.Dialect()), object.Kind != catalog.ObjectEvent)
+	comparison.addPart("definer", hasDefiner(onSource, object, queryConn), object.Kind != catalog.ObjectEvent)
 	comparison.addPart("SQL SECURITY", (onSource.Security == "INVOKER") == object.SecurityInvoker, true)
 	if object.Kind == catalog.ObjectView {
 		comparison.addPart("CHECK OPTION", onSource.CheckOption == object.CheckOption, true)
@@ -148,9 +148,9 @@ func hasCollation(sourceName string, inCluster catalog.Collation, serverVersion 
 
 // hasDefiner accepts the account that the binlog has in place of the cluster's root. A standby of release 96ea947 has stored that one,
 // and runs the object as its root too.
-func hasDefiner(program *syntax.Program, object *catalog.Object, dialect source.Dialect) bool {
+func hasDefiner(program *syntax.Program, object *catalog.Object, conn *source.Conn) bool {
 	isClusterRoot := object.DefinerUser == "root" && (object.DefinerHost == "%" && program.DefinerHost == "localhost" ||
-		dialect == source.Transload && object.DefinerHost == "localhost" && program.DefinerHost == "%")
+		object.DefinerHost == "localhost" && program.DefinerHost == "%" && conn.Dialect() == source.Transload)
 	return program.DefinerUser == object.DefinerUser && (strings.EqualFold(program.DefinerHost, object.DefinerHost) || isClusterRoot)
 }
 
