@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/dump"
+	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/rehearsal"
 	"github.com/transload/transload/internal/migration/reverse"
@@ -57,6 +58,8 @@ type leaderController struct {
 	spareConnections spareConnections
 	// connectedAttemptNumber is the last attempt in which this term has reached the source.
 	connectedAttemptNumber atomic.Uint64
+	// connectionLimitAttemptNumber is the last attempt whose unfencing has met a connection limit of the source.
+	connectionLimitAttemptNumber atomic.Uint64
 	// freezeDuration is that of the cutover that this term completed.
 	freezeDuration atomic.Int64
 }
@@ -112,12 +115,28 @@ func (c *leaderController) reconcileTasks() {
 	if c.ctx.Err() == nil {
 		keys = current.ListTasks()
 	}
+	// The source may have only the one connection that it reserves for an administrator.
+	if current.IsUnfencingSource() && c.connectionLimitAttemptNumber.Load() == current.AttemptNumber {
+		keys = state.Tasks{Switch: keys.Switch, ProxyMonitor: keys.ProxyMonitor}
+	}
 	if keys.ShadowValidation != (state.TaskKey{}) { // Enabling the proxy again starts a new validation.
 		keys.ShadowValidation.Number = c.shadowValidation.Load().ID ^ keys.ShadowValidation.Number<<1
 	}
 	c.setThrottle(current.MaxBytesPerSecond)
+	// The unfencing outlasts the attempt's timeout, and must not wait for a connection that has become silent. Slow steps get more time.
+	unfenceTimeout := fence.StepTimeout
 	c.switchTask.ensure(c, keys.Switch, func(ctx context.Context) error {
 		defer c.epoch.EndFreezeStall()
+		if current.IsUnfencingSource() {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeoutCause(ctx, unfenceTimeout, fmt.Errorf("the source has not completed the unfencing within %s", unfenceTimeout))
+			defer cancel()
+			defer func() {
+				if ctx.Err() != nil {
+					unfenceTimeout = min(2*unfenceTimeout, time.Hour)
+				}
+			}()
+		}
 		return switchover.RunPhase(ctx, &switchLeader{Store: c.store, controller: c}, current)
 	})
 	c.copyTask.ensure(c, keys.Copy, func(ctx context.Context) error { return c.runCopy(ctx, current) })

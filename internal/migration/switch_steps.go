@@ -36,6 +36,9 @@ func (l *switchLeader) OpenSession(ctx context.Context, current state.Record) (s
 	l.controller.epoch.BeginFreezeStall()
 	conn, err := l.controller.spareConnections.connect(ctx, current.Source)
 	if err != nil {
+		if source.IsConnectionLimit(err) && current.IsUnfencingSource() && l.controller.connectionLimitAttemptNumber.Swap(current.AttemptNumber) != current.AttemptNumber {
+			go l.controller.reconcileTasks() // A concurrent call may be waiting for this task.
+		}
 		return nil, err
 	}
 	l.controller.epoch.EndFreezeStall()

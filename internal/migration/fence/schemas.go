@@ -149,6 +149,22 @@ func (s Session) listDatabasesToAlter(ctx context.Context, current state.Record,
 	}), nil
 }
 
+// ListSchemaRestorations returns the statements with which an operator lifts the schema fence.
+func ListSchemaRestorations(ctx context.Context, conn *source.Conn, current state.Record) ([]string, error) {
+	if current.Fence.Schemas == nil {
+		return nil, nil
+	}
+	databases, err := Session{Conn: conn}.listDatabasesToAlter(ctx, current, false)
+	if err != nil || len(databases) == 0 {
+		return nil, err
+	}
+	statements := []string{disableBinlog}
+	for _, database := range databases {
+		statements = append(statements, formatSchemaAlteration(database, false))
+	}
+	return append(statements, "SET sql_log_bin = 1"), nil
+}
+
 func formatSchemaAlteration(database string, isReadOnly bool) string {
 	value := 0
 	if isReadOnly {
@@ -159,9 +175,13 @@ func formatSchemaAlteration(database string, isReadOnly bool) string {
 
 // startEndingLockHolders repeats endLockHolders until stop is called.
 func (s Session) startEndingLockHolders(ctx context.Context, config source.Config, databases []string, waiterCondition string) (stop func(), err error) {
-	return runInBackground(ctx, config, func(ctx context.Context, conn *source.Conn) error {
+	stop, err = runInBackground(ctx, config, func(ctx context.Context, conn *source.Conn) error {
 		return endLockHolders(ctx, conn, databases, s.ConnectionID(), waiterCondition)
 	})
+	if source.IsConnectionLimit(err) { // The unfencing must not depend on a second connection.
+		return func() {}, endLockHolders(ctx, s.Conn, databases, s.ConnectionID(), "")
+	}
+	return stop, err
 }
 
 // setSchemaFence is idempotent. If it has to change a database, it turns super_read_only off, and

@@ -32,6 +32,12 @@ func IsAccessDenied(err error) bool {
 	}
 }
 
+// IsConnectionLimit reports whether a login failed because the source or the account has too many connections.
+func IsConnectionLimit(err error) bool {
+	number := GetErrorNumber(err)
+	return number == mysql.ER_CON_COUNT_ERROR || number == mysql.ER_TOO_MANY_USER_CONNECTIONS || number == mysql.ER_USER_LIMIT_REACHED
+}
+
 // IsQueryTimeout reports whether a query exceeded its MAX_EXECUTION_TIME, which leaves its transaction open.
 func IsQueryTimeout(err error) bool { return GetErrorNumber(err) == sqlerror.QueryTimeout }
 

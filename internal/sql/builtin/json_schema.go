@@ -9,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/binaryjson"
+	"github.com/transload/transload/internal/types/decimal"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -28,8 +29,12 @@ func bindJSONSchemaValid(b *binder) *Function {
 		}
 		hasWholeDouble := false
 		document := c.decodeJSON(root, func(n *node) bool {
-			if number, isDouble := c.GetJSONScalar(n).Datum.(float64); isDouble && number == math.Trunc(number) {
-				hasWholeDouble = true
+			switch number := c.GetJSONScalar(n).Datum.(type) {
+			case float64:
+				hasWholeDouble = hasWholeDouble || number == math.Trunc(number)
+			case decimal.Decimal: // MySQL validates the document's text, in which a fraction makes it a double.
+				text, _ := n.AppendText(nil) // decodeJSON reports this error.
+				hasWholeDouble = hasWholeDouble || bytes.ContainsRune(text, '.') && number.Equal(number.Floor())
 			}
 			return true
 		})

@@ -107,6 +107,9 @@ func PlanWithIDs(current *catalog.Catalog, session Session, sql string, reserved
 	}
 	p := &planner{session: session, statement: statement, catalog: current, lastID: current.LastID, reservedIDs: reservedIDs}
 	p.result.BinlogSQL, p.result.IsReplayed = text, session.IsReplayed
+	if statement.HasCastTimestampCall {
+		p.selectCurrentSemantics()
+	}
 	p.planStatement()
 	p.rejectMySQL57CharUsing(text)
 	p.editBinlogSQL()

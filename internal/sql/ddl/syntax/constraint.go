@@ -193,7 +193,9 @@ func (p *parser) parseIndexBody(index *Index) {
 func (p *parser) parseIndexPart() IndexPart {
 	part := IndexPart{PrefixLength: NoLength}
 	if p.IsAt("(") {
+		p.isInIndexPart = true
 		part.Expression = p.parseParenthesizedExpression()
+		p.isInIndexPart = false
 	} else if part.Column = p.parseIdentifier(); p.Accept("(") {
 		part.PrefixLength = p.parseInteger()
 		p.Expect(")")

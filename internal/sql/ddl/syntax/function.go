@@ -40,6 +40,11 @@ func (p *parser) formatCall(name string, arguments []operand) operand {
 	switch name + "/" + strconv.Itoa(len(arguments)) {
 	case "date/1", "time/1":
 		return operand{text: "cast(" + first.text + " as " + name + ")"}
+	case "timestamp/1":
+		if p.options.CastsTimestampCalls && !p.isInIndexPart {
+			p.statement.HasCastTimestampCall = true
+			return operand{text: "cast(" + first.text + " as datetime)"}
+		}
 	case "isnull/1":
 		return newPredicate(first.text, "is", "is not", " null")
 	case "datediff/2":

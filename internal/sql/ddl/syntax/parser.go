@@ -29,6 +29,8 @@ type Options struct {
 	// DefaultWeekFormat becomes the second argument of a WEEK that has none.
 	DefaultWeekFormat int
 	NameCase          catalog.NameCase
+	// CastsTimestampCalls prints TIMESTAMP(x) as MySQL does, as a cast without fractional seconds. An index part keeps its fraction.
+	CastsTimestampCalls bool
 }
 
 type parser struct {
@@ -37,8 +39,9 @@ type parser struct {
 	statement  *Statement
 	definition sqlparser.Definition
 	// expression collects the references of the expression being printed; depth is its nesting.
-	expression *Expression
-	depth      int
+	expression    *Expression
+	depth         int
+	isInIndexPart bool
 }
 
 func newParser(text string, options Options) *parser {

@@ -45,6 +45,8 @@ type Statement struct {
 	// IsConditional is IF EXISTS or IF NOT EXISTS.
 	IsConditional bool
 	IsTemporary   bool
+	// HasCastTimestampCall means that Options.CastsTimestampCalls has changed an expression.
+	HasCastTimestampCall bool
 	// Table is the content of CREATE TABLE, ALTER TABLE, CREATE INDEX and DROP INDEX, and holds the
 	// options of a database.
 	Table TableChange
