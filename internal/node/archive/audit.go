@@ -56,7 +56,7 @@ func requireSegments(ctx context.Context, store objectstore.Store, required segm
 	if required.firstNumber > required.lastNumber {
 		return nil
 	}
-	directory := fmt.Sprintf("%s/%016d", segmentDirectory, required.timeline)
+	directory := formatTimelineDirectory(required.timeline)
 	segments, err := listIDs(ctx, store, directory, parseSegmentName)
 	for _, segment := range segments {
 		if segment.firstNumber <= required.firstNumber {

@@ -70,6 +70,7 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	destination.updateIndex = w.getHeadIndex()
 	export, err := w.Exporter.Begin()
 	if err != nil {
 		return err
@@ -176,6 +177,7 @@ func (w *writer) copyExport(ctx context.Context, export backup.Export, destinati
 type uploader struct {
 	store                      objectstore.Store
 	generation, firstAbandoned uint64
+	updateIndex                uint64
 	// reusable has the generation of each stored file that the backup may refer to, by SHA-256.
 	reusable map[string]uint64
 	// earlierCount is the number of files that earlier attempts of the generation have stored. This one has reused reusedCount of them.
@@ -247,5 +249,5 @@ func (u *uploader) putManifest(ctx context.Context, id BackupID, stored manifest
 	if err := putDocument(ctx, u.store, id.formatName(), stored); err != nil || id.Timeline != 0 {
 		return err
 	}
-	return putDocument(ctx, u.store, headID{term: id.Term}.formatName(), head{LastBackup: &id})
+	return putDocument(ctx, u.store, headID{term: id.Term}.formatName(), head{LastBackup: &id, UpdateIndex: u.updateIndex})
 }

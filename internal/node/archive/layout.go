@@ -93,6 +93,10 @@ func (id segmentID) formatName() string {
 	return fmt.Sprintf(segmentNameFormat, id.timeline, id.firstNumber, id.lastNumber)
 }
 
+func formatTimelineDirectory(timeline uint64) string {
+	return fmt.Sprintf("%s/%016d", segmentDirectory, timeline)
+}
+
 func parseSegmentName(name string) (id segmentID, err error) {
 	_, err = fmt.Sscanf(name, segmentNameFormat, &id.timeline, &id.firstNumber, &id.lastNumber)
 	return id, err
@@ -224,6 +228,8 @@ type head struct {
 	LastBackup *BackupID `json:"last_backup,omitempty"`
 	// ChangeCount is the sequence number of the last settingsChange.
 	ChangeCount uint64 `json:"change_count,omitempty"`
+	// UpdateIndex is that of the progress, or zero if an earlier release may lead.
+	UpdateIndex uint64 `json:"update_index,omitempty"`
 	// damage is set, instead of the other fields, if the object is corrupt.
 	damage error
 }

@@ -148,7 +148,7 @@ func (m *Manager) Enable(ctx context.Context, claim Claim) (*Status, error) {
 	transaction := &logentry.Transaction{Conditions: logentry.Conditions{Records: []logentry.RecordWrite{{Name: settingRecordName, Value: state.Record(settingRecordName)}}}}
 	record := decodeRecord[settingRecord](state, settingRecordName)
 	if record.Location != claim.Location || record.owner != claimed {
-		progress := progressRecord{Generation: 1}
+		progress := progressRecord{Generation: 1, UpdateIndex: m.config.GetState().AppliedIndex}
 		if len(backups) > 0 {
 			progress.Generation += backups[len(backups)-1].Generation
 		}

@@ -87,6 +87,8 @@ type progressRecord struct {
 	LastGap      *Gap      `json:"last_gap,omitempty"`
 	// Damage names a lost object that a restore from LastBackup needs. RecoveryTime is then zero.
 	Damage string `json:"damage,omitempty"`
+	// UpdateIndex is the applied index before the commit of this record.
+	UpdateIndex uint64 `json:"update_index,omitempty"`
 	// UnobservedTime is the advance of the leaders' wall clocks up to UpdateTime that no leader's monotonic clock has confirmed,
 	// such as downtime or a jump. It does not count as the age of a backup.
 	UpdateTime     time.Time     `json:"update_time,omitzero"`

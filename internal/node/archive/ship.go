@@ -43,6 +43,12 @@ func (w *writer) shipChanges(ctx context.Context) (hasBacklog bool, err error) {
 	if err == nil && progress.isFollowing() {
 		return false, nil
 	}
+	if err == nil && (len(changes) > 0 || end.LastNumber > progress.ShippedNumber) {
+		if err := w.updateProgress(ctx, func(*progressRecord) {}); err != nil { // It advances UpdateIndex beyond them.
+			return false, err
+		}
+	}
+	end.UpdateIndex = w.getHeadIndex()
 	// The changes are first, because a restore also replays the segments beyond the head.
 	for index, change := range changes {
 		if err := putDocument(ctx, w.store, changeID{progress.Timeline, progress.ShippedChangeCount + 1 + uint64(index)}.formatName(), change); err != nil {

@@ -46,7 +46,9 @@ func (w *writer) run(ctx context.Context) {
 	w.lastUpdateTime = time.Now()
 	for {
 		var err error
-		w.store, err = objectstore.Open(w.setting.Location, w.Key)
+		if w.store, err = objectstore.Open(w.setting.Location, w.Key); err == nil {
+			err = w.checkHistory(ctx)
+		}
 		if w.recordResult(ctx, "open the store", err) {
 			break
 		}
@@ -100,7 +102,7 @@ func (w *writer) updateProgress(ctx context.Context, change func(*progressRecord
 	progress := decodeRecord[progressRecord](state, progressRecordName)
 	now := time.Now()
 	progress.advanceClock(now.UTC(), now.Sub(w.lastUpdateTime))
-	w.lastUpdateTime = now
+	w.lastUpdateTime, progress.UpdateIndex = now, w.GetState().AppliedIndex
 	change(&progress)
 	progress.advanceRecoveryTime()
 	return w.epoch.Commit(ctx, &logentry.Transaction{
