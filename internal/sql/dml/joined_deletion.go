@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
@@ -40,6 +41,9 @@ func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) deletionOr
 	slices.SortFunc(sorted, func(a, b plan.Target) int {
 		return slices.Index(joined.scans, a.Scan) - slices.Index(joined.scans, b.Scan)
 	})
+	if joined.isNextScanOpen && !readsTargetTwice && !order.hasSemiJoin && !slices.ContainsFunc(leading, func(scan *plan.Scan) bool { return scan.StoredRow != nil }) {
+		joined.sortForBufferedJoin(order, change.Targets)
+	}
 	var delayed []plan.Target
 	for _, target := range change.Targets {
 		if slices.Contains(leading, target.Scan) {
@@ -115,6 +119,8 @@ type joinedTables struct {
 	scans        []*plan.Scan
 	expressions  []plan.Expression
 	materialized []*plan.Derived
+	// isNextScanOpen is true if takeLeadingScans has left the choice of the first table after the constant ones to the planner.
+	isNextScanOpen bool
 }
 
 func (j *joinedTables) addNode(node plan.Node) {
@@ -159,12 +165,7 @@ func (j *joinedTables) takeLeadingScans(order *joinOrder) []*plan.Scan {
 		return append(constants, next)
 	}
 	// Reading the join first has the rows of a plan whose first table cascades to no other. Without such a plan, one of the others must run.
-	cascades := func(operand *joinOperand) bool {
-		return operand.scan != nil && operand.scan.StoredRow != nil && slices.ContainsFunc(j.scans, func(other *plan.Scan) bool {
-			return other != operand.scan && cascadesFrom(j.schema, other.Table, operand.scan.Table, map[*catalog.Table]bool{})
-		})
-	}
-	if constants == nil && len(candidates) > 1 && !order.hasSemiJoin && !slices.ContainsFunc(candidates, func(operand *joinOperand) bool { return !cascades(operand) }) {
+	if constants == nil && len(candidates) > 1 && !order.hasSemiJoin && !slices.ContainsFunc(candidates, func(operand *joinOperand) bool { return !j.cascadesToJoin(operand.scan) }) {
 		return []*plan.Scan{order.takeScan(func(operand *joinOperand) bool { return operand == candidates[max(firstLookup, 0)] })}
 	}
 	if order.isOnlyCandidate(nil) && candidates[0].outerJoin != nil {
@@ -172,7 +173,47 @@ func (j *joinedTables) takeLeadingScans(order *joinOrder) []*plan.Scan {
 			return append(constants, nested)
 		}
 	}
+	j.isNextScanOpen = true
 	return constants
+}
+
+// cascadesToJoin reports whether scan, which may be nil, is a target whose cascades reach another table of the join.
+func (j *joinedTables) cascadesToJoin(scan *plan.Scan) bool {
+	return scan != nil && scan.StoredRow != nil && slices.ContainsFunc(j.scans, func(other *plan.Scan) bool {
+		return other != scan && cascadesFrom(j.schema, other.Table, scan.Table, map[*catalog.Table]bool{})
+	})
+}
+
+// sortForBufferedJoin gives targets the order of a plan of MySQL whose first table cascades to no other. Only such a plan has the
+// counts and triggers of a join that is read before the first deletion.
+func (j *joinedTables) sortForBufferedJoin(order *joinOrder, targets []plan.Target) {
+	if !j.cascadesToJoin(targets[0].Scan) || j.hasOnlyCascadingChildren(targets[0].Scan) {
+		return
+	}
+	var first *plan.Scan
+	for _, candidate := range order.listCandidates() {
+		if candidate.scan == nil || candidate.scan.StoredRow == nil {
+			first = nil
+			break
+		} else if first == nil && !j.cascadesToJoin(candidate.scan) {
+			first = candidate.scan
+		}
+	}
+	getRank := func(target plan.Target) int { return generic.IfElse(target.Scan == first, -1, slices.Index(j.scans, target.Scan)) }
+	slices.SortFunc(targets, func(a, b plan.Target) int { return getRank(a) - getRank(b) })
+}
+
+// hasOnlyCascadingChildren reports whether the deletion of a row of parent deletes exactly the rows that are joined to it, which
+// makes the order of reading and deleting irrelevant.
+func (j *joinedTables) hasOnlyCascadingChildren(parent *plan.Scan) bool {
+	return !slices.ContainsFunc(j.scans, func(child *plan.Scan) bool {
+		keys := slices.DeleteFunc(slices.Clone(child.Table.ForeignKeys), func(key *catalog.ForeignKey) bool {
+			referenced := j.schema.Table(key.ReferencedDatabase, key.ReferencedTable)
+			return referenced == nil || referenced != parent.Table && !cascadesFrom(j.schema, referenced, parent.Table, map[*catalog.Table]bool{})
+		})
+		return child != parent && (len(keys) != 1 || keys[0].OnDelete != catalog.ActionCascade ||
+			!slices.ContainsFunc(j.scans, func(scan *plan.Scan) bool { return j.isJoinedByKey(child, scan, keys[0]) }))
+	})
 }
 
 // markNestedJoin marks all tables of operand as changing if one is. Its join runs for each outer row, and so must scan none of them.

@@ -111,6 +111,7 @@ def check_scenario() -> None:
     check_joined_write(mysql, node, "UPDATE {} orders o JOIN notes n ON order_id = o.id SET at = DEFAULT", "on", (6, "1,2", "1,2,3", "1,2,3,4,5,6", 6))
     check_joined_write(mysql, node, "DELETE {} o, n, c FROM orders o LEFT JOIN notes n ON order_id = o.id JOIN customers c ON c.id = customer_id", "onc",
                        (8, None, None, "4,5,6", 0))
+    check_joined_write(mysql, node, "DELETE {} c, o FROM customers c JOIN orders o ON o.id = 3 - c.id", "co", (4, None, None, "1,2,3,4,5,6", 0))
     check_grouped_calls(mysql, node)
     check_last_ids(mysql, node)
     check_dropped_default(mysql, node)
