@@ -1,6 +1,6 @@
 # Weaker locks than InnoDB's
 
-Script: `weaker_row_locks_than_innodb`, a known issue with three cases. It stays open for the last two.
+Script: `weaker_row_locks_than_innodb`, a known issue with three cases. It stays open for READ UNCOMMITTED.
 
 **Fixed.** In READ COMMITTED, no subquery of a write took a lock. InnoDB omits it only for `INSERT ... SELECT` and a single-table `UPDATE`; see `mayReadSnapshot`.
 `LOCK TABLES` also missed the tables of a trigger that was created during its wait, and its holder got error 1100. Scenarios in test/isolation compare both with MySQL.
@@ -8,9 +8,13 @@ The cost is that such writes block as they do in MySQL.
 
 Renaming a table that only a foreign key without a cascade locks fails in MySQL too, with error 1099. The cluster gave 1100.
 
+**Gaps (K34).** A gap lock covered only the searched range. A search now also publishes its bounds as points, and an insert waits for a point from which no entry separates it (`adjacent_gap.go`).
+Seeking the neighbors in the search instead would cross the tombstones of all earlier batches of a purge. Of 75 locking statements, each followed by eight inserts, 25 blocked the same inserts as in MySQL, and 67 do now. None blocks more.
+The other eight are descending scans and duplicates. The tests are scenarios in test/isolation, and two tests of internal/txn that had asserted the narrow gaps.
+The cost is InnoDB's waits and deadlocks, such as that of two transactions that each lock a missing key and insert it into the same gap. An insert also makes up to two seeks in each index in which another transaction has a point.
+
 **Not built.**
 
-- A gap lock that reaches the neighboring rows needs two more seeks for each scan, and blocks only inserts that the scan could not have seen.
-- Uncommitted rows are private to their transaction on the leader, so READ UNCOMMITTED cannot show them. Error 1235 would fail ordinary reports whenever a writer is open.
+- MySQL's manual permits READ UNCOMMITTED to return an earlier version of a row. Uncommitted rows are private to their transaction on the leader, so READ UNCOMMITTED cannot show them. Error 1235 would fail ordinary reports whenever a writer is open.
 
 **Tried and undone.** `SELECT DISTINCT k ... WHERE k = 5 FOR UPDATE` locks one row of the group. Locking all of them differed from MySQL, which locked one row too in the tested table.

@@ -21,6 +21,8 @@ type ScanOptions struct {
 	Reverse      bool
 	// ChecksExistence promises that the caller of a shared scan relies only on the indexed columns.
 	ChecksExistence bool
+	// ChecksForeignKey leaves the gap before the first row unlocked, as InnoDB does.
+	ChecksForeignKey bool
 	// IsCandidate, if set, gives InnoDB's semi-consistent read to an UPDATE in ReadCommitted: the
 	// scan waits for a locked row only if IsCandidate accepts its last committed version.
 	IsCandidate func(row []byte) (bool, error)

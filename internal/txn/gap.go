@@ -45,6 +45,8 @@ type gapSet struct {
 	table *tableLocks
 	// ends maps the start of each range to its exclusive end. The ranges are disjoint.
 	ends btree.Map[string, string]
+	// points has the arguments of addGapPoint.
+	points btree.Set[string]
 }
 
 func (g *gapSet) findLastStart(key string) (start, end string, found bool) {
@@ -89,7 +91,14 @@ func (s *lockScope) addGap(state *tableState, start, end string) {
 	if start >= end {
 		return
 	}
-	table := state.locks
+	gaps := s.getGapSet(state.locks)
+	s.gapCount -= gaps.ends.Len()
+	gaps.addRange(start, end)
+	s.gapCount += gaps.ends.Len()
+}
+
+// getGapSet requires the mutex of table.
+func (s *lockScope) getGapSet(table *tableLocks) *gapSet {
 	index := slices.IndexFunc(s.gapSets, func(gaps *gapSet) bool { return gaps.table == table })
 	if index < 0 {
 		index = len(s.gapSets)
@@ -100,10 +109,7 @@ func (s *lockScope) addGap(state *tableState, start, end string) {
 		s.completion = s.table.newUnlistedLock("")
 		s.changeLock(s.completion, func() { s.completion.addHolder(s, modeExclusive) })
 	}
-	gaps := s.gapSets[index]
-	s.gapCount -= gaps.ends.Len()
-	gaps.addRange(start, end)
-	s.gapCount += gaps.ends.Len()
+	return s.gapSets[index]
 }
 
 // lockAbsentKey protects one key from inserts. The scope holds its row lock, so it has no intent.

@@ -71,17 +71,19 @@ func TestSerializableTurnsLostUpdateAndWriteSkewIntoDeadlocks(t *testing.T) {
 	}
 }
 
-func TestLockingScanBlocksPhantomsOnlyInItsRange(t *testing.T) {
+func TestLockingScanBlocksInsertsOnlyUpToTheAdjacentRows(t *testing.T) {
 	for _, reverse := range []bool{false, true} {
-		f := newFixture(t, twoRows...)
+		f := newFixture(t, append([]row{{id: 8, value: 40}, {id: 9, value: 160}}, twoRows...)...)
 		scanner, options := f.begin(repeatableRead), forUpdate
 		options.Reverse = reverse
 		require.Equal(t, twoRows[:1], scanner.mustScan(byValue, 50, 150, options))
-		require.NoError(t, f.begin(repeatableRead).insert(row{id: 1, value: 49}, row{id: 2, value: 150}))
+		require.NoError(t, f.begin(repeatableRead).insert(row{id: 1, value: 39}, row{id: 2, value: 161}))
 		blocked := []<-chan error{
 			f.startBlocked(func() error { return f.begin(repeatableRead).insert(row{id: 3, value: 50}) }),
 			f.startBlocked(func() error { return f.begin(readCommitted).insert(row{id: 4, value: 149}) }),
 			f.startBlocked(func() error { return f.begin(repeatableRead).add(20, -80) }),
+			f.startBlocked(func() error { return f.begin(repeatableRead).insert(row{id: 5, value: 41}) }),
+			f.startBlocked(func() error { return f.begin(repeatableRead).insert(row{id: 6, value: 159}) }),
 		}
 		require.NoError(t, scanner.insert(row{id: 3, value: 60}), "a waiting insert must not hold its key")
 		scanner.Rollback()

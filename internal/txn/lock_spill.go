@@ -136,6 +136,7 @@ func (s *lockScope) spillLocks(retainedCount int) error {
 	for _, gaps := range s.gapSets {
 		gaps.table.mutex.Lock()
 		gaps.ends.Clear()
+		gaps.points.Clear()
 		gaps.table.mutex.Unlock()
 	}
 
@@ -186,6 +187,9 @@ func (s *lockScope) storeLocks(held []*lock, modes []modeSet) error {
 	for _, gaps := range s.gapSets {
 		for start, end := range gaps.ends.Scan {
 			allGaps.addRange(start, end)
+		}
+		for point := range gaps.points.Scan {
+			entries = append(entries, spilledEntry{key: gapPointKind + point})
 		}
 	}
 	if err := s.spilled.addEntries(entries); err != nil {

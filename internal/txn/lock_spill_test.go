@@ -45,7 +45,7 @@ func TestSpilledLocksBlockExactlyWhatLocksInMemoryBlock(t *testing.T) {
 
 // A join probes an index once for each outer row, and each probe that finds nothing locks a gap.
 func TestManyGapLocksStayExactInBoundedMemory(t *testing.T) {
-	f := newFixture(t, twoRows...)
+	f := newFixture(t, row{id: 1, value: 1001}, row{id: 9, value: 1001}, row{id: 3, value: 1003})
 	f.manager.SetMaxLockCount(100)
 	prober := f.begin(repeatableRead)
 	for i := range 1000 {
@@ -53,7 +53,8 @@ func TestManyGapLocksStayExactInBoundedMemory(t *testing.T) {
 	}
 	require.Less(t, prober.CountLocksInMemory(), 110)
 	writer := f.begin(txn.Options{LockWaitTimeout: time.Millisecond})
-	require.NoError(t, writer.insert(row{id: 5, value: 1003}))
+	require.NoError(t, writer.insert(row{id: 5, value: 1001}))
+	require.ErrorIs(t, writer.insert(row{id: 7, value: 1005}), txn.ErrLockWaitTimeout)
 	require.ErrorIs(t, writer.insert(row{id: 6, value: 1004}), txn.ErrLockWaitTimeout)
 }
 

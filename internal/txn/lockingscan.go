@@ -22,6 +22,8 @@ type lockingScan struct {
 	gapOrigin string
 	// start and end bound the keys that the scan has not passed yet.
 	start, end string
+	// lastKey is the entry of the last returned row, or empty.
+	lastKey string
 
 	// current is nil when a new reader is needed. commitCount was loaded before it was opened.
 	current     *commit.Reader
@@ -162,6 +164,7 @@ func (s *lockingScan) lockNextRow(ctx context.Context) (found bool, err error) {
 		}
 		if key == "" {
 			s.recordDependency()
+			s.lockAdjacentGaps("")
 			return false, nil
 		}
 		s.passEntry(key)
@@ -177,6 +180,7 @@ func (s *lockingScan) lockNextRow(ctx context.Context) (found bool, err error) {
 		}
 		s.recordDependency()
 		s.primaryKey, s.row, s.returned, held = heldKey, row, held, grant{}
+		s.lockAdjacentGaps(key)
 		if s.options.Lock == LockExclusive {
 			t.lastRead.key, t.lastRead.row = heldKey, row
 		}

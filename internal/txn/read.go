@@ -137,6 +137,7 @@ func (t *Transaction) getLocked(ctx context.Context, state *tableState, key []by
 		// As in InnoDB, a missing row has a gap lock, which blocks inserts but no other reader.
 		if t.options.Isolation != ReadCommitted && granted.lock != nil {
 			t.scope.lockAbsentKey(state, key)
+			t.scope.addGapPoint(state, string(key))
 		}
 		t.unlockRow(granted)
 	case options.Lock == LockExclusive:

@@ -18,6 +18,8 @@ const (
 	exclusiveRowKind = "x"
 	intentKind       = "i"
 	gapKind          = "g"
+	// gapPointKind precedes an argument of addGapPoint.
+	gapPointKind = "p"
 	// boundsPrefixSize covers the kind and the index prefix.
 	boundsPrefixSize = 6
 )
@@ -191,15 +193,22 @@ func (s *spilledLocks) findConflictingMode(key []byte, requested modeSet) (modeS
 
 // findIntent returns the first intent of [start, end) in the direction of a scan, or the zero intent.
 func (s *spilledLocks) findIntent(start, end string, reverse bool) (key string, found intent, err error) {
-	lower, upper := intentKind+start, intentKind+end
-	err = s.readWithinBounds(lower, upper, func() error {
-		entry, err := s.readFirstEntry(lower, upper, reverse)
-		if entry.key != "" {
-			key, found = entry.key[len(intentKind):], intent{s.scope, []byte(entry.value)}
-		}
+	entry, err := s.findEntry(intentKind, start, end, reverse)
+	if entry.key != "" {
+		found = intent{s.scope, []byte(entry.value)}
+	}
+	return entry.key, found, err
+}
+
+// findEntry returns the first entry of kind in [start, end) without that prefix, or the zero value.
+func (s *spilledLocks) findEntry(kind, start, end string, reverse bool) (entry spilledEntry, err error) {
+	lower, upper := kind+start, kind+end
+	err = s.readWithinBounds(lower, upper, func() (err error) {
+		entry, err = s.readFirstEntry(lower, upper, reverse)
 		return err
 	})
-	return key, found, err
+	entry.key = strings.TrimPrefix(entry.key, kind)
+	return entry, err
 }
 
 func (s *spilledLocks) hasGapAt(key string) (found bool, err error) {

@@ -203,6 +203,9 @@ func (w *rowWrite) execute(ctx context.Context, beforeEntries func() error) erro
 		var completion *lock
 		err := w.checkUniqueness(ctx)
 		if err == nil {
+			completion, err = w.findAdjacentGap(ctx, newEntries)
+		}
+		if err == nil && completion == nil {
 			if completion, err = w.publishEntries(newEntries, beforeEntries); completion == nil && err == nil {
 				break
 			}
