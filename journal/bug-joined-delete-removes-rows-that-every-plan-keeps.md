@@ -6,6 +6,10 @@ Script: `joined_delete_removes_rows_that_every_plan_keeps`. A known issue, repro
 
 **Fix.** Without such a candidate, the first one with an index lookup, or else the first one, is deleted while the join runs. A refusal would have covered common statements.
 
-**Remaining.** With such a candidate, the targets are still deleted in the order of `FROM`, which decides triggers and counts. The generator of joined-write-order.md was not run again.
+**Counts and triggers.** With such a candidate, the targets were still deleted in the order of `FROM`. A new generator, with two to four tables and all three referential actions, found no wrong rows in 3,000 statements,
+but 29 counts or sets of triggers that no plan of MySQL has. `sortForBufferedJoin` now deletes that candidate first, unless each other table is joined by its only cascading key. 2 of 10,000 statements remain.
+About 40 of the 3,000, which had matched MySQL's own choice, now match another of its plans. `mysql_write_depends_on_plan_or_cache.py` has a case.
+
+**Remaining.** If a target is a constant table, the count and triggers can still be those of no plan (`joined_delete_after_constant_target_counts_other_rows.py`).
 
 **Cost.** The forced first table may scan and lock more rows.

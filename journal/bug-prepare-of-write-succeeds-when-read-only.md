@@ -6,6 +6,6 @@
 
 **Fix.** Both use `Session.isReadOnly`. A follower asks the leader if its transaction there overrides the session's mode. The proxy restores the access mode of a moved session after its prepared statements, which would otherwise fail.
 
-**Remaining.** MySQL also rejects a query of a writing function, `EXPLAIN UPDATE`, and a joined update of a temporary table at `PREPARE`. Here their `EXECUTE` fails.
+**Siblings.** As in MySQL, `PREPARE` also rejects a call of a writing function, `EXPLAIN UPDATE`, and an update of a temporary table that joins a stored one.
 
 **Tests.** The script, `prepare_in_read_only_mode.txt`, `TestPreparationOfAWriteFollowsTheAccessMode` and `proxy_changes_session_state.py`. **Cost.** None.

@@ -106,7 +106,13 @@ func TestLostFenceIsRestoredAndItsWritesAreReported(t *testing.T) {
 }
 
 func TestEventsRunOnlyOnTheWritableSide(t *testing.T) {
-	k := newFakeTakeover(t, nightlyEvent)
+	for _, interval := range []string{"1 DAY", "10 SECOND"} {
+		t.Run(interval, func(t *testing.T) { checkEventHandover(t, strings.Replace(nightlyEvent, "1 DAY", interval, 1)) })
+	}
+}
+
+func checkEventHandover(t *testing.T, event string) {
+	k := newFakeTakeover(t, event)
 	k.startFollowing()
 	// MySQL does not log the statements that disable and enable the source's events.
 	status := "ENABLED"

@@ -18,6 +18,8 @@ type tableLocks struct {
 	// locks are released. A reader opened at the current count has every unlocked row's last version.
 	commitCount atomic.Uint64
 	rowCount    rowCountBound
+	// hasDuplicateKeyLocks is set before the first call of keepOnlyKeyLock releases a row.
+	hasDuplicateKeyLocks atomic.Bool
 	// mutex protects the fields below, and each gapSet.
 	mutex   latch
 	intents btree.Map[string, intent]

@@ -274,5 +274,8 @@ func TestDuplicateKeyErrorKeepsOnlyASharedLock(t *testing.T) {
 		require.Equal(t, twoRows[1], f.decodeRow(duplicate.ExistingRow))
 		require.Equal(t, f.getKey(20), duplicate.PrimaryKey)
 	}
-	require.Empty(t, f.begin(repeatableRead).mustScan(byID, 0, 99, withLock(txn.LockExclusive, txn.SkipLocked)))
+	// The duplicate in the secondary index protects only the keys of its row.
+	other := f.begin(txn.Options{LockWaitTimeout: time.Nanosecond})
+	require.Equal(t, twoRows[1:], other.mustScan(byID, 0, 99, withLock(txn.LockExclusive, txn.SkipLocked)))
+	require.ErrorIs(t, other.deleteRange(byID, 20, 21), txn.ErrLockWaitTimeout)
 }

@@ -11,7 +11,7 @@ import (
 
 // In InnoDB, a foreign key check through a secondary index locks only the entry, so it does not wait for a change of other columns.
 // Here such a row has a second lock for its referenced keys. A check that finds the row locked takes that one instead, and a
-// writer takes it exclusively before it removes a referenced entry.
+// writer takes it exclusively before it removes a referenced entry. A duplicate in a unique index keeps only that lock too.
 
 func getReferencedKeyLock(primaryKey []byte) []byte {
 	return append([]byte(uniqueLockPrefix), primaryKey...)
@@ -33,10 +33,27 @@ func (s *lockingScan) canLockReferencedKey() bool {
 	return s.options.ChecksExistence && slices.ContainsFunc(s.state.referencedIndexes, func(index *catalog.Index) bool { return index.ID == s.index.ID })
 }
 
+// keepOnlyKeyLock replaces the shared lock that the scan took on its row, a duplicate in a unique index, with the lock of its keys.
+func (s *lockingScan) keepOnlyKeyLock(ctx context.Context) error {
+	t := s.transaction
+	if s.returned.lock == nil || s.options.Lock != LockShared {
+		return nil
+	}
+	s.state.locks.hasDuplicateKeyLocks.Store(true)
+	_, err := t.lockRow(ctx, getReferencedKeyLock(s.primaryKey), modeShared, t.options.LockWaitTimeout)
+	if err == nil {
+		t.unlockRow(s.returned)
+	}
+	return err
+}
+
 func (w *rowWrite) lockReferencedKeys(ctx context.Context) error {
-	if w.before == nil || !slices.ContainsFunc(w.state.referencedIndexes, func(index *catalog.Index) bool {
+	removesEntry := func(index *catalog.Index) bool {
 		return !bytes.Equal(w.oldKey, w.newKey) || !rowcodec.EqualParts(index, w.before, w.after)
-	}) {
+	}
+	removesUniqueEntry := func(index *catalog.Index) bool { return index.Unique && removesEntry(index) }
+	if w.before == nil || !slices.ContainsFunc(w.state.referencedIndexes, removesEntry) &&
+		(!w.state.locks.hasDuplicateKeyLocks.Load() || !slices.ContainsFunc(w.state.table.Indexes, removesUniqueEntry)) {
 		return nil
 	}
 	_, err := w.transaction.lockRow(ctx, getReferencedKeyLock(w.oldKey), modeExclusive, w.transaction.options.LockWaitTimeout)

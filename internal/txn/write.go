@@ -374,6 +374,9 @@ func (w *rowWrite) lockUniqueValue(ctx context.Context, index *catalog.Index) er
 			return err
 		}
 		if !bytes.Equal(cursor.primaryKey, w.oldKey) {
+			if err := cursor.locking.keepOnlyKeyLock(ctx); err != nil {
+				return err
+			}
 			return &DuplicateKeyError{Table: table, Index: index, Row: w.after, PrimaryKey: cursor.primaryKey, ExistingRow: cursor.row}
 		}
 	}

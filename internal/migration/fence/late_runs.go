@@ -30,7 +30,8 @@ import (
 const lateRunPrefix = "transload_late_"
 
 // minimumLateRunInterval is the interval, in seconds, below which the next regular run, if there is one, replaces a missed one.
-const minimumLateRunInterval = 60
+// It must exceed the time that the creation of a late run takes, during which the next time could pass.
+const minimumLateRunInterval = 10
 
 // interruptedRunSeconds is the age up to which a run that a rollback has interrupted before its first commit is repeated.
 const interruptedRunSeconds = 300

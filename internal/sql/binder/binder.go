@@ -87,6 +87,9 @@ type Reference struct {
 	isInDerivedSubquery, isMergedIntoChange bool
 }
 
+// IsInSubquery reports whether only a subquery of the statement reads the table.
+func (r *Reference) IsInSubquery() bool { return r.isInSubquery }
+
 // Origin is the stored column that a result column shows unchanged.
 type Origin struct {
 	// Table is nil for a computed column.

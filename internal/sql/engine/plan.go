@@ -208,11 +208,19 @@ func (s *Session) describeQuery(ctx *expression.Context, query *ast.Query) (*bin
 }
 
 func (s *Session) bindWithParameterType(ctx *expression.Context, query *ast.Query, parameterType *sqlvalue.Type) (*binder.Statement, error) {
+	return s.bindDescribedPlan(ctx, newDescribedPlan(query, parameterType))
+}
+
+func newDescribedPlan(query *ast.Query, parameterType *sqlvalue.Type) *queryPlan {
+	return &queryPlan{query: query, parameterTypes: slices.Repeat([]*sqlvalue.Type{parameterType}, query.ParameterCount)}
+}
+
+func (s *Session) bindDescribedPlan(ctx *expression.Context, described *queryPlan) (*binder.Statement, error) {
+	query := described.query
 	tree, err := s.getTree(ctx, query)
 	if _, isLoad := tree.(*ast.Load); err != nil || isLoad {
 		return &binder.Statement{}, err
 	}
-	described := &queryPlan{query: query, parameterTypes: slices.Repeat([]*sqlvalue.Type{parameterType}, query.ParameterCount)}
 	bound, err := s.bindQuery(ctx, nil, described, tree)
 	if err != nil {
 		return &binder.Statement{}, err

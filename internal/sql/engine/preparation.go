@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/txn"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // Preparation holds the session settings that a prepared statement keeps from the time of its PREPARE.
@@ -64,7 +65,8 @@ func (s *Statement) ImportHistory(encoded []byte) error {
 func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, query *ast.Query) (columns []binder.Column, err error) {
 	isReadOnly := s.isReadOnly()
 	err = s.runWithoutTransaction(ctx, func() error {
-		bound, err := s.describeQuery(ctx, query)
+		described := newDescribedPlan(query, sqlvalue.TypeNull)
+		bound, err := s.bindDescribedPlan(ctx, described)
 		if columns = bound.Columns; statement.history != nil {
 			statement.viewNames = listViewNames(bound.References)
 			s.recordPreparedTypes(query, statement)
@@ -72,7 +74,7 @@ func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, qu
 				statement.ParameterTypes = s.deriveParameterTypes(ctx, query, bound)
 			}
 		}
-		if isReadOnly && slices.ContainsFunc(bound.References, locksStoredRows) {
+		if isReadOnly && s.opensStoredTableForWrite(described, bound) {
 			return cmp.Or(err, error(txn.ErrReadOnly))
 		}
 		return cmp.Or(err, bound.DeferredError)
@@ -80,8 +82,17 @@ func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, qu
 	return columns, err
 }
 
-func locksStoredRows(reference *binder.Reference) bool {
-	return reference.Table != nil && !reference.Table.IsTemporary() && (reference.IsTarget || reference.IsDestination || reference.IsLockedForUpdate)
+// opensStoredTableForWrite follows MySQL, which opens every table of a joined UPDATE for writing.
+func (s *Session) opensStoredTableForWrite(described *queryPlan, bound *binder.Statement) bool {
+	tree := described.query.GetTree()
+	update, isUpdate := tree.(*ast.Update)
+	isJoinedUpdate := isUpdate && !mayReadSnapshot(update)
+	return slices.ContainsFunc(bound.References, func(reference *binder.Reference) bool {
+		return reference.Table != nil && !reference.Table.IsTemporary() &&
+			(reference.IsTarget || reference.IsDestination || reference.IsLockedForUpdate || isJoinedUpdate && !reference.IsInSubquery())
+	}) || len(described.objects) > 0 && slices.ContainsFunc(s.findProgramUses(described, tree).writtenTables, func(table *catalog.Table) bool {
+		return s.locks.FindTemporaryDefinition(table.Database, table.Name) == nil
+	})
 }
 
 // prepareSet is prepareQuery for the values of the user variables in set.

@@ -342,6 +342,8 @@ func (s *Session) executePrepare(ctx *expression.Context, f *frame, command *ast
 	switch prepared := statement.command.(type) {
 	case *ast.Query:
 		_, err = s.prepareQuery(ctx, statement, prepared)
+	case *ast.Explain:
+		_, err = s.prepareQuery(ctx, statement, prepared.Query)
 	case *ast.ProcedureCall:
 		_, err = s.findProcedure(ctx, prepared)
 	case *ast.Set:

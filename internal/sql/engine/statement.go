@@ -175,6 +175,11 @@ func (s *Session) Describe(ctx context.Context, statement *Statement) (fields []
 			return nil, nil
 		}
 		query, err = showQuery.Build(show, cmp.Or(show.Object.Database, s.database))
+	} else if explain, isExplain := statement.command.(*ast.Explain); isExplain {
+		if _, err := s.prepareQuery(s.NewContext(ctx), statement, explain.Query); err != nil {
+			return nil, s.reportError(ctx, err)
+		}
+		return nil, nil
 	} else if !ok {
 		return nil, nil
 	}

@@ -1,8 +1,8 @@
-"""docs/reference/events.md: an event with an interval under a minute skips the times that fall within an aborted cutover.
+"""docs/reference/events.md: an event with an interval under 10 seconds skips the times that fall within an aborted cutover.
 
 Trigger: a table lock keeps the cutover from fencing the source until its timeout, and the event's first time passes meanwhile.
 Expected: that time runs late. Actual: it never runs.
-Control: the interval is a minute.
+Control: the interval is 10 seconds.
 """
 # Depends on timing.
 import concurrent.futures
@@ -20,7 +20,7 @@ def scenario() -> None:
         query(connection, "LOCK TABLES mysql.help_keyword WRITE")
         executor.submit(cluster.run, "migrate", "cutover", "--timeout", "60s", check=False)
         wait_until(lambda: source.query("SELECT 1 WHERE @@event_scheduler = 'OFF'"), "the attempt")
-        source.query(f"CREATE EVENT d.e ON SCHEDULE EVERY {60 if IS_CONTROL else 59} SECOND STARTS NOW() + INTERVAL 5 SECOND "
+        source.query(f"CREATE EVENT d.e ON SCHEDULE EVERY {10 if IS_CONTROL else 9} SECOND STARTS NOW() + INTERVAL 5 SECOND "
                      "DO INSERT INTO d.runs VALUES ()", "DO SLEEP(6)")
         cluster.run("migrate", "abort")
     time.sleep(3)

@@ -1,4 +1,4 @@
-"""TXN-1: an ignored duplicate in a secondary index locks the whole row, where InnoDB locks only the index entry.
+"""TXN-1: an ignored duplicate in a secondary index locked the whole row, where InnoDB locks only the index entry.
 
 Control: the inserted row is no duplicate.
 """
