@@ -199,7 +199,9 @@ func (j *joinedTables) sortForBufferedJoin(order *joinOrder, targets []plan.Targ
 			first = candidate.scan
 		}
 	}
-	getRank := func(target plan.Target) int { return generic.IfElse(target.Scan == first, -1, slices.Index(j.scans, target.Scan)) }
+	getRank := func(target plan.Target) int {
+		return generic.IfElse(target.Scan == first, -1, slices.Index(j.scans, target.Scan))
+	}
 	slices.SortFunc(targets, func(a, b plan.Target) int { return getRank(a) - getRank(b) })
 }
 
