@@ -257,6 +257,7 @@ func (s *Session) moveTo(destination Side) error {
 		if err := s.ensureSource(ctx); err != nil {
 			return err
 		}
+		s.closeOutdatedSourceHandles()
 	} else if !s.hasUsedCluster {
 		// A new session has the global settings that the cutover has copied.
 		s.connection.ResetSession()

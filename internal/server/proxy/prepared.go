@@ -234,11 +234,25 @@ func (s *Session) closeStatement(ctx context.Context, id uint32, payload []byte)
 	if delete(s.statements.byID, id); statement.handles[Cluster] == 0 {
 		s.statements.sourceOnlyCount--
 	}
+	s.closeSourceHandle(statement)
+	return s.runOnCluster(ctx, payload)
+}
+
+func (s *Session) closeSourceHandle(statement *preparedStatement) {
 	if handle := statement.handles[Source]; handle != 0 && s.source != nil {
 		// A broken connection shows in the next command on the source.
 		_ = s.source.exchange(s.ctx, binary.LittleEndian.AppendUint32([]byte{mysql.COM_STMT_CLOSE}, handle), discardPacket)
 	}
-	return s.runOnCluster(ctx, payload)
+	statement.handles[Source] = 0
+}
+
+// closeOutdatedSourceHandles precedes a move back. After the fence's DDL, MySQL would parse those statements again under the session's present settings.
+func (s *Session) closeOutdatedSourceHandles() {
+	for _, statement := range s.statements.byID {
+		if statement.settings != nil {
+			s.closeSourceHandle(statement)
+		}
+	}
 }
 
 // completeExecution returns a COM_STMT_EXECUTE that has parameter types and requests no cursor. The client's connection keeps that, so it need not move.
