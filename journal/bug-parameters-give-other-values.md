@@ -11,11 +11,17 @@
 | `NULLIF(?, temporal)` | A valid parameter keeps its date. |
 | `BIN(?)`, `OCT`, `CONV` | Numeric text such as `'1e1'` is a number. |
 | Negative text beside an integer | It is a `DECIMAL`. |
+| `IF(c, ?, n)` of text with a fraction | It has its own digits, instead of 30. |
+| A number in `? BETWEEN day AND '...'` | It is a date. |
 | `CAST(? + ? AS SIGNED)` of text that is no number | Each operand is truncated. |
 | `? / ?` under `FLOOR` or `CEIL`, beside an unsigned integer or a `YEAR`, or as an integer argument | An integer, or error 1235 if truncation changes the result. |
 
 MySQL truncates such a quotient only until it prepares the statement again, so no value matches it in both states. Four cases of `TestMySQLContradictsItself` required the exact quotient; they are removed, because the statements are now refused.
 
-**Remaining.** Text that is no number in a quotient, in `CAST(? * ? AS UNSIGNED)` or in `NULLIF(?, number)`, and the trailing zeros of `ABS(?)` and `-?`. These were not attempted.
+**What failed.** A comparison of 961 statements with the earlier binary, at the versions 80400 and 80021, showed three regressions of the first version. It refused `EXTRACT(DAY_HOUR FROM ?)`,
+padded `IF(c, ?, n)` of negative text with zeros, and made `? BETWEEN` of an invalid date NULL for 8.0.21. They are fixed.
+
+**Remaining, not attempted.** Text that is no number in `? / 7`, `CAST(? * ? AS UNSIGNED)` or `NULLIF(?, number)`; an invalid date in `HOUR(COALESCE(?))`; `SUBTIME(?, ...)` of a date with an offset;
+and the trailing zeros of `ABS(?)`, `-?` and of numbers beyond 65 digits.
 
 **Tests.** The script, `converted_parameters.txt`, and the rule `converted parameter` of the differential grammar. **Cost.** That refusal.

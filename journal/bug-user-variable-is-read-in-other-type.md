@@ -6,6 +6,7 @@
 |---|---|---|
 | The variable changes its type after `PREPARE` or the first `CALL` | The first type was kept only for some pairs | It is also kept for a `DECIMAL` that became another number, a `DOUBLE` that became text, and another signedness. Text functions still read the value itself. |
 | `@v := GREATEST(IFNULL(@v, 0), n)` of an unset variable compared text | Such a variable was always text | It takes the numeric type of the operands beside it. |
+| After `SET @v = NULL`, `@v = name` used the column's collation (a regression of an earlier fix) | NULL and unset were one state | A variable that has only held NULL is a binary string. One that had another value takes the type of its context. |
 | `SET @x = @price + 1` gave 30 fractional digits | The variable got the scale of the expression's type | It gets that of the value. |
 
 A strict write gets error 1235 if a `DOUBLE` became text that is no number: MySQL fails or uses the text, depending on the function.

@@ -150,8 +150,8 @@ type binder struct {
 	environment Environment
 	// assignedVariables has the user variables that the statement assigns.
 	assignedVariables map[string]bool
-	// boundAssignments has the variable of each assignment that has been bound so far.
-	boundAssignments []string
+	// assignedTypes has the type of the first assignment of each variable that has been bound so far.
+	assignedTypes map[string]*sqlvalue.Type
 	// operandTableNames lists the common table expressions that operands of set operations have defined.
 	operandTableNames []string
 	// blockDepth counts the open query blocks, and expansionDepth the open views and common table expressions.

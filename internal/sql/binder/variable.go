@@ -2,7 +2,6 @@ package binder
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -53,7 +52,7 @@ func (s *scope) bindVariable(variable *ast.Variable) plan.Expression {
 	// A result column of the type NULL would drop the value. In an expression, the other operands decide the type of an unset variable.
 	isItem := s.item != nil && s.item.syntax == ast.Expression(variable)
 	return expression.NewVariableRead(s.ctx, variable.Name, s.assignedVariables[variable.Name], isItem && s.callsStoredFunction != nil && s.callsStoredFunction(),
-		slices.Contains(s.boundAssignments, variable.Name))
+		s.assignedTypes[variable.Name])
 }
 
 // convertComparedVariable takes the two operands of a comparison. Before 8.0.22, MySQL treats a user variable that the statement
@@ -73,8 +72,12 @@ func (s *scope) convertComparedVariable(operands []plan.Expression) {
 func (s *scope) bindVariableAssignment(assignment *ast.VariableAssignment) plan.Expression {
 	value := s.bindExpression(assignment.Value)
 	s.recordVariableAccess()
-	s.boundAssignments = append(s.boundAssignments, assignment.Name)
-	return must(expression.NewVariableAssignment(s.ctx, cmp.Or(assignment.OriginalName, assignment.Name), value))
+	bound := must(expression.NewVariableAssignment(s.ctx, cmp.Or(assignment.OriginalName, assignment.Name), value))
+	if s.assignedTypes == nil {
+		s.assignedTypes = map[string]*sqlvalue.Type{}
+	}
+	s.assignedTypes[assignment.Name] = cmp.Or(s.assignedTypes[assignment.Name], bound.Type())
+	return bound
 }
 
 func (s *scope) recordVariableAccess() {

@@ -41,7 +41,7 @@ func bindBetween(b *binder) *Function {
 	}
 	comparators := []*Comparator{{general: joint, constantIndex: 1}, {general: joint, constantIndex: 1}}
 	for i, comparator := range comparators {
-		if comparator.general.DateText = getDateTextRule(b.arguments[0], b.arguments[i+1]); b.arguments[0].isTextParameter() {
+		if comparator.general.DateText = getDateTextRule(b.arguments[0], b.arguments[i+1]); b.arguments[0].isTextParameter() && b.DerivesParameterTypes() {
 			comparator.general.DateText = sqlvalue.DateTextParameter
 		}
 		if other := &b.arguments[2-i]; b.types[0].IsColumn && b.types[0].Kind == catalog.KindYear && b.arguments[i+1].IsConstant &&

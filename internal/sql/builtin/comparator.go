@@ -483,7 +483,7 @@ func (b *binder) newListComparators(indexes []int) []*Comparator {
 			comparators[i].isInTimeList = len(indexes) > 1 && !b.arguments[index].IsUserVariable
 		}
 		comparators[i].general = comparators[i].general.WithoutTolerance()
-		comparators[i].general.DateText = getListedDateTextRule(b.arguments[generic.IfElse(b.arguments[0].isTextParameter(), 0, index)])
+		comparators[i].general.DateText = getListedDateTextRule(b.arguments[generic.IfElse(b.arguments[0].isTextParameter() && b.DerivesParameterTypes(), 0, index)])
 		// Only the first argument's column type is tried, and by IN only if the whole list is constant.
 		if comparators[i].constantIndex == 0 || isVariableList {
 			comparators[i].column = nil

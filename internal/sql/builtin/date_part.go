@@ -193,7 +193,7 @@ func (b *binder) getUnit(index int) unit {
 
 func bindExtract(b *binder) *Function {
 	extracted := b.getUnit(1)
-	keepsDate := extracted.first != fieldDay || extracted.last == fieldDay || b.keepsDateAsTime(0)
+	keepsDate := extracted.first != fieldDay || extracted.last == fieldDay || b.arguments[0].IsParameter && b.DerivesParameterTypes() || b.keepsDateAsTime(0)
 	return newStrict(sqlvalue.TypeSigned, func(c *Call) datum {
 		var temporal sqlvalue.Temporal
 		var isValid bool

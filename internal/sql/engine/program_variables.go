@@ -1,6 +1,10 @@
 package engine
 
-import "github.com/transload/transload/internal/catalog"
+import (
+	"math"
+
+	"github.com/transload/transload/internal/catalog"
+)
 
 // As in MySQL, a function or trigger cannot change optionVariables for its caller, and a procedure cannot change limitVariables.
 var (
@@ -14,12 +18,17 @@ type savedVariables struct {
 	values [len(optionVariables)]any
 }
 
+// saveProgramVariables also removes sql_select_limit for a procedure, which obeys only a limit that it sets itself.
 func (s *Session) saveProgramVariables(kind catalog.ObjectKind) (saved savedVariables) {
 	if saved.names = optionVariables[:]; kind == catalog.ObjectProcedure {
 		saved.names = limitVariables[:]
 	}
 	for index, name := range saved.names {
 		saved.values[index] = s.variables.Values[name]
+	}
+	if kind == catalog.ObjectProcedure && s.settings.SelectLimit != math.MaxUint64 {
+		s.variables.Values["sql_select_limit"] = uint64(math.MaxUint64)
+		s.refreshSettings()
 	}
 	return saved
 }

@@ -261,9 +261,9 @@ func toTypedValues(row expression.Row, schema []binder.Column) []sqlvalue.Value 
 	return values
 }
 
-// getSelectLimit returns sql_select_limit, which applies to no query with a LIMIT or below a stored program.
+// getSelectLimit returns sql_select_limit, which applies to no query with a LIMIT.
 func (s *Session) getSelectLimit(planned *queryPlan) uint64 {
-	if planned.root.HasLimit || len(s.running) > 0 {
+	if planned.root.HasLimit {
 		return math.MaxUint64
 	}
 	return s.settings.SelectLimit

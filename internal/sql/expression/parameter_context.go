@@ -36,7 +36,7 @@ const (
 	contextComparedInteger
 	contextComparedDecimal
 	contextComparedDate
-	// contextListedDate converts only a number that is no date. It applies where contextComparedDate does not, as in BETWEEN and IN.
+	// contextListedDate converts only a number. It applies where contextComparedDate does not, as in BETWEEN and IN.
 	contextListedDate
 	// contextNullSafeDate is contextComparedDate for <=>. It keeps a number that is no date, which as NULL would match other rows.
 	contextNullSafeDate
@@ -261,6 +261,7 @@ func (f *Properties) recordParameterContexts(c *Call) {
 		f.recordIntegerOperands(contextIntegerOperand, c.operandList)
 	case "cast as unsigned":
 		f.setContext(contextIntegerOperand, c.operandList[:1])
+		f.markQuotients(contextStoredQuotient, c.operandList[:1])
 	case "&", "|", "^":
 		f.recordBitOperands(c.operandList)
 	case "cast as year":
@@ -302,7 +303,7 @@ func (f *Properties) recordParameterContexts(c *Call) {
 		f.markQuotients(contextQuotient, peers)
 	}
 	f.recordQuotientContexts(c)
-	if c.Name != "div" && c.Name != "/" {
+	if c.Name != "div" {
 		f.recordRoundedQuotients(ListPeerOperands(c.Name, c.operandList))
 	}
 }
@@ -384,8 +385,9 @@ func (f *Properties) recordComparedTimes(operands []Expression) {
 
 // recordListedDates gives contextListedDate to the placeholders among operands that are compared with a date.
 func (f *Properties) recordListedDates(operands []Expression) {
+	firstTyped := slices.IndexFunc(operands, func(e Expression) bool { return listUntypedPlaceholders(e) == nil })
 	if context := getTemporalContext(operands); context == contextDate || context == contextDateTime ||
-		operands[0].Type().Class() == sqlvalue.ClassDateTime && listUntypedPlaceholders(operands[0]) == nil {
+		firstTyped >= 0 && operands[firstTyped].Type().Class() == sqlvalue.ClassDateTime {
 		f.setContext(contextListedDate, slices.DeleteFunc(slices.Clone(operands), func(e Expression) bool { return len(e.Operands()) > 0 }))
 	}
 }

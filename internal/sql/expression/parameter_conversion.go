@@ -15,6 +15,7 @@ var invalidParameterTypes = func() map[*sqlvalue.Type]*sqlvalue.Type {
 	marked := map[*sqlvalue.Type]*sqlvalue.Type{}
 	for _, t := range []*sqlvalue.Type{
 		sqlvalue.TypeSigned, decimalParameterTypes[sqlvalue.MaxScale], sqlvalue.TypeDouble, sqlvalue.TypeDate, dateTimeParameterTypes[1], timeParameterTypes[1],
+		quotientOperandType, storedQuotientOperandType, flooredQuotientOperandType, ceiledQuotientOperandType,
 	} {
 		marked[t] = new(*t)
 	}
@@ -155,6 +156,8 @@ func (c parameterContext) convertComparedDateNumber(state *State, v sqlvalue.Val
 	}
 	if !isValid {
 		v = sqlvalue.Value{Type: sqlvalue.TypeDate}
+	} else if c == contextListedDate {
+		v = convertValidTemporal(state, v, false)
 	}
 	return v, isValid
 }
@@ -177,7 +180,7 @@ func (c parameterContext) convertToNumber(state *State, v sqlvalue.Value) (_ sql
 	}
 	number := sqlvalue.Value{Type: decimalParameterTypes[sqlvalue.MaxScale]}
 	if state.Try(func(dryRun *sqlvalue.Context) { number.Datum = dryRun.ToDecimal(v) }) {
-		return number, true
+		return sqlvalue.Value{Type: decimalVariableType, Datum: number.Datum}, true
 	}
 	double := sqlvalue.Value{Type: sqlvalue.TypeDouble}
 	if isValid = state.Try(func(dryRun *sqlvalue.Context) { double.Datum = dryRun.ToDouble(v) }); c == contextDouble || isValid && text != "" {

@@ -40,7 +40,7 @@ func (c parameterContext) convertIntegerQuotientOperand(state *State, v sqlvalue
 	if number, isUnsigned := v.Datum.(uint64); isUnsigned && number <= math.MaxInt64 && c.isUnsignedQuotient() && !keepsFraction {
 		v = sqlvalue.Value{Type: sqlvalue.TypeSigned, Datum: int64(number)}
 	}
-	if isValid && v.Type == sqlvalue.TypeSigned && !keepsFraction {
+	if v.Type == sqlvalue.TypeSigned && !keepsFraction {
 		v.Type = quotientOperandTypes[c]
 	}
 	return v, isValid
@@ -61,14 +61,18 @@ func (f *Properties) markQuotients(context parameterContext, operands []Expressi
 
 func isRoundedQuotient(e Expression) bool { return isUntypedQuotient(findIntegerPartOperand(e)) }
 
-// recordRoundedQuotients calls markRoundedQuotient for each of peers, which share one type, if the others make that an integer.
+// recordRoundedQuotients passes the exact numeric type of peers on to each FLOOR(? / ?) and CEILING(? / ?) among them.
 func (f *Properties) recordRoundedQuotients(peers []Expression) {
 	if !slices.ContainsFunc(peers, isRoundedQuotient) {
 		return
 	}
-	if others := slices.DeleteFunc(slices.Clone(peers), isRoundedQuotient); getNumericContext(others) == contextInteger {
-		for _, peer := range peers {
+	others := slices.DeleteFunc(slices.Clone(peers), isRoundedQuotient)
+	context := getNumericContext(others)
+	for _, peer := range peers {
+		if context == contextInteger {
 			f.markRoundedQuotient(peer, hasUnsignedOperand(others))
+		} else if context == contextDecimal && isRoundedQuotient(peer) {
+			f.setContext(contextDecimalQuotient, peer.Operands())
 		}
 	}
 }
@@ -151,7 +155,7 @@ func selectDivision(ctx *Context, operands []Expression) string {
 	haveOnly := func(t *sqlvalue.Type) bool {
 		return !slices.ContainsFunc(operands, func(operand Expression) bool {
 			placeholders := listUntypedPlaceholders(operand)
-			return placeholders == nil || slices.ContainsFunc(placeholders, func(p *Parameter) bool { return p.ValueType != t })
+			return placeholders == nil || slices.ContainsFunc(placeholders, func(p *Parameter) bool { return p.ValueType != t && p.ValueType != invalidParameterTypes[t] })
 		})
 	}
 	switch {

@@ -26,17 +26,18 @@ type UserVariable struct {
 	takesPeerType bool
 }
 
-// UnsetVariableType equals sqlvalue.TypeNull. Its identity marks a variable that was never assigned, not even NULL.
+// UnsetVariableType equals sqlvalue.TypeNull. Its identity marks a variable whose context decides its type: one that was never assigned, or
+// was set to NULL after another value, whose type MySQL keeps. A variable that has only held NULL is a binary string.
 var UnsetVariableType = new(*sqlvalue.TypeNull)
 
 // NewVariableRead returns @name, which must be in lowercase. mayBeAssigned says that a stored function of the statement may set it.
-// followsAssignment says that an assignment of the variable was bound before this read.
-func NewVariableRead(ctx *Context, name string, isAssigned, mayBeAssigned, followsAssignment bool) Expression {
+// assignedType is nil, or the type of an assignment of the variable that was bound before this read.
+func NewVariableRead(ctx *Context, name string, isAssigned, mayBeAssigned bool, assignedType *sqlvalue.Type) Expression {
 	t := ctx.Session.GetUserVariableType(name)
-	read := &UserVariable{Name: name, IsAssigned: isAssigned, valueType: t, initialType: t, takesPeerType: isAssigned && !followsAssignment && t == UnsetVariableType}
-	if isAssigned && t.Kind == sqlvalue.KindNull {
+	read := &UserVariable{Name: name, IsAssigned: isAssigned, valueType: t, initialType: t, takesPeerType: isAssigned && assignedType == nil && t == UnsetVariableType}
+	if isAssigned && t == UnsetVariableType && assignedType != sqlvalue.TypeNull {
 		read.valueType = sqlvalue.NewString(ctx.Collation, sqlvalue.CoercibilityImplicit, catalog.MediumBlobLength)
-	} else if mayBeAssigned && t.Kind == sqlvalue.KindNull {
+	} else if (isAssigned || mayBeAssigned) && t.Kind == sqlvalue.KindNull {
 		read.valueType = sqlvalue.NewString(catalog.CollationBinary, sqlvalue.CoercibilityImplicit, catalog.MediumBlobLength)
 	}
 	return read
@@ -81,7 +82,7 @@ func adoptPeerTypes(name string, operands []Expression) []Expression {
 
 // AdoptCollation returns v, in collation if it reads a variable that is unset until its statement assigns it.
 func (v *UserVariable) AdoptCollation(collation catalog.Collation) *UserVariable {
-	if !v.IsAssigned || v.initialType == nil || v.initialType.Kind != sqlvalue.KindNull || collation == 0 {
+	if !v.IsAssigned || v.initialType != UnsetVariableType || v.valueType.IsBinaryString() || collation == 0 {
 		return v
 	}
 	adopted := *v

@@ -64,6 +64,9 @@ func (u *User) Set(ctx *expression.Context, originalName string, value sqlvalue.
 	if err != nil {
 		return previous, err
 	}
+	if old, exists := u.values[name]; exists && variable.IsNull() && old.Type != sqlvalue.TypeNull {
+		variable.Type = expression.UnsetVariableType
+	}
 	size := int64(len(parameter.Text))
 	for otherName, other := range u.values {
 		if otherName != name {
