@@ -79,6 +79,8 @@ func (s *State) replaceVariables(statement string) string {
 			return reference
 		} else if _, err := strconv.ParseUint(value, 10, 64); err != nil {
 			return catalog.QuoteString(value)
+		} else if strings.HasPrefix(statement, "SET SESSION ") { // A variable accepts no DECIMAL, which a signed operand can cause.
+			return "CAST(" + value + " AS UNSIGNED)"
 		}
 		return value
 	})
