@@ -12,7 +12,8 @@ The locks also end the stale reads from a restarted MySQL 5.7.
 **Before `finish`** (`source_without_defaults_accepts_writes_before_finish.py`). From 8.0.22 on, the leader now makes the databases read-only directly after the cutover's freeze, and a rollback undoes that just before its own.
 Setting it inside the freezes was rejected: `ALTER SCHEMA` locks every table, so it would kill the proxied reads that a cutover promises to finish, and the freeze would grow with the schema.
 It is recorded as the schema fence that earlier releases know, so they lift it too. Clients still get error 1290 first.
-A first version killed the source's readers before the rollback's freeze, also for a rollback that was then aborted. Now only the freeze does. The remedy that `rollback` prints on a recovered cluster includes the databases.
+A first version killed the source's readers before the rollback's freeze, also for a rollback that was then aborted. Now only the freeze does.
+`ALTER SCHEMA` also makes MySQL prepare each statement again, under the present `sql_mode`. Two tests of the proxy showed that, and it now prepares them itself when a session returns. The remedy that `rollback` prints on a recovered cluster includes the databases.
 That costs an administrator one more statement before a repair on the old source, and kills a reader that blocks it for a minute, or at a rollback. `TestSupplementaryFenceSparesReadersAndIsLiftedByRollback` covers it.
 
 **Still open.** A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback. Before 8.0.22 nothing is stored until `finish`.
