@@ -63,6 +63,9 @@ func TestMySQLContradictsItself(t *testing.T) {
 		{"invalid date beside a unique key", "SET @v = ''", "SELECT id FROM t WHERE id = 1 AND at = @v", "SELECT id FROM t IGNORE INDEX (PRIMARY) WHERE id = 1 AND at = @v"},
 		{"invalid date in a semi join", "SET @v = ''",
 			"SELECT id FROM t WHERE @v IN (SELECT at FROM t)", "SELECT id FROM t WHERE @v IN (SELECT /*+ NO_SEMIJOIN() */ at FROM t)"},
+		{"upsert after ADD UNIQUE", "CREATE TABLE u (id INT PRIMARY KEY, a INT, b INT NOT NULL, n INT, UNIQUE (a)); ALTER TABLE u ADD UNIQUE (b); " +
+			"INSERT INTO u VALUES (1, 1, 1, 0), (2, 2, 2, 0)", "INSERT INTO u VALUES (3, 1, 2, 0) ON DUPLICATE KEY UPDATE n = 1; SELECT id FROM u WHERE n = 1",
+			"ALTER TABLE u FORCE; INSERT INTO u VALUES (3, 1, 2, 0) ON DUPLICATE KEY UPDATE n = 2; SELECT id FROM u WHERE n = 2"},
 		{"text of a sum", "DO 0", "SELECT CONCAT(SUM(price)) FROM t", "SELECT CONCAT(SUM(price)) FROM t GROUP BY n"},
 		{"shifted parameter", "SET @v = '3'; PREPARE a FROM 'SELECT ? << 1 AS n'", "EXECUTE a USING @v", "SELECT @v << 1 AS n"},
 		{"largest unsigned parameter", "SET @v = '18446744073709551615'; PREPARE a FROM 'SELECT CAST(? AS UNSIGNED) AS n'",
