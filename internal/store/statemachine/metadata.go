@@ -22,6 +22,10 @@ const formatVersion = 1
 // compressedRowsFormatVersion replaces formatVersion once rows may be compressed, so that earlier releases refuse the state.
 const compressedRowsFormatVersion = 2
 
+// functionsFormatVersion replaces compressedRowsFormatVersion once keys may have logentry.FeatureFunctionsVersion3, so that release
+// 96ea947 refuses the state. It would compute other keys, which no later check would find.
+const functionsFormatVersion = 3
+
 // The metadata keys, all below storage.FirstDataByte.
 const (
 	positionKey      = "\x01position"
@@ -55,8 +59,8 @@ func decodePosition(value []byte) (decoded position, err error) {
 	if len(value) == 0 {
 		return decoded, nil
 	}
-	if value[0] != formatVersion && value[0] != compressedRowsFormatVersion {
-		return decoded, fmt.Errorf("stored state has format version %d, expected %d or %d", value[0], formatVersion, compressedRowsFormatVersion)
+	if value[0] < formatVersion || value[0] > functionsFormatVersion {
+		return decoded, fmt.Errorf("stored state has format version %d, expected %d to %d", value[0], formatVersion, functionsFormatVersion)
 	}
 	_, err = binary.Decode(value, binary.BigEndian, &decoded)
 	return decoded, err
@@ -97,7 +101,9 @@ func (m metadataChanges) addTransaction(t *logentry.Transaction, after *State, r
 // drain writes the changes and the position of state in key order, and empties m.
 func (m metadataChanges) drain(writer storage.Writer, state *State) (err error) {
 	var version uint8 = formatVersion
-	if state.CompressesRows {
+	if state.hasFunctionsVersion3 {
+		version = functionsFormatVersion
+	} else if state.CompressesRows {
 		version = compressedRowsFormatVersion
 	}
 	m[positionKey], err = binary.Append(nil, binary.BigEndian, position{
@@ -145,7 +151,7 @@ func (s *State) loadKey(key string, value []byte) (err error) {
 		var stored position
 		stored, err = decodePosition(value)
 		s.AppliedIndex, s.AppliedTerm = stored.Index, stored.Term
-		s.CompressesRows = stored.FormatVersion == compressedRowsFormatVersion
+		s.CompressesRows, s.hasFunctionsVersion3 = stored.FormatVersion >= compressedRowsFormatVersion, stored.FormatVersion >= functionsFormatVersion
 		s.ClientTransactionCount, s.HashRequestCount = stored.ClientTransactionCount, stored.HashRequestCount
 	case configurationKey:
 		s.Configuration = value
