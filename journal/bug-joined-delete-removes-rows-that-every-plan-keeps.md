@@ -7,9 +7,9 @@ Script: `joined_delete_removes_rows_that_every_plan_keeps`. A known issue, repro
 **Fix.** Without such a candidate, the first one with an index lookup, or else the first one, is deleted while the join runs. A refusal would have covered common statements.
 
 **Counts and triggers.** With such a candidate, the targets were still deleted in the order of `FROM`. A new generator, with two to four tables and all three referential actions, found no wrong rows in 3,000 statements,
-but 29 counts or sets of triggers that no plan of MySQL has. `sortForBufferedJoin` now deletes that candidate first, unless each other table is joined by its only cascading key. 2 of 10,000 statements remain.
-About 40 of the 3,000, which had matched MySQL's own choice, now match another of its plans. `mysql_write_depends_on_plan_or_cache.py` has a case.
+but 29 counts or sets of triggers that no plan of MySQL has. `sortForBufferedJoin` now deletes that candidate first, unless each other table is joined by its only cascading key. 1 of 10,000 statements remains.
+About 40 of the 3,000, which had matched MySQL's own choice, now match another of its plans. The tests are `mysql_write_depends_on_plan_or_cache.py` and `joined_delete_after_constant_target_counts_other_rows.py`.
 
-**Remaining.** If a target is a constant table, the count and triggers can still be those of no plan (`joined_delete_after_constant_target_counts_other_rows.py`).
+**Remaining.** If a constant target cascades to a later table, the count and triggers can still be those of no plan (`joined_delete_after_two_constant_targets_counts_other_rows.py`).
 
 **Cost.** The forced first table may scan and lock more rows.

@@ -41,15 +41,17 @@ func interleaveDeletion(schema *catalog.Catalog, change *plan.Change) deletionOr
 	slices.SortFunc(sorted, func(a, b plan.Target) int {
 		return slices.Index(joined.scans, a.Scan) - slices.Index(joined.scans, b.Scan)
 	})
-	if joined.isNextScanOpen && !readsTargetTwice && !order.hasSemiJoin && !slices.ContainsFunc(leading, func(scan *plan.Scan) bool { return scan.StoredRow != nil }) {
-		joined.sortForBufferedJoin(order, change.Targets)
-	}
 	var delayed []plan.Target
 	for _, target := range change.Targets {
 		if slices.Contains(leading, target.Scan) {
 			joined.immediate = append(joined.immediate, target)
 		} else {
 			delayed = append(delayed, target)
+		}
+	}
+	if joined.isNextScanOpen && !readsTargetTwice && !order.hasSemiJoin && delayed != nil {
+		if joined.sortForBufferedJoin(order, delayed); joined.immediate == nil {
+			change.Targets = delayed
 		}
 	}
 	if joined.immediate == nil || readsTargetTwice || !joined.observesOrder(change.Targets) {

@@ -1,4 +1,4 @@
-"""K7: a joined DELETE whose first target is selected by its key leaves the rows of a plan of MySQL, but has the count of none.
+"""K7: a joined DELETE whose first target is selected by its key left the rows of a plan of MySQL, but had the count of none.
 
 Control: the first table is no target.
 """
