@@ -126,6 +126,7 @@ WHERE statement.TIMER_WAIT >= %d AND (holder.PROCESSLIST_COMMAND = 'Sleep' OR ho
 
 // ListDirectClients returns the unproxied clients that two consecutive lists have. One list is no snapshot: a session that ends
 // while it is read appears without the attributes that identify the migration or the proxy, and is absent from the next.
+// On a busy server that can last longer, so the sessions that this process has closed are omitted too.
 func ListDirectClients(ctx context.Context, conn *source.Conn, ownUser string, getResponses func() map[string]proxy.Response) ([]sourceClient, error) {
 	server := newSourceServer(conn)
 	earlier, err := server.listClients(ctx, ownUser, getResponses)
@@ -133,5 +134,7 @@ func ListDirectClients(ctx context.Context, conn *source.Conn, ownUser string, g
 		return nil, err
 	}
 	clients, err := server.listClients(ctx, ownUser, getResponses)
-	return slices.DeleteFunc(clients, func(client sourceClient) bool { return client.node != "" || !slices.Contains(earlier, client) }), err
+	return slices.DeleteFunc(clients, func(client sourceClient) bool {
+		return client.node != "" || !slices.Contains(earlier, client) || client.User == ownUser && conn.HasClosedSession(client.connectionID)
+	}), err
 }

@@ -179,7 +179,7 @@ func connect(ctx context.Context, config Config, isCompressed bool) (*Conn, erro
 
 // Close ends the session, which releases its locks and its snapshot.
 func (c *Conn) Close() {
-	c.usage.sessionIDs.CompareAndDelete(fmt.Sprint(c.ConnectionID()), c)
+	c.usage.removeSession(c)
 	c.client.Conn.Conn.Close()
 }
 

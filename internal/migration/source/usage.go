@@ -14,6 +14,8 @@ import (
 type usage struct {
 	// sessionIDs has the decimal connection ID of each open Conn as a key.
 	sessionIDs sync.Map
+	// closedIDs has the connection ID of each Conn that was closed within maxSessionEndTime as a key.
+	closedIDs  sync.Map
 	queryCount atomic.Int64
 	link       link
 	throttle   *healthThrottle
@@ -22,6 +24,23 @@ type usage struct {
 func (u *usage) ownsSession(connectionID string) bool {
 	_, isOwned := u.sessionIDs.Load(connectionID)
 	return isOwned
+}
+
+// maxSessionEndTime allows for a busy server, which lists a closed session until its thread has run.
+const maxSessionEndTime = 10 * time.Second
+
+func (u *usage) removeSession(conn *Conn) {
+	id := uint64(conn.ConnectionID())
+	if u.sessionIDs.CompareAndDelete(fmt.Sprint(id), conn) {
+		u.closedIDs.Store(id, nil)
+		time.AfterFunc(maxSessionEndTime, func() { u.closedIDs.Delete(id) })
+	}
+}
+
+// HasClosedSession reports whether this process has just closed the session with connectionID on the server of c.
+func (c *Conn) HasClosedSession(connectionID uint64) bool {
+	_, isClosed := c.usage.closedIDs.Load(connectionID)
+	return isClosed
 }
 
 var usageByAddress sync.Map
