@@ -98,6 +98,16 @@ func (s Session) EndNamedLockHolders(ctx context.Context, current state.Record) 
 	if names, err = s.endVisibleNamedLockHolders(ctx, current); !errors.Is(err, errNamedLocksHidden) {
 		return names, err
 	}
+	deniedIDs, err := s.endDirectSessions(ctx, current)
+	// A managed source has sessions that no account of the operator may end.
+	if len(deniedIDs) > 0 && !current.Fence.IsExternal {
+		return nil, fmt.Errorf("%w, and its connection %d may hold one: %w", errNamedLocksHidden, deniedIDs[0], errKillDenied)
+	}
+	return nil, err
+}
+
+// endDirectSessions returns the connection IDs that the account may not end.
+func (s Session) endDirectSessions(ctx context.Context, current state.Record) (deniedIDs []uint64, err error) {
 	ids, err := s.ListClientSessionIDs(ctx)
 	if err != nil || len(ids) == 0 {
 		return nil, err
@@ -107,13 +117,9 @@ func (s Session) EndNamedLockHolders(ctx context.Context, current state.Record) 
 		return nil, err
 	}
 	ids = slices.DeleteFunc(ids, func(id uint64) bool { return isProxied[id] })
-	deniedIDs, err := s.KillSessions(ctx, ids)
-	s.store.Logger.Warn("ended the sessions of a source that does not show its named locks", "session_count", len(ids), "denied_count", len(deniedIDs))
-	// A managed source has sessions that no account of the operator may end.
-	if len(deniedIDs) > 0 && !current.Fence.IsExternal {
-		return nil, fmt.Errorf("%w, and its connection %d may hold one: %w", errNamedLocksHidden, deniedIDs[0], errKillDenied)
-	}
-	return nil, err
+	deniedIDs, err = s.KillSessions(ctx, ids)
+	s.store.Logger.Warn("ended the sessions of a source that does not show its locks", "session_count", len(ids), "denied_count", len(deniedIDs))
+	return deniedIDs, err
 }
 
 var errKillDenied = errors.New("end it with KILL, or grant CONNECTION_ADMIN and SYSTEM_USER (SUPER on MySQL 5.7) to the source account")

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +109,7 @@ func (s Session) alterSchemaBatch(ctx context.Context, current state.Record, dat
 		return nil
 	}
 	if mayEndSessions {
-		stop, err := s.startEndingLockHolders(ctx, current.Source, databases, "t.NAME RLIKE '^thread/sql/(slave|replica)_sql'")
+		stop, err := s.startUnblockingApplier(ctx, current, databases)
 		if err != nil {
 			return err
 		}
@@ -126,12 +127,26 @@ func (s Session) alterSchemaBatch(ctx context.Context, current state.Record, dat
 	if index < 0 {
 		return err
 	}
-	if isInstrumented, _ := s.ReadVariable(ctx, "performance_schema"); mayEndSessions && isInstrumented == "0" {
-		if err := s.EndClientSessions(ctx, "a transaction that may block ALTER SCHEMA", "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX"); err != nil {
-			return err
-		}
-	}
 	return fmt.Errorf("%s has failed on the old source; end the backup or the sessions that hold metadata locks there: %w", statements[index], source.ErrRetry)
+}
+
+// startUnblockingApplier ends the sessions for whose metadata locks an applier waits, until stop is called.
+// On a source that hides its locks, those are all direct sessions.
+func (s Session) startUnblockingApplier(ctx context.Context, current state.Record, databases []string) (stop func(), err error) {
+	if _, err := (mysqlServer{s.Conn}).listNamedLocks(ctx); err == nil {
+		return s.startEndingLockHolders(ctx, current.Source, databases, "t.NAME RLIKE '^thread/sql/(slave|replica)_sql'")
+	} else if !errors.Is(err, errNamedLocksHidden) {
+		return nil, err
+	}
+	wasWaiting := false
+	return runInBackground(ctx, current.Source, func(ctx context.Context, conn *source.Conn) error {
+		waiters, err := conn.Query(ctx, "SELECT 1 FROM information_schema.PROCESSLIST WHERE USER = 'system user' AND STATE LIKE 'Waiting for%metadata lock'")
+		isBlocked := wasWaiting && len(waiters) > 0
+		if wasWaiting = len(waiters) > 0; isBlocked {
+			_, err = Session{conn, s.store}.endDirectSessions(ctx, current)
+		}
+		return cmp.Or(err, poll.Sleep(ctx, lockGracePeriod))
+	})
 }
 
 // listDatabasesToAlter returns the databases of the schema fence whose READ ONLY option differs from isReadOnly.
@@ -220,13 +235,16 @@ func (s Session) setSchemaFence(ctx context.Context, current state.Record, isRea
 	return s.Execute(ctx, "SET SESSION sql_log_bin = 1")
 }
 
+// lockGracePeriod is the time for which a session may keep a metadata lock that ALTER SCHEMA needs.
+const lockGracePeriod = 50 * time.Millisecond
+
 // metadataLock is identified by its address and the statement that took it.
 type metadataLock struct{ connectionID, address, eventID, database string }
 
 // listLastingLocks returns the metadata locks in databases that client sessions keep throughout a grace period. It omits committing
 // sessions and the session controlID. If waiterCondition is not empty, locks count only while a thread t that meets it waits for one.
 func listLastingLocks(ctx context.Context, conn *source.Conn, databases []string, controlID uint32, waiterCondition string) (map[metadataLock]bool, error) {
-	const gracePeriod, pollInterval = 50 * time.Millisecond, 2 * time.Millisecond
+	const pollInterval = 2 * time.Millisecond
 	const locksOfThreads = "performance_schema.metadata_locks l JOIN performance_schema.threads t ON t.THREAD_ID = l.OWNER_THREAD_ID"
 	query := fmt.Sprintf("SELECT t.PROCESSLIST_ID, l.OBJECT_INSTANCE_BEGIN, l.OWNER_EVENT_ID, l.OBJECT_SCHEMA FROM %s WHERE l.LOCK_STATUS = 'GRANTED' "+
 		"AND l.OBJECT_TYPE IN ('TABLE', 'SCHEMA') AND l.OBJECT_SCHEMA IN (%s) AND t.CONNECTION_TYPE IS NOT NULL AND t.PROCESSLIST_ID <> %d "+
@@ -244,7 +262,7 @@ func listLastingLocks(ctx context.Context, conn *source.Conn, databases []string
 		return locks, err
 	}
 	held, err := listLocks()
-	for deadline := time.Now().Add(gracePeriod); err == nil && len(held) > 0 && time.Now().Before(deadline); {
+	for deadline := time.Now().Add(lockGracePeriod); err == nil && len(held) > 0 && time.Now().Before(deadline); {
 		if err := poll.Sleep(ctx, pollInterval); err != nil {
 			return nil, err
 		}
