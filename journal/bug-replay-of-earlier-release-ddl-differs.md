@@ -11,7 +11,7 @@
 for a row change of a table with expressions, and when the planner passes `selectCurrentSemantics`. That one call both decides a changed case and marks the statement.
 Without the comment, expressions have the default collation and no current database.
 
-**Siblings.** `SET DEFAULT (1)` and the instant of a repeated hour are repeated in the same way. A standby shares the code.
+**Siblings.** `SET DEFAULT (1)`, the order of an index that is dropped and added again, and the instant of a repeated hour are repeated in the same way. A standby shares the code.
 The earlier implementations of the functions in `functionChanges` are gone. A replay that would store their value for an existing row fails, and names the earlier binary.
 
 **Rejected.** The backup's version cannot decide, because a rolling upgrade mixes both leaders in one binlog. A field of the event needs entry version 11, which an upgraded leader may not have yet.

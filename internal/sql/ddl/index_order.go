@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"reflect"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
@@ -64,7 +65,7 @@ func (b *tableBuilder) restoreOrderOfUnchangedIndexes(indexes []*catalog.Index) 
 		}
 		ordered = append(ordered, indexes[i])
 	}
-	if len(ordered) == len(indexes) {
+	if len(ordered) == len(indexes) && !slices.Equal(ordered, indexes) && b.selectCurrentSemantics() {
 		copy(indexes, ordered)
 	}
 }
