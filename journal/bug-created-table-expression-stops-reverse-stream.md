@@ -9,6 +9,9 @@
 **Fix.** It also runs `CREATE TABLE`, as `CREATE TEMPORARY TABLE`. In a trial of 22 table options and 13 column forms, MySQL rejected two only for a temporary table,
 `ENCRYPTION='N'` and `COMPRESSION='none'`. Their errors refuse nothing.
 
+The first version refused a valid default after `ALTER DATABASE ... CHARACTER SET`, which a lagging source had not applied yet. An independent model's test found that.
+A source with another default collation now gets no trial (`trial_uses_old_charset_of_lagging_source.py`).
+
 **Still open.** A table with foreign keys, partitions or a FULLTEXT index cannot be temporary, and MySQL 5.7 gets no trial.
 
 **Test.** `created_table_expression_stops_reverse_stream.py`.

@@ -86,6 +86,11 @@ func findExecutionError(ctx context.Context, conn *source.Conn, trial ddl.Trial)
 	if conn.Execute(ctx, append(preparation, "SET sql_mode = "+catalog.QuoteString(trial.SQLMode))...) != nil {
 		return nil
 	}
+	if trial.TemporarySQL != "" {
+		if row, err := conn.QueryRow(ctx, "SELECT @@collation_database", 1); err != nil || row[0] != trial.DatabaseCollation.Name() {
+			return nil
+		}
+	}
 	if err := conn.Execute(ctx, statement); source.IsRejection(err) && !source.IsAccessDenied(err) && !slices.Contains(inconclusiveErrors, source.GetErrorNumber(err)) {
 		return err
 	}

@@ -18,6 +18,8 @@ type Trial struct {
 	Table *catalog.Table
 	// TemporarySQL, unless it is empty, creates Table as a temporary table in place of SQL, which is a CREATE TABLE.
 	TemporarySQL string
+	// DatabaseCollation is the default that TemporarySQL needs. A source that lags may have an earlier one.
+	DatabaseCollation catalog.Collation
 }
 
 // NewTrial returns the trial of a statement with result, which was planned on schema in session.
@@ -39,8 +41,9 @@ func NewTrial(schema *catalog.Catalog, session *Session, statement *Classificati
 		return trial
 	}
 	table := result.Change.PutTables[0]
-	if cursor := lexer.NewCursor(trial.SQL, lexer.Mode{}); isCreation && cursor.Accept("CREATE") && canBeTemporary(table) {
+	if cursor := lexer.NewCursor(trial.SQL, lexer.Mode{}); isCreation && cursor.Accept("CREATE") && canBeTemporary(table) && schema.Database(table.Database) != nil {
 		trial.Table, trial.TemporarySQL = table, trial.SQL[:cursor.Token.Offset]+"TEMPORARY "+trial.SQL[cursor.Token.Offset:]
+		trial.DatabaseCollation = schema.Database(table.Database).Collation
 	} else if old := schema.TableByID(table.ID); old != nil && GetTableName(old) == statement.Targets[0] && canBeTemporary(old) && canBeTemporary(table) && slices.Equal(old.Options, table.Options) {
 		trial.Table = old
 	}
