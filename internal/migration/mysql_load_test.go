@@ -114,9 +114,12 @@ func TestLoadFromReplicaReadsNoRowOfTheSource(t *testing.T) {
 	runOperation(k.takeover, admin.StartMigration, request)
 	k.waitUntilCaughtUp()
 	require.Equal(t, "first", queryValue(t, k.cluster.pool, "SELECT note FROM notes"))
-	const rowQuery = "`note`.* FROM `shop`.`notes`"
-	require.NotEmpty(t, replica.ListStatements(rowQuery))
-	require.Empty(t, k.mysql.ListStatements(rowQuery))
+	// The comparison that follows the load reads digests from the source at any time.
+	listRowQueries := func(server *mysqlfake.Server) []string {
+		return slices.DeleteFunc(server.ListStatements(".*`note`.* FROM `shop`.`notes`"), func(query string) bool { return strings.Contains(query, "SHA2(") })
+	}
+	require.NotEmpty(t, listRowQueries(replica))
+	require.Empty(t, listRowQueries(k.mysql))
 }
 
 func TestSnapshotOfBusySourceDelaysWritersAsItsPrivilegesAllow(t *testing.T) {
