@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"crypto/rand"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,7 +20,7 @@ const DifferingTableRecordPrefix = "migration/differing/"
 func MarkDifferingTable(table *catalog.Table, isDiffering bool) logentry.RecordWrite {
 	write := logentry.RecordWrite{Name: getDifferingTableRecordName(table)}
 	if isDiffering {
-		write.Value = []byte(table.QualifiedName())
+		write.Value = []byte(rand.Text())
 	}
 	return write
 }
@@ -40,6 +41,11 @@ func IsUncomparedTable(state *statemachine.State, table *catalog.Table) bool {
 // IsDifferingTable reports whether the last comparison of table has found a difference.
 func IsDifferingTable(state *statemachine.State, table *catalog.Table) bool {
 	return state.Record(getDifferingTableRecordName(table)) != nil
+}
+
+// ReadDifferenceMark returns "", or a value that changes with each MarkDifferingTable.
+func ReadDifferenceMark(state *statemachine.State, table *catalog.Table) string {
+	return string(state.Record(getDifferingTableRecordName(table)))
 }
 
 func getDifferingTableRecordName(table *catalog.Table) string {

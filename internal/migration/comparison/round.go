@@ -40,10 +40,16 @@ func (c *Comparer) runCheckRound(ctx context.Context, current state.Record, roun
 		return nil, context.Cause(ctx)
 	}
 	defer c.checkLock.Release(1)
-	summary, err := summarizeChecks(c.store.Machine.State(), &current)
+	initial := c.store.Machine.State()
+	summary, err := summarizeChecks(initial, &current)
 	checks := slices.DeleteFunc(summary.pending, func(check tableCheck) bool { return !round.isSelected(check) })
 	if err != nil || len(checks) == 0 {
 		return nil, err
+	}
+	// A later mark may concern rows that this round has not read.
+	initialMarks := map[uint32]string{}
+	for _, check := range checks {
+		initialMarks[check.table.ID] = txn.ReadDifferenceMark(initial, check.table)
 	}
 	definitionDifferences, err := c.compareDefinitions(ctx, current, checks)
 	if err != nil {
@@ -101,7 +107,8 @@ func (c *Comparer) runCheckRound(ctx context.Context, current state.Record, roun
 				if len(inRows) > 0 || definitionDifferences[check.table.ID].AffectsReads {
 					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, true))
 				}
-			} else if len(result.Differences) == 0 && !verification.Tables.Contains(ddl.GetTableName(check.table)) && txn.IsDifferingTable(applied, check.table) {
+			} else if mark := txn.ReadDifferenceMark(applied, check.table); len(result.Differences) == 0 && mark != "" && mark == initialMarks[check.table.ID] &&
+				!verification.Tables.Contains(ddl.GetTableName(check.table)) {
 				transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, false))
 			}
 			transaction.Records = append(transaction.Records, result.encode(getCheckRecordName(check.table)))
@@ -161,6 +168,9 @@ func (c *Comparer) compareDefinitions(ctx context.Context, current state.Record,
 		found, err := verify.CompareDefinition(ctx, conn, check.table)
 		if current.Reverse == nil {
 			found.AddUnreadableIndex(conn, check.table)
+			if err == nil {
+				err = found.AddKeyCollations(ctx, conn, check.table)
+			}
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -111,6 +111,19 @@ func NewComparisonRequest(table *catalog.Table, isAmbiguous bool) []logentry.Rec
 	return writes
 }
 
+// CarryMarks returns the writes for a statement that exchanges the rows of tables. If only root can read one of them in state,
+// that holds for each until its comparison.
+func CarryMarks(state *statemachine.State, tables []*catalog.Table) (writes []logentry.RecordWrite) {
+	if slices.ContainsFunc(tables, func(table *catalog.Table) bool {
+		return txn.IsDifferingTable(state, table) || txn.HasAmbiguousRows(state, table)
+	}) {
+		for _, table := range tables {
+			writes = append(writes, NewComparisonRequest(table, true)...)
+		}
+	}
+	return writes
+}
+
 // Backlog describes the rows that await their confirmation.
 type Backlog struct {
 	Tables []string `json:"tables"`

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -89,8 +90,8 @@ func (p *SchemaPlan) add(definition source.Definition) error {
 	}
 	session := ddl.Session{
 		Database: definition.Database, SQLMode: definition.SQLMode, StatementSettings: catalog.StatementSettings{DisableForeignKeyChecks: true}, Origin: ddl.OriginDefinition,
-		HiddenDefaults: definition.HiddenDefaults,
-		ServerVersion:  definition.ServerVersion, TimeZoneName: definition.TimeZone,
+		HiddenDefaults: definition.HiddenDefaults, KeyCollations: definition.KeyCollations,
+		ServerVersion: definition.ServerVersion, TimeZoneName: definition.TimeZone,
 	}
 	if definition.Collation != "" {
 		var isSupported bool
@@ -151,7 +152,7 @@ func keepCompleteTables(state *statemachine.State) (*catalog.Catalog, error) {
 }
 
 // dropTablesWithOtherColumns removes the tables of dumped that schema defines with other columns. A dump omits
-// hidden defaults, and may omit a generated invisible primary key.
+// hidden defaults and ddl.KeyCollations, and may omit a generated invisible primary key.
 func dropTablesWithOtherColumns(dumped *catalog.Catalog, schema *source.Schema) (*catalog.Catalog, error) {
 	empty, err := catalog.New().Apply(&catalog.Change{NameCase: &dumped.NameCase})
 	if err != nil {
@@ -159,9 +160,9 @@ func dropTablesWithOtherColumns(dumped *catalog.Catalog, schema *source.Schema) 
 	}
 	change := &catalog.Change{BaseVersion: dumped.Version}
 	for _, expected := range PlanSchema(empty, schema).Catalog.AllTables() {
-		if table := dumped.Table(expected.Database, expected.Name); table != nil && !slices.EqualFunc(table.Columns, expected.Columns, func(a, b catalog.Column) bool {
+		if table := dumped.Table(expected.Database, expected.Name); table != nil && (!slices.EqualFunc(table.Columns, expected.Columns, func(a, b catalog.Column) bool {
 			return a.Name == b.Name && (a.HasHiddenDefault || !b.HasHiddenDefault)
-		}) {
+		}) || !maps.Equal(ddl.ListKeyCollations(table), ddl.ListKeyCollations(expected))) {
 			change.DropTables = append(change.DropTables, table.ID)
 		}
 	}

@@ -39,6 +39,8 @@ type Definition struct {
 	ServerVersion int
 	// HiddenDefaults has the names of the columns with a default of CURRENT_TIMESTAMP that SQL omits.
 	HiddenDefaults []string `json:",omitempty"`
+	// KeyCollations is set for a table with a unique functional index.
+	KeyCollations ddl.KeyCollations `json:",omitempty"`
 }
 
 // Describe names the object in a message.
@@ -263,6 +265,12 @@ func (c *Conn) completeDefinition(ctx context.Context, definition *Definition, r
 	}
 	if definition.Kind == KindTable {
 		if err := c.readHiddenDefaults(ctx, definition); err != nil {
+			return err
+		}
+	}
+	if definition.Kind == KindTable && uniqueFunctionalIndexPattern.MatchString(definition.SQL) {
+		var err error
+		if definition.KeyCollations, err = c.ReadKeyCollations(ctx, ddl.Name{Database: definition.Database, Name: definition.Name}); err != nil {
 			return err
 		}
 	}

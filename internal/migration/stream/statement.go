@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
@@ -361,6 +362,9 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 		}
 		r.removeImplicitDefaults(statement, transaction.Catalog)
 		markEncryptedTables(transaction.Catalog, id, encryptedNames)
+		if statement.Classification.IsExchange && plan.Work != nil {
+			transaction.Records = append(transaction.Records, confirm.CarryMarks(state, plan.Work.ListOldTables())...)
+		}
 		// Clients may lock the tables during the build, which changes nothing that they see.
 		releaseLock()
 		release, err := r.lockTables(ctx, transaction.CommitTime, nil, transaction.Catalog)

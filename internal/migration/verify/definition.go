@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -87,6 +88,22 @@ func (c *DefinitionComparison) AddUnreadableIndex(conn *source.Conn, table *cata
 		c.Differences = append(c.Differences,
 			fmt.Sprintf("%s: index %s %s: %s", table.QualifiedName(), catalog.QuoteIdentifier(index.Name), scan.UnreadableIndexProblem, scan.UnreadableIndexHint))
 	}
+}
+
+// AddKeyCollations adds the differences in ddl.KeyCollations. It applies only while the cluster follows the source.
+func (c *DefinitionComparison) AddKeyCollations(ctx context.Context, conn *source.Conn, table *catalog.Table) error {
+	inCluster := ddl.ListKeyCollations(table)
+	if len(inCluster) == 0 || len(c.Differences) > 0 {
+		return nil
+	}
+	onSource, err := conn.ReadKeyCollations(ctx, ddl.GetTableName(table))
+	for _, name := range slices.Sorted(maps.Keys(inCluster)) {
+		if expected := onSource[name]; expected != 0 && expected != inCluster[name] {
+			c.Differences = append(c.Differences, fmt.Sprintf("%s: the key %s of a unique functional index has the collation %s on the source and %s in the cluster",
+				table.QualifiedName(), name, expected.Name(), inCluster[name].Name()))
+		}
+	}
+	return err
 }
 
 // collationOperations are the operators and functions whose value can differ between two collations of utf8mb4.
@@ -274,6 +291,9 @@ func (v *verifier) compareDefinitions(ctx context.Context, snapshot *source.Snap
 		comparison, readError := CompareDefinition(ctx, conn, table)
 		if !v.options.IsReverse {
 			comparison.AddUnreadableIndex(conn, table)
+			if readError == nil {
+				readError = comparison.AddKeyCollations(ctx, conn, table)
+			}
 		}
 		if readError == nil && len(comparison.Differences) == 0 {
 			continue

@@ -32,13 +32,18 @@ func (b *tableBuilder) resolveFunctionalParts(index *catalog.Index) (hasEntries 
 		}
 		return part.Function == "" && part.Key == nil
 	})
+	collations := make([]catalog.Collation, len(index.Parts))
 	for i := range index.Parts {
 		if part := &index.Parts[i]; part.Expression != "" {
+			if index.Unique {
+				collations[i] = b.findKeyCollation(index, i)
+			}
 			part.Function, part.Key, part.Column = "", nil, 0
 		}
 	}
 	for _, resolve := range []func(*catalog.Index) bool{b.resolveKeyFunctions, b.resolveComputedKeys} {
-		if resolved := (&catalog.Index{Unique: index.Unique, Parts: slices.Clone(index.Parts)}); !isDeclared && b.err == nil && resolve(resolved) {
+		resolved := &catalog.Index{Name: index.Name, Unique: index.Unique, Parts: slices.Clone(index.Parts)}
+		if !isDeclared && b.err == nil && resolve(resolved) && b.applyKeyCollations(resolved, collations) {
 			index.Parts = resolved.Parts
 			return true
 		}
@@ -73,7 +78,7 @@ func (b *tableBuilder) resolveComputedKeys(index *catalog.Index) bool {
 			if part.Key = rowcodec.DescribeKey(b.table, part.Expression, index.Unique); part.Key == nil {
 				return false
 			}
-			part.Column = part.Key.Inputs[0]
+			part.Function, part.Column = "", part.Key.Inputs[0]
 		}
 	}
 	return true

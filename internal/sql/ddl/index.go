@@ -155,6 +155,9 @@ func (b *tableBuilder) retainParts(old *catalog.Index) []catalog.IndexPart {
 				part.PrefixLength = 0
 			}
 		} else {
+			if part.Function != "" { // findKeyCollation reads it.
+				part.Key = &catalog.ComputedKey{Type: b.old.Columns[part.Column].Type}
+			}
 			part.Column = 0 // resolveFunctionalParts finds it again.
 		}
 		parts = append(parts, part)
@@ -185,8 +188,8 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 		}
 		if written.Expression != nil {
 			b.checkFunctionalPart(definition, written.Expression)
-			index.Kind, part.Expression = catalog.IndexFunctional, written.Expression.Text
-			part.Key = &catalog.ComputedKey{} // It asks resolveFunctionalParts for entries.
+			index.Kind = catalog.IndexFunctional
+			b.resolveWrittenPart(&part, written.Expression)
 		} else if part.Column = b.table.FindColumn(written.Column); part.Column < 0 {
 			b.fail(sqlerror.KeyColumnDoesNotExist, "Key column '%s' doesn't exist in table", written.Column)
 		} else if slices.ContainsFunc(index.Parts, func(other catalog.IndexPart) bool { return other.Expression == "" && other.Column == part.Column }) {

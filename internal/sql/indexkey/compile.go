@@ -5,6 +5,7 @@
 package indexkey
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -88,6 +89,17 @@ func compileKey(table *catalog.Table, text string) *compiledKey {
 	// A date function may also read a number or a string as a date, but then warns of each value that a mode rejects.
 	key.hasDates = key.hasClass(sqlvalue.ClassDateTime)
 	return key
+}
+
+// resolveType implements ddl.TypeResolver.
+func resolveType(table *catalog.Table, tree ast.Expression, connection catalog.Collation) *sqlvalue.Type {
+	ctx := &newEvaluation().Context
+	ctx.Collation = cmp.Or(connection, ctx.Collation)
+	bound, err := binder.BindRowExpression(ctx, environment{}, table, tree)
+	if err != nil {
+		return nil
+	}
+	return bound.Value.Type()
 }
 
 // getCompiledKey is compileKey for a part with a Key, which keeps the result.

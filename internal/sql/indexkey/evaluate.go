@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -14,7 +15,10 @@ import (
 // evaluator implements rowcodec.KeyEvaluator.
 type evaluator struct{}
 
-func init() { rowcodec.RegisterKeyEvaluator(evaluator{}) }
+func init() {
+	rowcodec.RegisterKeyEvaluator(evaluator{})
+	ddl.RegisterTypeResolver(resolveType)
+}
 
 // unlimitedMemory keeps the load of a node from changing a key. max_allowed_packet bounds each intermediate value.
 var unlimitedMemory = expression.MemoryPool{Limit: math.MaxInt64}

@@ -44,7 +44,7 @@ func (m *Matcher) FindPrefixLength(part *catalog.IndexPart, e plan.Expression) i
 		return 0
 	}
 	key := getCompiledKey(m.Table, part)
-	if _, isCall := e.(*expression.Call); !isCall || key == nil || !m.hasSameResults(key) {
+	if _, isCall := e.(*expression.Call); !isCall || key == nil || !m.hasSameResults(key) || key.resultType.Collation.CharsetName() != t.Collation.CharsetName() {
 		return 0
 	}
 	cast, _ := key.Value.(*expression.Call)

@@ -3,6 +3,7 @@ package systemtable
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -173,6 +174,14 @@ func describeColumns(l *listing, table *catalog.Table) {
 func describeViewColumns(l *listing, view *catalog.Object) {
 	if columns, err := l.DefineViewColumns(l.ctx, view); err == nil {
 		describeColumns(l, &catalog.Table{Database: view.Database, Name: view.Name, Columns: columns})
+	}
+}
+
+// describeKeyCollations lets a standby read what MySQL has in SHOW EXTENDED FULL COLUMNS.
+func describeKeyCollations(l *listing, table *catalog.Table) {
+	collations := ddl.ListKeyCollations(table)
+	for _, name := range slices.Sorted(maps.Keys(collations)) {
+		l.add(table.Database, table.Name, name, collations[name].Name())
 	}
 }
 

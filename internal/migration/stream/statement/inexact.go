@@ -70,6 +70,13 @@ func (p Policy) ValidatePlan(statement *Classified, plan *ddl.Result) error {
 	return nil
 }
 
+// printsJSON reports whether work converts a JSON column to another type.
+func printsJSON(work *ddl.Work) bool {
+	return slices.ContainsFunc(work.Columns, func(column ddl.ColumnSource) bool {
+		return column.Converts && column.ColumnIndex != ddl.NewColumn && work.Old.Columns[column.ColumnIndex].Type.Kind == catalog.KindJSON
+	})
+}
+
 // blockMergedTables blocks the tables that DDL makes parts of a MERGE table, because the binlog has their rows under its name.
 func (p Policy) blockMergedTables(statement *Classified) *Invalidation {
 	if p.IsReplay {

@@ -32,6 +32,19 @@ type Expression struct {
 	HasInvalidCount bool
 	// HasDateFunctionOfNonColumn is true if an argument of one of dateFunctions is not a column name.
 	HasDateFunctionOfNonColumn bool
+	// Tree is the expression as it was written, under options.
+	Tree    ast.Expression
+	options Options
+}
+
+// FormatResolved returns Text with the fractional digits that getTimeScale gives each call of TIME or TIMESTAMP.
+func (e *Expression) FormatResolved(getTimeScale func(*ast.Call) int) string {
+	if !slices.ContainsFunc(e.Functions, func(name string) bool { return temporalCastTypes[name] != "" }) {
+		return e.Text
+	}
+	p := newParser("", e.options)
+	p.expression, p.getTimeScale = &Expression{}, getTimeScale
+	return p.printExpression(e.Tree).text
 }
 
 // operand is a printed subexpression.
@@ -68,6 +81,7 @@ func (p *parser) parseExpression() *Expression {
 	if p.expression = e; p.Err() == nil {
 		root := p.printExpression(tree)
 		e.Text, e.IsBoolean, e.Literal = root.text, root.isBoolean, root.literal
+		e.Tree, e.options = tree, p.options
 		_, e.IsColumn = tree.(*ast.ColumnName)
 	}
 	if slices.Contains(e.Functions, "week") {

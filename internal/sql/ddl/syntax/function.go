@@ -20,6 +20,9 @@ var booleanFunctions = lexer.NewWordSet(`regexp_like json_valid json_contains js
 var dateFunctions = lexer.NewWordSet(`datediff day dayofmonth dayofweek dayofyear hour microsecond minute month quarter second
 	time_to_sec to_days to_seconds unix_timestamp weekday year`)
 
+// temporalCastTypes has the functions that MySQL treats as a cast with the fractional digits of their one argument.
+var temporalCastTypes = map[string]string{"time": "time", "timestamp": "datetime"}
+
 func (p *parser) printCall(call *ast.Call) operand {
 	if call.Over != nil {
 		p.Fail(sqlerror.New(sqlerror.WindowInvalidWindowFunctionUse, "You cannot use the window function '%s' in this context.'", call.Name))
@@ -29,7 +32,14 @@ func (p *parser) printCall(call *ast.Call) operand {
 	if len(call.Arguments) == 0 {
 		return operand{text: call.Name + "()"}
 	}
-	return p.formatCall(call.Name, p.printAll(call.Arguments))
+	arguments := p.printAll(call.Arguments)
+	if typeName := temporalCastTypes[call.Name]; typeName != "" && len(arguments) == 1 && p.getTimeScale != nil {
+		if scale := p.getTimeScale(call); scale > 0 {
+			typeName += "(" + strconv.Itoa(scale) + ")"
+		}
+		return operand{text: "cast(" + arguments[0].text + " as " + typeName + ")"}
+	}
+	return p.formatCall(call.Name, arguments)
 }
 
 func (p *parser) formatCall(name string, arguments []operand) operand {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/lexer"
 	sqlparser "github.com/transload/transload/internal/sql/parser"
 )
@@ -42,6 +43,8 @@ type parser struct {
 	expression    *Expression
 	depth         int
 	isInIndexPart bool
+	// getTimeScale is set by FormatResolved.
+	getTimeScale func(*ast.Call) int
 }
 
 func newParser(text string, options Options) *parser {
