@@ -35,6 +35,10 @@ func (c *Comparer) Verify(ctx context.Context, request VerifyRequest) (result *v
 	c.verificationCount.Add(1)
 	defer c.verificationCount.Add(-1)
 	revisions := listRowsRevisions(c.store.Machine.State(), &current)
+	marks := map[string]string{}
+	for name, value := range initial.ScanRecords(txn.DifferingTableRecordPrefix) {
+		marks[name] = string(value)
+	}
 	if result, err = c.runResumableVerification(ctx, current, &progress, revisions); err != nil {
 		return nil, err
 	}
@@ -44,11 +48,12 @@ func (c *Comparer) Verify(ctx context.Context, request VerifyRequest) (result *v
 	if current.Reverse == nil {
 		result.RecopyCommand = c.config.FormatRecopyCommand(result.DifferingTables)
 	}
-	return result, c.recordVerification(progress.InitialResult, revisions, result)
+	return result, c.recordVerification(progress.InitialResult, revisions, marks, result)
 }
 
 // recordVerification records the report of a verification at whose start verifyRecordName was initialResult, and the tables had revisions.
-func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32]string, report *verify.Report) error {
+// marks has the records of txn.MarkDifferingTable at that time.
+func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32]string, marks map[string]string, report *verify.Report) error {
 	return c.store.CommitWrites(nil, func(current state.Record, transaction *logentry.Transaction) error {
 		applied := c.store.Machine.State()
 		if current.Phase == state.PhaseNone || current.Phase == state.PhaseLoading {
@@ -84,8 +89,11 @@ func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32
 		// A difference that was recorded in the meantime may be newer than the report.
 		if bytes.Equal(applied.Record(verifyRecordName), initialResult) {
 			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyRecordName})
-			for name := range applied.ScanRecords(txn.DifferingTableRecordPrefix) {
-				transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name})
+			for name, value := range applied.ScanRecords(txn.DifferingTableRecordPrefix) {
+				// The writer of a later mark has requested the comparison that removes it.
+				if marks[name] == string(value) {
+					transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name})
+				}
 			}
 		}
 		summary, err := summarizeChecks(applied, &current)

@@ -3,7 +3,6 @@ package builtin
 import (
 	"cmp"
 	"math"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -28,7 +27,7 @@ func (b *binder) getJSONValueType() *sqlvalue.Type {
 	}
 	t := b.types[returningIndex]
 	if t.Class() != sqlvalue.ClassString {
-		return t
+		return t.With(func(t *sqlvalue.Type) { t.HasHiddenDigits = t.Kind == catalog.KindDecimal })
 	}
 	return sqlvalue.NewString(t.Collation, sqlvalue.CoercibilityLiteral, cmp.Or(t.Length, sqlvalue.TypeJSON.Length))
 }
@@ -99,6 +98,12 @@ func (c *Call) convertJSONMatch(match *node) (result datum, isValid bool) {
 		return c.convertJSONValue(value{Type: typeJSONResultText, Datum: c.unquoteNode(match)})
 	case t.IsNumber() && (match.Kind == binaryjson.KindTrue || match.Kind == binaryjson.KindFalse):
 		return c.convertJSONValue(value{Type: sqlvalue.TypeSigned, Datum: sqlvalue.NewBoolean(match.Kind == binaryjson.KindTrue)})
+	case match.Kind == binaryjson.KindString && t.Kind.IsTemporal():
+		text := value{Type: typeParsedText, Datum: scalar.Datum}
+		if _, hasOffset, isValid := c.ParseJSONTemporal(c.ToUTF8(text), t.Kind); isValid && hasOffset && t.Kind == catalog.KindDateTime {
+			return c.Reject("JSON_VALUE ... RETURNING DATETIME of a text with a time zone offset; use CAST(document->>'path' AS DATETIME)"), true
+		}
+		return c.convertJSONValue(text)
 	case match.Kind == binaryjson.KindString:
 		return c.convertJSONValue(value{Type: typeParsedText, Datum: scalar.Datum})
 	case t.IsNumber() && scalar.Type.IsNumber(), t.Class() == scalar.Type.Class():
@@ -125,7 +130,7 @@ func (c *Call) convertJSONValue(v value) (result datum, isValid bool) {
 			number := sqlvalue.Integer{Bits: dryRun.ToInteger(v).Bits, IsUnsigned: t.Unsigned}
 			result, isValid = number.Datum(), number.Bits == 0 || number.IsNegative() == (dryRun.ToDouble(v) < 0)
 		case sqlvalue.ClassDecimal:
-			number := dryRun.ToDecimal(v).Round(int32(t.Scale))
+			number := dryRun.ToDecimal(v)
 			result, isValid = number, number.FitsDigits(t.GetIntegerDigits())
 		case sqlvalue.ClassDouble:
 			number := dryRun.ToDouble(v)
@@ -133,17 +138,30 @@ func (c *Call) convertJSONValue(v value) (result datum, isValid bool) {
 				number = float64(float32(number))
 			}
 			result, isValid = number, !math.IsInf(number, 0)
-		case sqlvalue.ClassTime:
-			duration, isTime := dryRun.ToTime(v)
-			result, isValid = duration.Truncate(rowcodec.GetScaleUnit(t.Scale)), isTime && strings.Contains(dryRun.ToUTF8(v), ":")
-		case sqlvalue.ClassDateTime:
-			date, isDate := dryRun.ParseTemporal(v, false, dryRun.GetDateRules())
-			if date.Microsecond -= date.Microsecond % int(rowcodec.GetScaleUnit(t.Scale).Microseconds()); t.Kind == catalog.KindDate {
-				date.Fields = sqlvalue.GetDate(date.Fields)
-			}
-			result, isValid = sqlvalue.NewDateTime(date.Fields), isDate && (t.Kind == catalog.KindDate || date.HasTime || v.Type.Kind.IsTemporal())
+		case sqlvalue.ClassTime, sqlvalue.ClassDateTime:
+			result, isValid = convertJSONTemporal(dryRun, v, t)
 		default:
 		}
 	})
 	return result, isValid && isClean
+}
+
+// convertJSONTemporal truncates v to the type t.
+func convertJSONTemporal(c *sqlvalue.Context, v value, t *sqlvalue.Type) (result datum, isValid bool) {
+	var parsed sqlvalue.Temporal
+	if v.Type.Class() == sqlvalue.ClassString {
+		parsed, _, isValid = c.ParseJSONTemporal(c.ToUTF8(v), t.Kind)
+	} else {
+		parsed, isValid = c.ParseTemporal(v, t.Kind == catalog.KindTime, c.GetDateRules())
+	}
+	unit := rowcodec.GetScaleUnit(t.Scale)
+	switch parsed.Microsecond -= parsed.Microsecond % int(unit.Microseconds()); {
+	case t.Kind == catalog.KindDate:
+		return sqlvalue.NewDateTime(sqlvalue.GetDate(parsed.Fields)), isValid
+	case t.Kind != catalog.KindTime:
+		return sqlvalue.NewDateTime(parsed.Fields), isValid
+	case parsed.HasDate:
+		return sqlvalue.GetTimeOfDay(parsed.Fields), isValid
+	}
+	return parsed.Duration.Truncate(unit), isValid
 }

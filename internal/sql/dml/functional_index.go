@@ -123,11 +123,15 @@ func (r *Rules) validateStoredKeys(ctx *expression.Context, row rowcodec.Row) er
 }
 
 // ValidateKey fails in a strict write, and otherwise warns, if MySQL's hidden column for an index on e cannot store value: a date that
-// sql_mode rejects, or text that exceeds MaxKeyLength.
+// sql_mode rejects, a DECIMAL that rounds out of its range, or text that exceeds MaxKeyLength.
 func (e *RowExpression) ValidateKey(ctx *expression.Context, value sqlvalue.Datum) error {
 	if t := e.Type(); value != nil && t.Class() == sqlvalue.ClassDateTime {
 		_, err := expression.Store(ctx, expression.Destination{Column: &dateTimeColumn, Strict: ctx.IsStrict}, value, t)
 		return err
+	}
+	if number, isDecimal := value.(sqlvalue.Decimal); isDecimal && ctx.IsStrict && e.Type().HasHiddenDigits &&
+		!number.Round(int32(e.Type().Scale)).FitsDigits(e.Type().GetIntegerDigits()) {
+		return sqlerror.New(sqlerror.OutOfRange, "Out of range value for a functional index")
 	}
 	text, isText := value.(string)
 	if !isText || e.MaxKeyLength == 0 || len(text) <= e.MaxKeyLength {

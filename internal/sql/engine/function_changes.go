@@ -53,6 +53,8 @@ var functionChanges = []functionChange{
 	// A date from GREATEST or LEAST that sql_mode rejects is compared as NULL.
 	{3, []string{"=", "<>", "<=>", "<", "<=", ">", ">=", "between", "in", "case of", "nullif", "row =", "row <", "row <=", "row >", "row >="},
 		func(operands []expression.Expression) bool { return slices.ContainsFunc(operands, isExtremeDate) }},
+	// JSON_VALUE keeps the digits that its type does not show, and accepts other texts as dates and times.
+	{3, []string{"json_value"}, matchAnyOperand(func(t *sqlvalue.Type) bool { return t.Kind == catalog.KindDecimal || t.Kind.IsTemporal() })},
 	// A pattern with that many % matched nothing.
 	{3, []string{"like"}, func(operands []expression.Expression) bool {
 		return mayHaveText(func(pattern string) bool { return strings.Count(pattern, "%") >= 32 })(operands[1])

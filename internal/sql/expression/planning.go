@@ -62,7 +62,7 @@ func (i *Inlined) Eval(ctx *Context) (sqlvalue.Datum, error) {
 
 // HasHiddenDigits reports whether a value of type t may have more fractional digits than t shows, as a quotient has.
 func HasHiddenDigits(t *sqlvalue.Type) bool {
-	return t.Kind == catalog.KindDecimal && !t.IsColumn && t.Scale > 0
+	return t.HasHiddenDigits || t.Kind == catalog.KindDecimal && !t.IsColumn && t.Scale > 0
 }
 
 // ConvertsText reports whether column is text that a comparison with value may convert to another type or collation, which its index cannot do.

@@ -42,6 +42,8 @@ type compiledKey struct {
 	inputs                                    []int
 	inputTypes                                []catalog.Type
 	hasDates, dependsOnTimeZone, extractsWeek bool
+	// mayRoundKey says that the result is a DECIMAL from JSON_VALUE, of which a query may compute more digits than the entries have.
+	mayRoundKey bool
 	// resultType is that of the expression in a session, from which MySQL derives the type of the key.
 	resultType *sqlvalue.Type
 	// dependsOnTableCollation says that the same expression in a query may have another value.
@@ -88,6 +90,7 @@ func compileKey(table *catalog.Table, text string) *compiledKey {
 	}
 	// A date function may also read a number or a string as a date, but then warns of each value that a mode rejects.
 	key.hasDates = key.hasClass(sqlvalue.ClassDateTime)
+	key.mayRoundKey = key.resultType.Kind == catalog.KindDecimal && expression.Contains(key.Value, func(e plan.Expression) bool { return e.Type().HasHiddenDigits })
 	return key
 }
 
@@ -108,6 +111,13 @@ func getCompiledKey(table *catalog.Table, part *catalog.IndexPart) *compiledKey 
 		part.Key.Compiled.Store(compileKey(table, part.Expression))
 	}
 	return part.Key.Compiled.Load().(*compiledKey)
+}
+
+// isInUniqueIndex requires a part with a Key.
+func isInUniqueIndex(table *catalog.Table, part *catalog.IndexPart) bool {
+	return slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool {
+		return index.Unique && slices.ContainsFunc(index.Parts, func(other catalog.IndexPart) bool { return other.Key == part.Key })
+	})
 }
 
 func (k *compiledKey) findIndex(id expression.ColumnID) int { return int(id - k.Columns[0].ID) }

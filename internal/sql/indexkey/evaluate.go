@@ -27,6 +27,8 @@ var unlimitedMemory = expression.MemoryPool{Limit: math.MaxInt64}
 type evaluation struct {
 	expression.Context
 	hasWarned bool
+	// isRounded tells that the last key lacks digits of its value.
+	isRounded bool
 }
 
 func newEvaluation() *evaluation {
@@ -60,6 +62,10 @@ func (evaluator) EvaluateKey(table *catalog.Table, part *catalog.IndexPart, row 
 			return nil, false
 		}
 	}
+	// A search must read the rows whose keys are rounded. A unique index needs their keys, and serves no search.
+	if isKnown && e.isRounded && !isInUniqueIndex(table, part) {
+		return nil, false
+	}
 	return value, isKnown
 }
 
@@ -79,7 +85,9 @@ func (e *evaluation) evaluateInMode(mode sqlvalue.Mode, key *compiledKey, keyTyp
 	if !isKnown {
 		return nil, false
 	}
+	exact := result
 	result.Datum = e.ConvertStored(result)
+	e.isRounded = key.mayRoundKey && !result.IsNull() && e.ToDecimal(exact).Cmp(e.ToDecimal(result)) != 0
 	isKnown = e.Try(func(dryRun *sqlvalue.Context) {
 		dryRun.Mode = lenientMode
 		cell = dryRun.Store(nil, &catalog.Column{Type: *keyType}, result)

@@ -281,3 +281,18 @@ func (c *Context) ParseTemporal(text Value, prefersTime bool, rules DateRules) (
 	parsed := c.readTemporal(text, prefersTime, rules)
 	return parsed.Temporal, parsed.isValid && parsed.problem == problemNone
 }
+
+// ParseJSONTemporal is ParseTemporal for JSON_VALUE, which returns the type kind. It ignores a seventh fractional digit and does not apply an offset.
+func (c *Context) ParseJSONTemporal(text string, kind catalog.Kind) (result Temporal, hasOffset, isValid bool) {
+	parsed, isDelimitedDate := parseDateTime(text, c.GetDateRules())
+	switch kind {
+	case catalog.KindTime:
+		parsed = parseTime(text)
+		isValid = parsed.HasDate || strings.Contains(text, ":")
+	case catalog.KindDate:
+		isValid = !strings.HasSuffix(text, "T")
+	default:
+		isValid = !isDelimitedDate // That includes ISO 8601 with T.
+	}
+	return parsed.Temporal, parsed.zone != nil, isValid && parsed.isValid && parsed.problem == problemNone
+}

@@ -79,6 +79,8 @@ type Type struct {
 	IsBoolean bool
 	// ShowsOwnScale marks a DECIMAL from CASE or IF, whose text has only as many fractional digits as the chosen branch.
 	ShowsOwnScale bool
+	// HasHiddenDigits marks a DECIMAL from JSON_VALUE, whose value may have more fractional digits than its text, also with Scale 0.
+	HasHiddenDigits bool
 	// ShowsDigits marks a BIT from COALESCE, GREATEST or a window function, whose text is the decimal number instead of its bytes.
 	ShowsDigits bool
 	// LacksOneDigit marks a number with one integer digit fewer in MySQL's type, which counts a digit of an unsigned operand as the sign.

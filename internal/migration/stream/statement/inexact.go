@@ -50,6 +50,9 @@ func (p Policy) ValidatePlan(statement *Classified, plan *ddl.Result) error {
 	if plan.Work != nil && plan.Work.NumbersRows && plan.Work.Old.HasRowID() {
 		return sqlerror.NewUnsupported("numbering the rows of a table without a key, whose order of insertion the binlog does not show")
 	}
+	if ddl.IsMySQL57(p.ServerVersion) && plan.Work != nil && printsJSON(plan.Work) {
+		return sqlerror.NewUnsupported("converting a JSON column to another type on MySQL 5.7, which prints numbers differently")
+	}
 	if statement.TimeZone == "SYSTEM" && statement.CommitTime.Unix() < p.ZoneChangeTime && len(plan.Change.PutTables) > 0 {
 		return sqlerror.NewUnsupported("DDL in a system time zone that the source no longer has")
 	}

@@ -1,0 +1,16 @@
+# `JSON_VALUE` rounded decimals, and parsed dates unlike MySQL
+
+**Found by** an independent model's test: stored columns had other values on the old source after a rollback.
+
+**Cause.** MySQL keeps the document's digits for `RETURNING DECIMAL(M,D)`, and rounds only for text or a store. For `RETURNING DATETIME` it rejects delimited text without white space, which includes ISO 8601 with `T`.
+It never applies an offset or a seventh fractional digit. The cluster rounded at once, and used the rules of `CAST`.
+
+**Fix.** The decimal has hidden digits, like a quotient, and `ParseJSONTemporal` has MySQL's rules. `RETURNING DATETIME` of a text with an offset is refused: MySQL returns `10:00:00+2:00`, which no column accepts.
+An upgrade rebuilds the affected indexes.
+
+**Tests.** The transcript `json_value_returning.txt` and `json_value_decimal_differs_on_old_source.py`.
+
+**Cost.** Each search of an index on such a decimal also reads the rows with hidden digits, and no query uses a unique one.
+
+**Tried and undone.** MySQL also keeps a fraction, and the time of a `DATE`, in comparisons, casts and arithmetic, but truncates in stores, groups and indexes. Carrying those fields in the value made the comparisons right,
+but over 30 statements of about 110 then differed, among them every `GROUP BY`. The value stays truncated; `open/answers/json_value_truncates_hidden_fraction.py` shows the rest.

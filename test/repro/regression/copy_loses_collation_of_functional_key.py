@@ -1,0 +1,43 @@
+"""SHOW CREATE TABLE omits the collation of a unique functional key. Each way to copy a table must keep it: a load from MySQL or
+from a dump, the stream, and the load and the stream of a standby. Under utf8mb4_bin, 'x' and 'X' are distinct keys.
+
+Control: the rows are distinct in every collation.
+"""
+from fixtures import make_dump
+from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
+
+VALUES = ["x", "y" if IS_CONTROL else "X"]
+
+
+def create_table(server, name: str, query: str = "") -> None:
+    server.query("SET NAMES utf8mb4 COLLATE utf8mb4_bin",
+                 f"CREATE TABLE d.{name} (id INT PRIMARY KEY, s VARCHAR(9), UNIQUE KEY {'k' * 64} ((CAST(s AS CHAR(9))))) {query}",
+                 f"INSERT INTO d.{name} VALUES (1, '{VALUES[0]}'), (2, '{VALUES[1]}')")
+
+
+def require_rows(cluster: Cluster, *names: str) -> None:
+    cluster.run("migrate", "wait")
+    cluster.run("migrate", "verify")
+    for name in names:
+        actual = [value for value, in cluster.nodes[0].query(f"SELECT s FROM d.{name} ORDER BY id")]
+        expect(actual == VALUES, f"{name}: expected {VALUES}, actual {actual}")
+
+
+def check_scenario() -> None:
+    source, cluster, from_dump, standby = MySQL(), Cluster(1), Cluster(1), Cluster(1)
+    source.query("CREATE DATABASE d")
+    create_table(source, "loaded")
+    from_dump.follow(source, "--dump", make_dump(source, "--databases", "d"))
+    require_rows(from_dump, "loaded")
+    from_dump.nodes[0].kill()
+    cluster.follow(source)
+    create_table(source, "streamed")
+    require_rows(cluster, "loaded", "streamed")
+    cluster.run("migrate", "cutover")
+    cluster.run("migrate", "finish")
+    standby.follow(cluster.nodes[0])
+    create_table(cluster.nodes[0], "selected", "SELECT 0 id, '' s FROM DUAL WHERE FALSE")
+    require_rows(standby, "loaded", "streamed", "selected")
+
+
+run_scenario(check_scenario)
