@@ -18,8 +18,9 @@ That costs an administrator one more statement before a repair on the old source
 
 An independent model's test then found that one reader aborted every rollback to a source that hides its metadata locks (`reader_of_source_with_hidden_locks_aborts_rollback.py`).
 The leader now ends all direct sessions of such a source while `ALTER SCHEMA` waits.
+It also found that the cutover announced this fence although the account could not set it (`cutover_reports_read_only_databases_that_it_cannot_set.py`). The note now names the missing privileges.
 
-**Still open.** A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback. Before 8.0.22 nothing is stored until `finish` (`mysql57_without_its_option_accepts_writes_before_finish.py`).
+**Still open.** An account without them stores nothing. A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback. Before 8.0.22 nothing is stored until `finish` (`mysql57_without_its_option_accepts_writes_before_finish.py`).
 Locking the accounts then would end the reads that a fenced source must serve. A lock that is only written to `mysql.user` takes effect at any `FLUSH PRIVILEGES` of the reverse stream, and spares `root`. Neither was built.
 After `finish` and before 8.0.22, accounts with `SUPER` and a source that stays readable have no stored fence. Nor has a database with excluded tables.
 Triggers that reject writes would cover those. They were not built, because every dump of the old source would carry them.

@@ -34,7 +34,7 @@ func (s Session) CompleteEventFence(ctx context.Context, expected state.Record) 
 	if err != nil {
 		return false, err
 	}
-	if !access.HasGlobal(accounts.Super, "REPLICATION_SLAVE_ADMIN") || !access.HasGlobal(accounts.Reload) {
+	if !mayExecuteUnderFence(access) {
 		s.warnAboutEnabledEvent(enabled[0], errors.New("the source account lacks REPLICATION_SLAVE_ADMIN or RELOAD"))
 		return true, nil
 	}

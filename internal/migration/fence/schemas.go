@@ -26,7 +26,7 @@ import (
 const (
 	SchemaFenceNote   = "The source reads no option file, so a restart may lift super_read_only, and " + schemaFenceEffect
 	schemaFenceEffect = "its migrated databases were also made read-only. " + schemaFenceRemedy
-	schemaFenceRemedy = "A rollback undoes that; by hand, run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
+	schemaFenceRemedy = "To undo that without a rollback, run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
 )
 
 // planSchemaFence returns nil if super_read_only survives a restart of the source.

@@ -23,9 +23,13 @@ func supportsSupplementaryFence(conn *source.Conn) bool {
 }
 
 // ListSchemaFenceNotes describes the read-only databases that a cutover with method leaves on the source.
-func ListSchemaFenceNotes(conn *source.Conn, method state.Fence) []string {
+func ListSchemaFenceNotes(ctx context.Context, conn *source.Conn, method state.Fence) []string {
 	if method.IsExternal || method.Schemas != nil || !supportsSupplementaryFence(conn) {
 		return nil
+	}
+	// A lost connection fails the next step.
+	if access, err := conn.ReadOwnAccess(ctx); err != nil || !mayExecuteUnderFence(access) {
+		return []string{"A restart with other options could make the source writable: its account needs REPLICATION_SLAVE_ADMIN and RELOAD to make the databases read-only."}
 	}
 	return []string{supplementaryFenceNote}
 }
