@@ -14,19 +14,23 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/go-mysql-org/go-mysql/client"
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/base/tcptimeout"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
 const (
 	connectTimeout = 10 * time.Second
-	readBufferSize = 256 << 10
-	nullCell       = 0xfb
+	// retransmissionTimeout equals the time after which keepalive ends a connection without unacknowledged data.
+	retransmissionTimeout = 15 * time.Second
+	readBufferSize        = 256 << 10
+	nullCell              = 0xfb
 	// A packet that starts with mysql.EOF_HEADER is a row if it is at least this long.
 	minimumLongRowSize = 9
 	// handshakeCollation is no server's default, so a session has it only if the server applies the handshake.
@@ -52,7 +56,12 @@ func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}
+	dialer := net.Dialer{
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5},
+		Control: func(_, _ string, socket syscall.RawConn) error {
+			return socket.Control(func(descriptor uintptr) { tcptimeout.LimitRetransmission(descriptor, retransmissionTimeout) })
+		},
+	}
 	socket, err := dialer.DialContext(ctx, "tcp", config.Address)
 	if err != nil {
 		// The dialer can notice the deadline before ctx does, and reports no cause.
