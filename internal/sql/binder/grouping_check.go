@@ -99,11 +99,11 @@ func (s *scope) checkDistinctOrder(keys []ast.Order) {
 	}
 	columns := (&plan.Group{Input: b.rows, Aggregates: b.aggregates}).Columns()
 	for i, key := range b.order {
-		offender := findUndeterminedColumn(key.Value, columns, isDetermined)
-		if offender == nil && len(b.windowCalls) == 0 && !b.isSelected(key.Value) && hasAggregateOrWindow(keys[i].Key) {
-			// A selected aggregate does not determine a key that repeats it in a larger expression.
-			offender = findUndeterminedColumn(key.Value, columns, func(e plan.Expression) bool { return !expression.ListColumns(e).Intersects(b.aggregateColumns) })
-		}
+		// A selected aggregate does not determine a key that repeats it in a larger expression.
+		repeatsAggregate := len(b.windowCalls) == 0 && !b.isSelected(key.Value) && hasAggregateOrWindow(keys[i].Key)
+		offender := findUndeterminedColumn(key.Value, columns, func(e plan.Expression) bool {
+			return isDetermined(e) && (!repeatsAggregate || !expression.ListColumns(e).Intersects(b.aggregateColumns))
+		})
 		switch {
 		case offender == nil:
 		case b.aggregateColumns.Contains(offender.ID):

@@ -133,13 +133,19 @@ func (b *tableBuilder) requiresCopy(columnIndex int) bool {
 		return getExpression(column) != "" && !column.IsVirtual()
 	}
 	old := &b.old.Columns[b.sources[columnIndex]]
+	return b.requiresCopyForType(columnIndex) ||
+		column.Generated != nil && (old.Generated == nil || *old.Generated != *column.Generated || old.Nullable != column.Nullable)
+}
+
+// requiresCopyForType is requiresCopy for a retained column, apart from its generation.
+func (b *tableBuilder) requiresCopyForType(columnIndex int) bool {
+	column, old := &b.table.Columns[columnIndex], &b.old.Columns[b.sources[columnIndex]]
 	to, from := &column.Type, &old.Type
 	isIndexed := slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool { return index.HasColumn(columnIndex) })
 	switch {
 	case (to.Kind != from.Kind || !convert.KeepsBytes(to, from)) && (IsMySQL57(b.session.ServerVersion) || b.old.Engine != innoDB || !isBinaryCounterpart(to, from)),
 		column.AutoIncrement != old.AutoIncrement, b.revalidatesCheck(columnIndex), IsMySQL57(b.session.ServerVersion) && to.Collation != from.Collation,
-		old.Nullable && !column.Nullable && !b.session.isStrict(), isIndexed && !convert.KeepsKeys(to, from),
-		column.Generated != nil && (old.Generated == nil || *old.Generated != *column.Generated || old.Nullable != column.Nullable):
+		old.Nullable && !column.Nullable && !b.session.isStrict(), isIndexed && !convert.KeepsKeys(to, from):
 		return true
 	case to.Kind == catalog.KindVarChar, to.Kind == catalog.KindVarBinary, to.Kind == catalog.KindChar && to.Length == from.Length && b.old.Engine == innoDB:
 		return getLengthSize(to.MaxSize()) != getLengthSize(from.MaxSize())

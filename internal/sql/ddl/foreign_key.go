@@ -340,10 +340,10 @@ func (b *tableBuilder) checkForeignKeyValues() {
 		if source.ColumnIndex == NewColumn {
 			return false
 		}
-		// In a copy, MySQL assumes that NOT NULL, or a definition that itself needs the copy, may change the values.
+		// In a copy, MySQL assumes that NOT NULL, or a type that itself needs the copy, may change the values. It ignores a new expression.
 		column, old := &b.table.Columns[columnIndex], &b.old.Columns[source.ColumnIndex]
 		return source.Converts || source.NullReplacement != nil || b.work.NumbersRows && column.AutoIncrement ||
-			b.isCopied && (b.requiresCopy(columnIndex) || old.Nullable && !column.Nullable)
+			b.isCopied && (b.requiresCopyForType(columnIndex) || old.Nullable && !column.Nullable)
 	}
 	for _, foreignKey := range b.table.ForeignKeys {
 		if i := slices.IndexFunc(foreignKey.Columns, changes); i >= 0 && !slices.Contains(b.work.ForeignKeys, foreignKey) {

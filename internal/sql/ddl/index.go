@@ -41,11 +41,17 @@ func (b *tableBuilder) buildIndexes() {
 			b.fail(sqlerror.TooManyKeys, "Too many keys specified; max %d keys allowed", maxIndexCount)
 		}
 	}
-	// MySQL ranks an index before a later primary key makes its columns NOT NULL.
+	// MySQL ranks an expression before any primary key makes its columns NOT NULL, and a column before a later one does.
 	ranks := map[*catalog.Index]int{}
+	for _, index := range indexes {
+		if b.session.Origin != OriginDefinition && index.Unique && index.Kind == catalog.IndexFunctional &&
+			b.hasNullableExpression(index, slices.Contains(oldIndexes, index)) {
+			ranks[index] = rankNullable
+		}
+	}
 	for i, index := range indexes {
 		if b.session.Origin != OriginDefinition {
-			ranks[index] = b.getIndexRank(index)
+			ranks[index] |= getIndexRank(b.table, index)
 		}
 		if index.Name == "" {
 			index.Name = b.generateIndexName(index, indexes[:i])

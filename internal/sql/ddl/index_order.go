@@ -6,6 +6,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // The properties that move an index back in MySQL's order, from the least to the most significant.
@@ -18,18 +19,18 @@ const (
 	rankFullText
 )
 
-// getIndexRank orders indexes as MySQL does, so that the first one is the best primary index.
-func (b *tableBuilder) getIndexRank(index *catalog.Index) int {
+// getIndexRank orders indexes as MySQL does, so that the first one is the best primary index. It omits hasNullableExpression.
+func getIndexRank(table *catalog.Table, index *catalog.Index) int {
 	if isPrimaryKey(index) {
 		return 0
 	}
 	rank := rankNotPrimaryKey
 	for _, part := range index.Parts {
-		column := &b.table.Columns[part.Column]
+		column := &table.Columns[part.Column]
 		if part.Expression != "" || column.IsVirtual() {
 			rank |= rankVirtual
 		}
-		if index.Unique && (column.Nullable || part.Expression != "") {
+		if index.Unique && part.Expression == "" && column.Nullable {
 			rank |= rankNullable
 		}
 		if index.Unique && part.PrefixLength > 0 {
@@ -42,6 +43,23 @@ func (b *tableBuilder) getIndexRank(index *catalog.Index) int {
 		return rank | rankNotUnique
 	}
 	return rank
+}
+
+// hasNullableExpression reports whether the hidden column of a part of index is nullable in MySQL. That is settled when the index is
+// created, and depends on sql_mode. For an index with isRetained, the old order shows it if the table has a nullable unique index.
+func (b *tableBuilder) hasNullableExpression(index *catalog.Index, isRetained bool) bool {
+	table, isStrict := b.table, b.session.isStrict()
+	if isRetained {
+		table, isStrict = b.old, true
+		for _, other := range table.ListUserIndexes() {
+			if getIndexRank(table, other) == rankNotPrimaryKey|rankNullable {
+				return other.Ordinal < index.Ordinal
+			}
+		}
+	}
+	return slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
+		return part.Expression != "" && !rowcodec.IsKeyNotNull(table, part.Expression, isStrict)
+	})
 }
 
 // restoreOrderOfUnchangedIndexes handles a statement that only drops indexes and adds them again as they were. MySQL then keeps its
@@ -71,5 +89,5 @@ func (b *tableBuilder) restoreOrderOfUnchangedIndexes(indexes []*catalog.Index) 
 }
 
 func (b *tableBuilder) canBePrimary(index *catalog.Index) bool {
-	return b.getIndexRank(index) <= rankNotPrimaryKey
+	return getIndexRank(b.table, index) <= rankNotPrimaryKey
 }

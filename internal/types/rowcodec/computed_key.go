@@ -6,6 +6,8 @@ import "github.com/transload/transload/internal/catalog"
 type KeyEvaluator interface {
 	// DescribeKey returns nil if an index on expression cannot have entries. One with isUnique must not depend on the time zone.
 	DescribeKey(table *catalog.Table, expression string, isUnique bool) *catalog.ComputedKey
+	// IsKeyNotNull reports whether MySQL declares the hidden column for expression NOT NULL, in a session with or without strict mode.
+	IsKeyNotNull(table *catalog.Table, expression string, isStrict bool) bool
 	// EvaluateKey returns the value of a part that has a Key. It reports false if the expression fails for row, or if sessions
 	// would disagree on its value.
 	EvaluateKey(table *catalog.Table, part *catalog.IndexPart, row Row) (_ Value, isKnown bool)
@@ -22,6 +24,11 @@ func DescribeKey(table *catalog.Table, expression string, isUnique bool) *catalo
 		return nil
 	}
 	return keyEvaluator.DescribeKey(table, expression, isUnique)
+}
+
+// IsKeyNotNull is KeyEvaluator.IsKeyNotNull. It returns false in a program without the SQL engine.
+func IsKeyNotNull(table *catalog.Table, expression string, isStrict bool) bool {
+	return keyEvaluator != nil && keyEvaluator.IsKeyNotNull(table, expression, isStrict)
 }
 
 // unknownMarker replaces all parts in the entry of a row with an unknown part. No ascending or descending part starts with it.

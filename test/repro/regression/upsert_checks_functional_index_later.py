@@ -1,5 +1,5 @@
 """An upsert that conflicts with two rows updates the one whose index MySQL checks first. MySQL sorts a functional unique index that cannot be NULL
-before the nullable indexes. The cluster sorts each functional index that it creates as a nullable one.
+before the nullable indexes.
 
 SQL-1: a statement gets MySQL 8.4's answer, or error 1235.
 Control: both are plain indexes.
