@@ -11,6 +11,7 @@ Renaming a table that only a foreign key without a cascade locks fails in MySQL 
 **Gaps (K34).** A gap lock covered only the searched range. A search now also publishes its bounds as points, and an insert waits for a point from which no entry separates it (`adjacent_gap.go`).
 Seeking the neighbors in the search instead would cross the tombstones of all earlier batches of a purge. Of 75 locking statements, each followed by eight inserts, 25 blocked the same inserts as in MySQL, and 67 do now. None blocks more.
 The other eight are descending scans and duplicates. The tests are scenarios in test/isolation, and two tests of internal/txn that had asserted the narrow gaps.
+An independent model's test then found that a point blocked inserts into other partitions, so a partitioned table gets none (a scenario in test/isolation).
 The cost is InnoDB's waits and deadlocks, such as that of two transactions that each lock a missing key and insert it into the same gap. An insert also makes up to two seeks in each index in which another transaction has a point.
 
 **Not built.**

@@ -15,8 +15,12 @@ import (
 // waits for a point from which no entry separates it. So a search pays no seek, and a gap grows when its neighbor is deleted.
 // No isolation level depends on points, so the check is not atomic with the insert.
 
-// addGapPoint locks the gap between the last entry before key and the next one.
+// addGapPoint locks the gap between the last entry before key and the next one. InnoDB's gaps end at a partition, and all partitions
+// share an index here, so a partitioned table gets no points.
 func (s *lockScope) addGapPoint(state *tableState, key string) {
+	if state.table.Partitioning != nil {
+		return
+	}
 	state.locks.mutex.Lock()
 	defer state.locks.mutex.Unlock()
 	gaps := s.getGapSet(state.locks)

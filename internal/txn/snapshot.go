@@ -241,7 +241,7 @@ func (t *Transaction) ExposeRow(ctx context.Context, table *catalog.Table, prima
 	write, err := t.lockExistingRow(ctx, table, primaryKey)
 	if err == nil && !bytes.Equal(visible, write.encodedBefore) {
 		write.after, write.newKey = write.before, write.oldKey
-		err = write.execute(ctx, nil)
+		err = write.execute(ctx, ForeignKeyChecks{})
 	}
 	return t.handleError(err)
 }

@@ -26,12 +26,14 @@ func (t *Transaction) Insert(ctx context.Context, table *catalog.Table, row rowc
 	return t.InsertAndCheck(ctx, table, row, duplicateLock, ForeignKeyChecks{})
 }
 
-// ForeignKeyChecks are the caller's parts of a write to a table that is not temporary. Either may be nil. As in InnoDB, a row that fails
+// ForeignKeyChecks are the caller's parts of a write to a table that is not temporary. Each may be nil. As in InnoDB, a row that fails
 // one does not advance the AUTO_INCREMENT counter.
 type ForeignKeyChecks struct {
 	// BeforeEntries precedes the row's new index entries, so that its wait for a parent does not block that parent's holder. It may run
 	// more than once, and only in a table with foreign keys.
 	BeforeEntries func() error
+	// BeforeUniqueCheck precedes the lock of the row's value in a unique index, so that a wait for a parent holds no duplicate.
+	BeforeUniqueCheck func(*catalog.Index) error
 	// AfterWrite sees the row. If it fails, the caller undoes that row.
 	AfterWrite func() error
 }
@@ -61,7 +63,7 @@ func (t *Transaction) InsertAndCheck(ctx context.Context, table *catalog.Table, 
 
 // executeAndCheck returns the error for the client.
 func (w *rowWrite) executeAndCheck(ctx context.Context, checks ForeignKeyChecks) error {
-	if err := w.execute(ctx, checks.BeforeEntries); err != nil {
+	if err := w.execute(ctx, checks); err != nil {
 		return w.transaction.handleError(err)
 	}
 	if checks.AfterWrite != nil {
@@ -129,7 +131,7 @@ func (t *Transaction) Delete(ctx context.Context, table *catalog.Table, primaryK
 	}
 	write, err := t.lockExistingRow(ctx, table, primaryKey)
 	if err == nil {
-		err = write.execute(ctx, nil)
+		err = write.execute(ctx, ForeignKeyChecks{})
 	}
 	return t.handleError(err)
 }
@@ -144,6 +146,8 @@ type rowWrite struct {
 	duplicateLock  LockMode
 	// provisional holds the locks to release if the write has to wait for a gap, or fails.
 	provisional []grant
+	// parentGrants are released only for the wait for a gap.
+	parentGrants []grant
 }
 
 func (t *Transaction) lockExistingRow(ctx context.Context, table *catalog.Table, key []byte) (write rowWrite, err error) {
@@ -181,8 +185,8 @@ func (t *Transaction) CheckCreatedTable(table *catalog.Table) error {
 	return nil
 }
 
-// execute accepts a nil beforeEntries.
-func (w *rowWrite) execute(ctx context.Context, beforeEntries func() error) error {
+// execute does not call checks.AfterWrite.
+func (w *rowWrite) execute(ctx context.Context, checks ForeignKeyChecks) error {
 	t, table := w.transaction, w.state.table
 	if err := t.CheckCreatedTable(table); err != nil {
 		return err
@@ -201,14 +205,17 @@ func (w *rowWrite) execute(ctx context.Context, beforeEntries func() error) erro
 	}
 	for gapTimeout := t.options.LockWaitTimeout; len(newEntries) > 0; {
 		var completion *lock
-		err := w.checkUniqueness(ctx)
+		err := w.checkUniqueness(ctx, checks.BeforeUniqueCheck)
 		if err == nil {
 			completion, err = w.findAdjacentGap(ctx, newEntries)
 		}
 		if err == nil && completion == nil {
-			if completion, err = w.publishEntries(newEntries, beforeEntries); completion == nil && err == nil {
+			if completion, err = w.publishEntries(newEntries, checks.BeforeEntries); completion == nil && err == nil {
 				break
 			}
+		}
+		if err == nil {
+			w.provisional, w.parentGrants = append(w.provisional, w.parentGrants...), nil
 		}
 		// The owner of the gap may insert the same key, so its lock is not held during the wait.
 		for _, granted := range w.provisional {
@@ -251,16 +258,18 @@ func (w *rowWrite) publishEntries(entries []string, beforeEntries func() error) 
 	if completion, err = t.scope.addIntents(w.state, entries, nil); completion != nil || err != nil {
 		return completion, err
 	}
-	var parentGrants []grant
-	t.recordedGrants = &parentGrants
-	err = beforeEntries()
-	if t.recordedGrants = nil; err != nil {
+	if err := w.recordParentGrants(beforeEntries); err != nil {
 		return nil, err
 	}
-	if completion, err = t.scope.addIntents(w.state, entries, w.newKey); completion != nil {
-		w.provisional = append(w.provisional, parentGrants...)
-	}
-	return completion, err
+	return t.scope.addIntents(w.state, entries, w.newKey)
+}
+
+func (w *rowWrite) recordParentGrants(lockParents func() error) error {
+	grants := w.parentGrants
+	w.transaction.recordedGrants = &grants
+	err := lockParents()
+	w.parentGrants, w.transaction.recordedGrants = grants, nil
+	return err
 }
 
 func estimateRowSize(row rowcodec.Row) int {
@@ -309,14 +318,26 @@ func (w *rowWrite) listNewEntries() (keys []string, size int) {
 
 // checkUniqueness locks the new primary key and the new values of unique indexes, and checks that no
 // other row has them.
-func (w *rowWrite) checkUniqueness(ctx context.Context) error {
+func (w *rowWrite) checkUniqueness(ctx context.Context, beforeCheck func(*catalog.Index) error) error {
+	lockParents := func(index *catalog.Index) error {
+		if beforeCheck == nil {
+			return nil
+		}
+		return w.recordParentGrants(func() error { return beforeCheck(index) })
+	}
 	if !bytes.Equal(w.oldKey, w.newKey) {
+		if err := lockParents(w.state.table.Primary); err != nil {
+			return err
+		}
 		if err := w.lockNewKey(ctx); err != nil {
 			return err
 		}
 	}
 	for _, index := range w.state.table.Indexes {
 		if index.Unique && !rowcodec.HasNullPart(w.state.table, index, w.after) && (w.before == nil || !rowcodec.EqualParts(index, w.before, w.after)) {
+			if err := lockParents(index); err != nil {
+				return err
+			}
 			if err := w.lockUniqueValue(ctx, index); err != nil {
 				return err
 			}

@@ -172,6 +172,14 @@ func (r *insertion) storeRow(ctx *expression.Context, row rowcodec.Row, hasGener
 	default:
 		checks.BeforeEntries = checkParents
 	}
+	if w.ForeignKeyChecks && len(r.Table.ForeignKeys) > 0 {
+		checks.BeforeUniqueCheck = func(index *catalog.Index) error {
+			if err := w.checkParentsBeforeDuplicate(ctx, r.Table, index, row); !sqlerror.HasNumber(err, sqlerror.NoReferencedRow) {
+				return err
+			}
+			return nil // The later checks report a missing parent.
+		}
+	}
 	for isStored := false; !isStored; {
 		mark := w.Transaction.Mark()
 		_, err := w.Transaction.InsertAndCheck(ctx, r.Table, row, duplicateLock, checks)
