@@ -6,10 +6,10 @@
 
 **Fix.** `ddl/key_collation.go` binds the written expression, and keeps the collation in the key's type, so the stored format is unchanged. Siblings: `MODIFY` of an input keeps it, also for `LOWER`, and `CONVERT TO` replaces it.
 The load reads it from `SHOW EXTENDED FULL COLUMNS`, a standby from `information_schema.TRANSLOAD_KEY_COLLATIONS`, and a replay of a generated definition from its comment. A dumped table with another collation is loaded from the source.
-While the cluster follows, a different collation is a difference of definitions. That covers tables that `96ea947` has loaded, and a streamed `CREATE TABLE ... SELECT`, whose binlog lacks it.
+While the cluster follows, a different collation is a difference of definitions. That covers tables that `96ea947` has loaded. The table of a streamed `CREATE TABLE ... SELECT`, whose binlog lacks it, is copied again.
 
 **Tests.** The transcript `functional_key_types.txt`, `unique_functional_index_ignores_creating_collation.py` and `copy_loses_collation_of_functional_key.py`.
 
 **Cost.** No query uses such an index unless its key has the default collation or an explicit `COLLATE`. Until `finish`, `CREATE TABLE ... SELECT` with one is refused, since the old source would get the printed text.
 
-**Not done.** Early releases of MySQL 8.0 name hidden columns by a hash, which the load does not recognize. The hidden column also keeps the `div_precision_increment` of its creation.
+**Not done.** The hidden column also keeps the `div_precision_increment` of its creation: `open/answers/functional_key_ignores_division_scale.py`.

@@ -61,7 +61,7 @@ func Open(ctx context.Context, path string) (*Dump, error) {
 	if err := checkFooter(path, info.Size()); err != nil {
 		return nil, err
 	}
-	return &Dump{GTIDSet: *header.gtidSet, schemaScripts: []script{{path: path}}, needsFooter: true}, nil
+	return &Dump{GTIDSet: *header.gtidSet, schemaScripts: []script{{path: path, gtidSet: header.gtidSet}}, needsFooter: true}, nil
 }
 
 var errHeaderEnd = errors.New("end of the header")

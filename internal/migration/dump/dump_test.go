@@ -223,3 +223,13 @@ func FuzzMetadata(f *testing.F) {
 		}
 	})
 }
+
+func TestDumpThatIsReplacedAfterOpenIsRejected(t *testing.T) {
+	directory := t.TempDir()
+	dump, err := Open(t.Context(), writeFile(t, directory, "dump.sql", testDump))
+	require.NoError(t, err)
+	writeFile(t, directory, "dump.sql", strings.Replace(testDump, ":1-10,", ":1-20,", 1))
+	handler := &recordingHandler{}
+	require.ErrorContains(t, dump.Read(t.Context(), 1, handler), "different GTID sets")
+	require.Empty(t, handler.events)
+}

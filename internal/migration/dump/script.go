@@ -147,7 +147,7 @@ func (s *script) parseGTIDPurged(text string) error {
 	}
 	set, err := gtid.Parse(match[1])
 	if err == nil && s.gtidSet != nil && !s.gtidSet.Equal(set) {
-		err = errors.New("the file joins dumps that have different GTID sets; make one dump with --databases")
+		err = errors.New("the file joins dumps that have different GTID sets, or was replaced during the load; make one dump with --databases")
 	}
 	s.gtidSet = &set
 	return err

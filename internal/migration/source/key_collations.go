@@ -15,7 +15,7 @@ var uniqueFunctionalIndexPattern = regexp.MustCompile(`(?m)^  UNIQUE KEY .*[(,]\
 
 // ReadKeyCollations returns the collations of the hidden columns of a table. The server must have functional indexes.
 func (c *Conn) ReadKeyCollations(ctx context.Context, name ddl.Name) (ddl.KeyCollations, error) {
-	query := "SHOW EXTENDED FULL COLUMNS FROM " + catalog.QuoteQualifiedName(name.Database, name.Name) + " WHERE Field LIKE '!hidden!%' AND `Collation` IS NOT NULL"
+	query := "SHOW EXTENDED FULL COLUMNS FROM " + catalog.QuoteQualifiedName(name.Database, name.Name) + " WHERE Extra = 'VIRTUAL GENERATED' AND `Collation` IS NOT NULL"
 	if c.Dialect() == Transload {
 		query = fmt.Sprintf("SELECT COLUMN_NAME, TABLE_NAME, COLLATION_NAME FROM information_schema.TRANSLOAD_KEY_COLLATIONS "+
 			"WHERE TABLE_SCHEMA = _utf8mb4 X'%x' AND TABLE_NAME = _utf8mb4 X'%x'", name.Database, name.Name)

@@ -97,8 +97,9 @@ func (c *DefinitionComparison) AddKeyCollations(ctx context.Context, conn *sourc
 		return nil
 	}
 	onSource, err := conn.ReadKeyCollations(ctx, ddl.GetTableName(table))
+	onSource = onSource.ApplyTo(table)
 	for _, name := range slices.Sorted(maps.Keys(inCluster)) {
-		if expected := onSource[name]; expected != 0 && expected != inCluster[name] {
+		if expected := onSource[name]; expected != inCluster[name] {
 			c.Differences = append(c.Differences, fmt.Sprintf("%s: the key %s of a unique functional index has the collation %s on the source and %s in the cluster",
 				table.QualifiedName(), name, expected.Name(), inCluster[name].Name()))
 		}

@@ -1,7 +1,11 @@
 package ddl
 
 import (
+	"cmp"
+	"crypto/md5"
+	"encoding/hex"
 	"fmt"
+	"strconv"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
@@ -29,13 +33,22 @@ func formatHiddenColumnName(indexName string, partIndex int) string {
 	return fmt.Sprintf("%.*s%s", syntax.MaxNameLength-len(suffix), "!hidden!"+indexName, suffix)
 }
 
+// findCollation returns 0 if c lacks the part. Early releases of MySQL 8.0 name its column by a hash.
+func (c KeyCollations) findCollation(indexName string, partIndex int) catalog.Collation {
+	hash := md5.Sum([]byte(indexName + strconv.Itoa(partIndex)))
+	return cmp.Or(c[formatHiddenColumnName(indexName, partIndex)], c[hex.EncodeToString(hash[:])])
+}
+
 // ListKeyCollations returns the collations of the text expressions in the unique indexes of table.
-func ListKeyCollations(table *catalog.Table) KeyCollations {
+func ListKeyCollations(table *catalog.Table) KeyCollations { return KeyCollations{}.ApplyTo(table) }
+
+// ApplyTo returns the result of ListKeyCollations with the collations that c has for those expressions.
+func (c KeyCollations) ApplyTo(table *catalog.Table) KeyCollations {
 	collations := KeyCollations{}
 	for _, index := range table.Indexes {
 		for partIndex, part := range index.Parts {
 			if t := table.GetPartType(&part); index.Unique && part.Expression != "" && t.Kind.IsText() {
-				collations[formatHiddenColumnName(index.Name, partIndex)] = t.Collation
+				collations[formatHiddenColumnName(index.Name, partIndex)] = cmp.Or(c.findCollation(index.Name, partIndex), t.Collation)
 			}
 		}
 	}
@@ -62,12 +75,11 @@ func (b *tableBuilder) resolveWrittenPart(part *catalog.IndexPart, written *synt
 
 // findKeyCollation returns the collation of the hidden column for a part of index that is not yet resolved, or 0 if it is unknown.
 func (b *tableBuilder) findKeyCollation(index *catalog.Index, partIndex int) catalog.Collation {
-	key, name := index.Parts[partIndex].Key, formatHiddenColumnName(index.Name, partIndex)
+	given := cmp.Or(b.session.KeyCollations.findCollation(index.Name, partIndex), b.session.replayContext.KeyCollations.findCollation(index.Name, partIndex))
+	key := index.Parts[partIndex].Key
 	switch {
-	case b.session.KeyCollations[name] != 0:
-		return b.session.KeyCollations[name]
-	case b.session.replayContext.KeyCollations[name] != 0:
-		return b.session.replayContext.KeyCollations[name]
+	case given != 0:
+		return given
 	case key == nil:
 		return 0
 	case b.change.ConvertTo != nil && key.Type.Collation != 0 && key.Type.Collation != catalog.CollationBinary:

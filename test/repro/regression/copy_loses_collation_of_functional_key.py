@@ -6,6 +6,7 @@ Control: the rows are distinct in every collation.
 from fixtures import make_dump
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
+EMPTY_QUERY = "SELECT 0 id, '' s FROM DUAL WHERE FALSE"
 VALUES = ["x", "y" if IS_CONTROL else "X"]
 
 
@@ -24,19 +25,25 @@ def require_rows(cluster: Cluster, *names: str) -> None:
 
 
 def check_scenario() -> None:
-    source, cluster, from_dump, standby = MySQL(), Cluster(1), Cluster(1), Cluster(1)
-    source.query("CREATE DATABASE d")
-    create_table(source, "loaded")
-    from_dump.follow(source, "--dump", make_dump(source, "--databases", "d"))
-    require_rows(from_dump, "loaded")
-    from_dump.nodes[0].kill()
+    # MySQL 8.0.21 has other names for its hidden columns.
+    source, old_source = MySQL(), MySQL([], "MYSQL80_PREFIX")
+    cluster, standby = Cluster(1), Cluster(1)
+    for server in source, old_source:
+        server.query("CREATE DATABASE d")
+        create_table(server, "loaded")
+    for origin, flags in (source, ["--dump", make_dump(source, "--databases", "d")]), (old_source, []):
+        copy = Cluster(1)
+        copy.follow(origin, *flags)
+        require_rows(copy, "loaded")
+        copy.nodes[0].kill()
     cluster.follow(source)
     create_table(source, "streamed")
-    require_rows(cluster, "loaded", "streamed")
+    create_table(source, "generated_definition", EMPTY_QUERY)
+    require_rows(cluster, "loaded", "streamed", "generated_definition")
     cluster.run("migrate", "cutover")
     cluster.run("migrate", "finish")
     standby.follow(cluster.nodes[0])
-    create_table(cluster.nodes[0], "selected", "SELECT 0 id, '' s FROM DUAL WHERE FALSE")
+    create_table(cluster.nodes[0], "selected", EMPTY_QUERY)
     require_rows(standby, "loaded", "streamed", "selected")
 
 
