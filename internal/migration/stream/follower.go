@@ -245,6 +245,9 @@ func (f *Follower) runConnection(ctx context.Context) error {
 	if err := f.checkBinlogEnd(ctx, server); err != nil {
 		return err
 	}
+	if err := f.discardForeignRelayLog(ctx, server); err != nil {
+		return err
+	}
 
 	resolver := newResolver(f, gtidSet)
 	resolver.server, resolver.monitoredUUID, resolver.connectionContext = server, monitoredUUID, streamContext

@@ -90,6 +90,27 @@ func (f *Follower) usesRelayLog() bool {
 	return f.options.Until == nil && f.options.replay == nil && f.epoch.State().AccessPolicy.Mode != logentry.AccessLoading
 }
 
+// discardForeignRelayLog precedes the first transaction of a connection to server. A source that has restarted may be restored, and give
+// the relayed GTIDs to other transactions. If it is not, it sends them again.
+func (f *Follower) discardForeignRelayLog(ctx context.Context, server serverProcess) error {
+	state := f.epoch.Machine().State()
+	deletions := ListRelayLogDeletions(state)
+	if len(deletions) == 0 || f.options.replay != nil {
+		return nil
+	}
+	segments, _ := findRelaySegments(state, f.options.Source.Address) // Records that do not decode are deleted.
+	if len(segments) > 0 && server.startTime != 0 && !slices.ContainsFunc(segments, func(segment relaySegment) bool {
+		return segment.ServerUUID != server.uuid || segment.StartTime != server.startTime
+	}) {
+		end, _ := gtid.Parse(segments[len(segments)-1].End) // findRelaySegments has parsed it.
+		// A reset of the binlog needs no restart.
+		if executed, err := source.ReadExecutedGTIDSet(ctx, f.options.Source); err != nil || executed.ContainsSet(end) {
+			return err
+		}
+	}
+	return f.epoch.Commit(ctx, &logentry.Transaction{Records: deletions})
+}
+
 // applyRelayLog returns cause, the failure to reach the source, if the relay log has nothing to apply.
 func (f *Follower) applyRelayLog(ctx context.Context, cause error) error {
 	if !f.usesRelayLog() || !source.IsTransient(cause) {
