@@ -13,7 +13,7 @@ import (
 
 // SourceConfirmation is the result of ConfirmSource.
 type SourceConfirmation struct {
-	// RequiredGTIDSet is that of the server to which the source's address has moved, or empty.
+	// RequiredGTIDSet is that of the server at the source's address, without the cluster's own transactions.
 	RequiredGTIDSet string `json:"required_gtid_set,omitempty"`
 }
 
@@ -25,7 +25,7 @@ func (m *Manager) ConfirmSource(ctx context.Context) (result SourceConfirmation,
 			return errors.New("the leader has not connected to the source yet")
 		}
 		required, err := address.CheckNow(ctx)
-		result.RequiredGTIDSet = required.String()
+		result.RequiredGTIDSet = required.Subtract(c.machine.State().OwnGTIDSet()).String()
 		return err
 	})
 	return result, err

@@ -128,3 +128,17 @@ func TestPromotionRequiresConsentIfTheLeaderHasNotSeenTheSource(t *testing.T) {
 	k.StartNodes()
 	k.requireRejection("was not following the source", "migrate", "promote", "--external-fence", "--accept-differences")
 }
+
+func TestWaitCoversTheSourcesEarlierTransactions(t *testing.T) {
+	k := newUpstreamTakeover(t, 1)
+	k.createLedger()
+	k.follow()
+	k.RunCLI("migrate", "verify")
+	holder := k.openSession(k.connect(k.Leader()))
+	clustertest.Execute(t, holder, "LOCK TABLES entries READ")
+	k.execute("INSERT INTO entries (note) VALUES ('blocked')")
+	k.requireRejection("catching up", "migrate", "wait", "--timeout", "2s") // The lag is under a second at first.
+	clustertest.Execute(t, holder, "UNLOCK TABLES")
+	k.RunCLI("migrate", "wait")
+	require.Equal(t, "1", queryValue(t, k.connect(k.Leader()), "SELECT COUNT(*) FROM entries WHERE note = 'blocked'"))
+}

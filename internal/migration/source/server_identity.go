@@ -120,7 +120,7 @@ func (m *AddressMonitor) getLoginInterval(now time.Time) time.Duration {
 	}
 }
 
-// CheckNow logs in, and returns the gtid_executed of the server if that is another one. It is safe for concurrent use.
+// CheckNow logs in, and returns the gtid_executed of the server that it has reached. It is safe for concurrent use.
 func (m *AddressMonitor) CheckNow(ctx context.Context) (executed gtid.Set, err error) {
 	if m.isDenied.Load() {
 		return executed, errors.New("the source has refused the account's last login")
@@ -132,6 +132,9 @@ func (m *AddressMonitor) CheckNow(ctx context.Context) (executed gtid.Set, err e
 		return executed, err
 	}
 	current, err := conn.ReadVariable(ctx, "server_uuid")
+	if err == nil {
+		executed, err = conn.ReadExecutedGTIDSet(ctx)
+	}
 	if err == nil && current == m.ServerUUID {
 		m.confirmationTime.Store(new(time.Now()))
 		select {
@@ -146,6 +149,6 @@ func (m *AddressMonitor) CheckNow(ctx context.Context) (executed gtid.Set, err e
 		return executed, err
 	}
 	m.confirmationTime.Store(nil)
-	defer m.OnChange(fmt.Errorf("%s now leads to server %s instead of %s: %w", m.Config.Address, current, m.ServerUUID, ErrRetry))
-	return conn.ReadExecutedGTIDSet(ctx)
+	m.OnChange(fmt.Errorf("%s now leads to server %s instead of %s: %w", m.Config.Address, current, m.ServerUUID, ErrRetry))
+	return executed, nil
 }
