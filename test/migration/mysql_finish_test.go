@@ -71,13 +71,16 @@ func TestFinishLocksTheStaleReadersOfASourceThatStaysReadable(t *testing.T) {
 		k.createLedger()
 		k.execute("CREATE DATABASE other", "CREATE USER app IDENTIFIED BY 'secret', clerk IDENTIFIED BY 'secret', mixed IDENTIFIED BY 'secret', monitor IDENTIFIED BY 'secret'",
 			"GRANT SELECT ON shop.* TO app, mixed, monitor", "GRANT SELECT (id) ON shop.entries TO clerk", "GRANT SELECT ON other.* TO mixed", "GRANT PROCESS ON *.* TO monitor")
-		k.follow("--databases", database)
+		// The grant of wildcard also covers my-shop, which is not migrated.
+		k.execute("CREATE DATABASE my_shop", "CREATE DATABASE `my-shop`", "CREATE USER wildcard IDENTIFIED BY 'secret', literal IDENTIFIED BY 'secret'",
+			"GRANT SELECT ON my_shop.* TO wildcard", "GRANT SELECT ON `my\\_shop`.* TO literal")
+		k.follow("--databases", database+",my_shop")
 		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
 		endpoint := k.sourceEndpoint
 		endpoint.User, endpoint.Password = "app", "secret"
 		session := k.openSession(clustertest.Connect(t, endpoint, database))
 		require.Contains(t, k.RunCLI("migrate", "finish"), "ACCOUNT UNLOCK")
-		for user, expected := range map[string]int{"app": errorAccountLocked, "clerk": errorAccountLocked, "mixed": 0, "monitor": 0} {
+		for user, expected := range map[string]int{"app": errorAccountLocked, "clerk": errorAccountLocked, "literal": errorAccountLocked, "mixed": 0, "monitor": 0, "wildcard": 0} {
 			require.Equal(t, expected, k.tryLoginAt(k.sourceEndpoint, user, "secret"), user)
 		}
 		_, err := session.ExecContext(t.Context(), "SELECT * FROM entries")

@@ -57,6 +57,9 @@ func (s Session) formatStaleReadersQuery(ctx context.Context, current state.Reco
 		s.formatApplicationAccountsQuery(current),
 		"'Y' NOT IN (" + strings.Join(slices.Concat(globalColumns...), ", ") + ")",
 		"User IN (SELECT User FROM (" + grants + ") AS grants GROUP BY User HAVING MIN(is_migrated))",
+		// A name in mysql.db is a pattern unless partial_revokes is on. MySQL matches it byte by byte.
+		"(/*!80016 @@global.partial_revokes OR */ User NOT IN (SELECT User FROM mysql.db JOIN information_schema.SCHEMATA ON CAST(SCHEMA_NAME AS BINARY) " +
+			"LIKE CAST(Db AS BINARY) ESCAPE x'5C' WHERE CAST(SCHEMA_NAME AS BINARY) NOT IN (" + source.FormatStringList(databases) + ")))",
 		"NOT EXISTS (SELECT 1 FROM mysql.db WHERE User = '')",
 		"NOT EXISTS (SELECT 1 FROM mysql.proxies_priv p WHERE u.User IN (p.User, p.Proxied_user))",
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -50,6 +51,14 @@ type groupReader struct {
 	commitJoiner    commitJoiner
 	joiner          partJoiner
 	relayQueue      *relayQueue
+
+	// mutex protects waitingGroups and each send on groups. waitingGroups did not fit into the read-ahead, and have no decoder yet.
+	// release queues them, so the resolver never finds groups empty while one waits.
+	mutex         sync.Mutex
+	waitingGroups []*group
+	// released signals a call of release. isStalled means that none came for relayInterval while a group waited.
+	released  chan struct{}
+	isStalled atomic.Bool
 }
 
 // transactionStream returns transactions in commit order.
@@ -64,13 +73,17 @@ type transactionStream interface {
 func startGroupReader(ctx context.Context, stream transactionStream, follower *Follower, server serverProcess, prefetchVersion *prefetchVersion, relayQueue *relayQueue) *groupReader {
 	reader := &groupReader{
 		groups: make(chan *group, maxQueuedGroupCount), Follower: follower, server: server, prefetchVersion: prefetchVersion, relayQueue: relayQueue,
-		queuedSize: semaphore.NewWeighted(follower.options.getMaxQueuedSize()), joiner: partJoiner{maxSize: int(follower.options.getMaxQueuedSize() / 2)},
+		released: make(chan struct{}, 1), queuedSize: semaphore.NewWeighted(follower.options.getMaxQueuedSize()), joiner: partJoiner{maxSize: int(follower.options.getMaxQueuedSize() / 2)},
 	}
 	reader.expansion.Store(initialExpansion)
 	stream.SetBeforeWait(func() { reader.dispatchGroup(ctx) })
 	reader.goroutines.Go(func() {
 		reader.err = reader.readStream(ctx, stream)
 		reader.dispatchGroup(ctx)
+		reader.waitUntilQueued(ctx, nil)
+		reader.mutex.Lock()
+		defer reader.mutex.Unlock()
+		reader.waitingGroups = nil
 		close(reader.groups)
 	})
 	return reader
@@ -146,25 +159,52 @@ func (r *groupReader) addTransaction(ctx context.Context, transaction *binlog.Tr
 func (r *groupReader) dispatchGroup(ctx context.Context) {
 	dispatched := r.current
 	r.current = nil
-	if dispatched == nil || ctx.Err() != nil || r.queuedSize.Acquire(ctx, r.getWeight(dispatched)) != nil {
+	if dispatched == nil || ctx.Err() != nil {
 		return
 	}
-	dispatched.generation = r.prefetchVersion.generation.Load()
-	dispatched.appliedSequence = r.prefetchVersion.appliedSequence.Load()
-	select {
-	case r.groups <- dispatched:
-		r.goroutines.Go(func() {
-			defer close(dispatched.decoded)
-			view := r.epoch.Machine().View()
-			defer view.Close()
-			decodeTransactions(dispatched.transactions, &r.options, view.Catalog)
-			maxPrefetchSize := 2 * int(max(r.getWeight(dispatched), r.options.getMaxGroupSize()))
-			prefetchRows(dispatched.transactions, view.Reader, dispatched.generation, maxPrefetchSize, func(key []byte) bool {
-				return r.prefetchVersion.pendingIndex.isChangedAfter(key, dispatched.appliedSequence)
-			})
-		})
-	case <-ctx.Done():
+	r.mutex.Lock()
+	r.waitingGroups = append(r.waitingGroups, dispatched)
+	r.mutex.Unlock()
+	// Only what is read can reach the relay log, so the reader passes a stalled resolver while relayQueue keeps every transaction.
+	r.waitUntilQueued(ctx, r.relayQueue)
+}
+
+// waitUntilQueued returns once no group waits, ctx has ended, or the resolver is stalled and relayQueue is complete.
+func (r *groupReader) waitUntilQueued(ctx context.Context, relayQueue *relayQueue) {
+	for ctx.Err() == nil && !r.queueWaitingGroups() && (!r.isStalled.Load() || !relayQueue.isComplete()) {
+		select {
+		case <-r.released:
+		case <-time.After(relayInterval):
+			r.isStalled.Store(true)
+		case <-ctx.Done():
+		}
 	}
+}
+
+// queueWaitingGroups starts the decoders of the groups that fit into the read-ahead, and reports whether no group remains.
+func (r *groupReader) queueWaitingGroups() (isEmpty bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for len(r.waitingGroups) > 0 && len(r.groups) < cap(r.groups) && r.queuedSize.TryAcquire(r.getWeight(r.waitingGroups[0])) {
+		queued := r.waitingGroups[0]
+		r.waitingGroups[0], r.waitingGroups = nil, r.waitingGroups[1:]
+		queued.generation = r.prefetchVersion.generation.Load()
+		queued.appliedSequence = r.prefetchVersion.appliedSequence.Load()
+		r.groups <- queued
+		r.goroutines.Go(func() { r.decodeGroup(queued) })
+	}
+	return len(r.waitingGroups) == 0
+}
+
+func (r *groupReader) decodeGroup(queued *group) {
+	defer close(queued.decoded)
+	view := r.epoch.Machine().View()
+	defer view.Close()
+	decodeTransactions(queued.transactions, &r.options, view.Catalog)
+	maxPrefetchSize := 2 * int(max(r.getWeight(queued), r.options.getMaxGroupSize()))
+	prefetchRows(queued.transactions, view.Reader, queued.generation, maxPrefetchSize, func(key []byte) bool {
+		return r.prefetchVersion.pendingIndex.isChangedAfter(key, queued.appliedSequence)
+	})
 }
 
 func (r *groupReader) getWeight(queued *group) int64 {
@@ -175,6 +215,12 @@ func (r *groupReader) getWeight(queued *group) int64 {
 func (r *groupReader) release(resolved *group, unloggedSize int) {
 	r.expansion.Store(estimateExpansion(r.expansion.Load(), resolved.size, unloggedSize))
 	r.queuedSize.Release(r.getWeight(resolved))
+	r.isStalled.Store(false)
+	r.queueWaitingGroups()
+	select {
+	case r.released <- struct{}{}:
+	default:
+	}
 }
 
 // wait returns when every goroutine has ended. The stream's context must have ended.

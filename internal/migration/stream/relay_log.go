@@ -157,6 +157,8 @@ type relayQueue struct {
 	mutex   sync.Mutex
 	entries []relayEntry
 	size    int
+	// omittedCount is the number of entries without a transaction.
+	omittedCount int
 }
 
 // relayEntry has no transaction if it stands for those up to id that were too large to keep.
@@ -179,8 +181,18 @@ func (q *relayQueue) add(transaction *binlog.Transaction) {
 	case lastIndex >= 0 && q.entries[lastIndex].transaction == nil:
 		q.entries[lastIndex].id = transaction.GTID
 	default:
-		q.entries = append(q.entries, relayEntry{id: transaction.GTID})
+		q.entries, q.omittedCount = append(q.entries, relayEntry{id: transaction.GTID}), q.omittedCount+1
 	}
+}
+
+// isComplete reports whether q has every received transaction that may be unapplied.
+func (q *relayQueue) isComplete() bool {
+	if q == nil {
+		return false
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.omittedCount == 0
 }
 
 // removeApplied drops the transactions of applied, and reports whether none remains.
@@ -188,7 +200,9 @@ func (q *relayQueue) removeApplied(applied gtid.Set) (isEmpty bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.entries) > 0 && applied.Contains(q.entries[0].id) {
-		q.size -= q.entries[0].size
+		if q.size -= q.entries[0].size; q.entries[0].transaction == nil {
+			q.omittedCount--
+		}
 		q.entries[0], q.entries = relayEntry{}, q.entries[1:]
 	}
 	return len(q.entries) == 0
