@@ -1,10 +1,12 @@
 package repository
 
 import (
-	"os"
+	"go/ast"
+	"go/constant"
+	"go/parser"
+	"go/token"
+	"go/types"
 	"path/filepath"
-	"regexp"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -12,23 +14,33 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// mutationPattern matches the path and the nonempty original text of a mutation in test/faults.
-var mutationPattern = regexp.MustCompile(`\{"(internal/[^"]+\.go)",\s*("(?:[^"\\]|\\.)+"|` + "`[^`]+`)")
-
 // CI does not run the planted bugs, so it would not notice one whose code has been rewritten.
 func TestPlantedBugsMatchTheSource(t *testing.T) {
 	paths, err := filepath.Glob("../faults/planted*_test.go")
 	require.NoError(t, err)
-	mutationCount := 0
-	for _, path := range paths {
-		content, err := os.ReadFile(path)
+	fileSet := token.NewFileSet()
+	files := make([]*ast.File, len(paths))
+	for index, path := range paths {
+		files[index], err = parser.ParseFile(fileSet, path, nil, 0)
 		require.NoError(t, err)
-		for _, match := range mutationPattern.FindAllStringSubmatch(string(content), -1) {
-			original, err := strconv.Unquote(match[2])
-			require.NoError(t, err)
-			assert.Equal(t, 1, strings.Count(readFile(t, match[1]), original), "occurrences of %q in %s; update the mutation in %s", original, match[1], path)
-			mutationCount++
-		}
 	}
+	// Constants are evaluated without the imports and the other files of the package, whose absence causes the errors.
+	info := types.Info{Types: map[ast.Expr]types.TypeAndValue{}}
+	_, _ = (&types.Config{Error: func(error) {}}).Check("faults", fileSet, files, &info)
+	mutationCount := 0
+	for expression, evaluated := range info.Types {
+		literal, isLiteral := expression.(*ast.CompositeLit)
+		if !isLiteral || evaluated.Type.String() != "faults.mutation" {
+			continue
+		}
+		position := fileSet.Position(literal.Pos())
+		path, original := info.Types[literal.Elts[0]].Value, info.Types[literal.Elts[1]].Value
+		require.True(t, path != nil && original != nil, "%s: the path and the original text of a mutation must be constants", position)
+		if text := constant.StringVal(original); text != "" {
+			assert.Equal(t, 1, strings.Count(readFile(t, constant.StringVal(path)), text), "%s: occurrences of %q in %s", position, text, path)
+		}
+		mutationCount++
+	}
+	t.Logf("%d mutations", mutationCount)
 	require.Positive(t, mutationCount)
 }
