@@ -239,6 +239,7 @@ const (
 	PartitionWrongValues                                  = 1480
 	PartitionMaxvalue                                     = 1481
 	WrongExpressionInPartitionFunction                    = 1486
+	PartitionFieldNotFound                                = 1488
 	PartitionsMustBeDefined                               = 1492
 	RangeNotIncreasing                                    = 1493
 	MultipleDefinitionConstantInListPart                  = 1495

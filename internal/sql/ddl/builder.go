@@ -42,7 +42,7 @@ func (p *planner) buildTable(old *catalog.Table, change *syntax.TableChange) *ca
 	b := &tableBuilder{planner: p, old: old, table: copyTable(old), change: change}
 	for _, step := range []func(){
 		b.buildOptions, b.resolveDropConstraints, b.buildColumns, b.buildIndexes, b.buildChecks, b.buildForeignKeys,
-		b.checkColumns, b.validateReferencedDefaults, b.buildPartitioning, b.planStorage, b.checkEngineLimits, b.checkReplayable, b.renameReferencedColumns,
+		b.checkColumns, b.validateReferencedDefaults, b.buildPartitioning, b.planStorage, b.checkOrderClause, b.checkEngineLimits, b.checkReplayable, b.renameReferencedColumns,
 	} {
 		if step(); p.err != nil {
 			return nil
@@ -58,6 +58,18 @@ func (b *tableBuilder) findNewColumnIndex(oldIndex int) int {
 	return slices.Index(b.sources, oldIndex)
 }
 
+// checkOrderClause checks ALTER TABLE ... ORDER BY. MySQL sorts the old table's rows, unless the new one is an InnoDB table with a primary key.
+func (b *tableBuilder) checkOrderClause() {
+	for _, name := range b.change.OrderColumns {
+		if (b.table.HasRowID() || b.table.Engine != innoDB) && b.old.FindColumn(name) < 0 {
+			b.failForClient(sqlerror.UnknownColumn, "Unknown column '%s' in 'order clause'", name)
+		}
+	}
+	if b.change.OrderColumns != nil && (b.old.HasRowID() || b.table.HasRowID()) && b.session.isClient() {
+		b.work.RowError = sqlerror.NewUnsupported("ALTER TABLE ... ORDER BY of %s, which has rows and no primary key; use INSERT ... SELECT ... ORDER BY", b.old.QualifiedName())
+	}
+}
+
 // engineNames maps the accepted engines to their spelling. All tables are stored alike.
 var engineNames = map[string]string{
 	"innodb": innoDB, "innobase": innoDB, "myisam": "MyISAM", "memory": "MEMORY", "heap": "MEMORY", "archive": "ARCHIVE", "csv": "CSV",
@@ -71,15 +83,6 @@ var optionOrder = []string{
 
 func (b *tableBuilder) buildOptions() {
 	table := b.table
-	for _, name := range b.change.OrderColumns {
-		// InnoDB ignores the clause for a table with a primary key.
-		if b.old.HasRowID() && b.old.FindColumn(name) < 0 && !slices.ContainsFunc(b.change.Columns, func(c *syntax.Column) bool { return catalog.EqualNames(c.Name, name) }) {
-			b.failForClient(sqlerror.UnknownColumn, "Unknown column '%s' in 'order clause'", name)
-		}
-	}
-	if b.change.OrderColumns != nil && b.old.HasRowID() && b.session.isClient() {
-		b.work.RowError = sqlerror.NewUnsupported("ALTER TABLE ... ORDER BY of %s, which has rows and no primary key; use INSERT ... SELECT ... ORDER BY", b.old.QualifiedName())
-	}
 	if b.change.Charset != (syntax.CharsetClause{}) {
 		table.Collation = b.resolveTableCollation(b.change.Charset)
 	}

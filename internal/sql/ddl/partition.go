@@ -309,10 +309,26 @@ func (b *tableBuilder) checkPartitions(partitioning *catalog.Partitioning) {
 	}
 }
 
+// listImplicitPartitionColumns returns the columns of PARTITION BY KEY (), which are the whole columns of the primary index.
+func (b *tableBuilder) listImplicitPartitionColumns() (names []string) {
+	if len(b.indexes) == 0 || !b.canBePrimary(b.indexes[0]) {
+		b.fail(sqlerror.PartitionFieldNotFound, "Field in list of fields for partition function not found in table")
+		return nil
+	}
+	for _, part := range b.indexes[0].Parts {
+		if part.PrefixLength == 0 {
+			names = append(names, b.table.Columns[part.Column].Name)
+		}
+	}
+	return names
+}
+
 func (b *tableBuilder) checkPartitionColumns(method *catalog.Partitioning) {
-	expression := &syntax.Expression{Columns: method.Columns}
+	expression, isOld := &syntax.Expression{Columns: method.Columns}, b.change.Partitioning == nil
 	if method.Expression != "" {
 		expression = b.parseStored(method.Expression)
+	} else if len(method.Columns) == 0 && b.session.isClient() {
+		expression.Columns, isOld = b.listImplicitPartitionColumns(), false
 	}
 	for i, name := range method.Columns {
 		if containsName(method.Columns[:i], name) {
@@ -320,7 +336,7 @@ func (b *tableBuilder) checkPartitionColumns(method *catalog.Partitioning) {
 		}
 	}
 	isForbidden := func(function string) bool { return !slices.Contains(partitionFunctions, function) }
-	columnIndexes := b.checkExpression(partitionContext, b.old.Name, expression, b.change.Partitioning == nil)
+	columnIndexes := b.checkExpression(partitionContext, b.old.Name, expression, isOld)
 	if b.change.Partitioning != nil && slices.ContainsFunc(expression.Functions, isForbidden) {
 		b.failForClient(sqlerror.PartitionFunctionIsNotAllowed, "This partition function is not allowed")
 	}

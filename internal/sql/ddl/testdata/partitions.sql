@@ -29,3 +29,16 @@ ALTER TABLE h REMOVE PARTITIONING
 ALTER TABLE h DROP PARTITION p0
 ALTER TABLE h ADD b int PARTITION BY RANGE (a) (partition p0 values less than (5))
 CREATE TABLE rl LIKE r
+CREATE TABLE ki (a int primary key, b int unique) partition by key ()
+CREATE TABLE ki (a int, b int, key (a)) partition by key ()
+CREATE TABLE ki (a int unique) partition by key ()
+CREATE TABLE ki (a int not null unique, b int not null unique) partition by key ()
+CREATE TABLE ki (a int not null, b int, unique (b, a), unique (a)) partition by key ()
+ALTER TABLE ki ADD UNIQUE (b)
+ALTER TABLE ki DROP INDEX a
+ALTER TABLE ki MODIFY a int
+ALTER TABLE ki RENAME COLUMN a TO c
+ALTER TABLE ki ADD d int
+ALTER TABLE k2 DROP PRIMARY KEY
+CREATE TABLE kj (a int primary key, b int unique)
+ALTER TABLE kj partition by key ()
