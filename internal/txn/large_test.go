@@ -43,6 +43,22 @@ func TestLargeTransactionIsOrderedLikeAnyOther(t *testing.T) {
 	require.EqualValues(t, 70, last)
 }
 
+func TestSpilledTransactionThatFitsALogEntryKeepsEveryRow(t *testing.T) {
+	// A transaction may have a quarter of the budget. The changes exceed that only with their overhead in memory.
+	const memoryBudget, rowCount = 64 << 10, 100
+	f := newFixture(t)
+	f.manager = txn.NewManager(f.Pipeline, memoryBudget)
+	writer := f.begin(repeatableRead)
+	expected := make([]row, rowCount)
+	for index := range expected {
+		expected[index] = row{id: index + 1, code: index + 1}
+		require.NoError(t, writer.insert(expected[index]))
+	}
+	require.NotEmpty(t, f.listTemporaryFiles())
+	require.NoError(t, writer.commit())
+	require.Equal(t, expected, f.listRows())
+}
+
 func TestRefusedLargeTransactionLeavesNothing(t *testing.T) {
 	f := newSpillingFixture(t)
 	deposed := f.begin(repeatableRead)

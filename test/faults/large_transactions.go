@@ -23,8 +23,7 @@ const (
 	largePauseFactor = 5
 )
 
-// payloadSizes are used in turn. On a node with --memory=1GiB each update spills to disk. One between the two small sizes
-// then commits as a log entry, and the others as sstables.
+// payloadSizes are used in turn. On a node with --memory=1GiB each update spills to disk, and commits as sstables.
 var payloadSizes = []int{2800, 1900, 1900}
 
 // selectBlockVersion returns the version that all rows, their payloads and their index entries have, or else -1.

@@ -176,7 +176,7 @@ func TestPlantedMissedDuplicateKey(t *testing.T) {
 	// Each leader misses one duplicate in 256, beginning with its first, so that every run has some.
 	useMutatedBinary(t,
 		mutation{"internal/txn/write.go", "if !bytes.Equal(cursor.primaryKey, w.oldKey) {", "if !bytes.Equal(cursor.primaryKey, w.oldKey) && duplicateCount.Add(1)%256 != 1 {"},
-		mutation{"internal/txn/change_memory.go", "type changeMemory struct", "var duplicateCount atomic.Int64\ntype changeMemory struct"})
+		mutation{"internal/txn/duplicate_count.go", "", "package txn\nimport \"sync/atomic\"\nvar duplicateCount atomic.Int64\n"})
 	requireViolation(t, `has name \d+ twice|table claims: register \d+ is not linearizable`, "kill")
 }
 
@@ -208,15 +208,15 @@ func TestPlantedMutexIgnoresItsPredecessor(t *testing.T) {
 }
 
 func TestPlantedSpilledTransactionIsPartial(t *testing.T) {
-	for name, planted := range map[string]mutation{
-		"log entry": {"internal/txn/change_memory.go", "append(transaction.Rows, rows...)", "append(transaction.Rows, rows[1:]...)"},
-		"sstables":  {"internal/store/commit/large.go", "errors.Join(err, f.resolver.WriteIndexChanges(f.sorter, table, row))", "err"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			useMutatedBinary(t, planted)
-			requireViolation(t, "(?s)table blocks: register 0 is not linearizable.*Value:-1 ", "slow links")
-		})
-	}
+	// The suite's large transactions exceed the size of a log entry.
+	t.Run("log entry", func(t *testing.T) {
+		requireTestFails(t, "internal/txn", "TestSpilledTransactionThatFitsALogEntryKeepsEveryRow",
+			mutation{"internal/txn/change_memory.go", "append(transaction.Rows, rows...)", "append(transaction.Rows, rows[1:]...)"})
+	})
+	t.Run("sstables", func(t *testing.T) {
+		useMutatedBinary(t, mutation{"internal/store/commit/large.go", "errors.Join(err, f.resolver.WriteIndexChanges(f.sorter, table, row))", "err"})
+		requireViolation(t, "(?s)table blocks: register 0 is not linearizable.*Value:-1 ", "slow links")
+	})
 }
 
 func TestPlantedOldDisksCountEachOther(t *testing.T) {

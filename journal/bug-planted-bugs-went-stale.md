@@ -1,0 +1,12 @@
+# Two planted bugs checked nothing
+
+**Found by** a run of the planted bugs.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestPlantedMissedDuplicateKey` | Its text still matched, but no longer compiled, because the file had lost an import. | The mutation adds a file of its own. |
+| `TestPlantedSpilledTransactionIsPartial/log_entry` | The suite missed the bug. Since d1ab8342 a transaction above 4 MiB commits as files, so the suite's updates of 15 MB never execute the mutated line. | `TestSpilledTransactionThatFitsALogEntryKeepsEveryRow` covers that line, and must fail with the bug. |
+
+`TestPlantedBugsMatchTheSource` had also skipped the 11 mutations of the switchover, whose paths are constant expressions. It now evaluates them. It does not compile a mutation.
+
+**Limit.** No fault run commits a spilled transaction as a log entry on purpose.
