@@ -36,6 +36,20 @@ func TestDifferentialMigration(t *testing.T) {
 	}
 }
 
+// TestDifferentialMigration accepts a recopy, which would also repair a wrong cascade of the stream.
+// With one session no write races with a cascade, so the stream alone must produce the source's rows.
+func TestSerialTrafficNeedsNoRecopy(t *testing.T) {
+	k := newMySQLTakeover(t, 1, "--innodb-flush-log-at-trx-commit=0")
+	generator, err := randomdb.Create(t.Context(), clustertest.Connect(t, k.sourceEndpoint, database),
+		randomdb.Options{Seed: *firstSeed, TableCount: 8, KeyCount: 600, SchemaChangeInterval: 100})
+	require.NoError(t, err)
+	k.follow()
+	remainingCount := 2000
+	require.NoError(t, generator.Run(t.Context(), 1, func() bool { remainingCount--; return remainingCount >= 0 }))
+	k.requireRecopied()
+	require.Zero(t, k.Status().Migration.RecopyCount)
+}
+
 // Random tables are invalidated under the same traffic, by writes in statement format and by the operator.
 func TestDifferentialRecopy(t *testing.T) {
 	t.Parallel()
