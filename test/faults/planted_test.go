@@ -163,7 +163,9 @@ func TestPlantedOldDiskVotes(t *testing.T) {
 }
 
 func TestPlantedLocalReadBeforeCatchingUp(t *testing.T) {
-	useMutatedBinary(t, mutation{"internal/store/commit/pipeline.go", "err := p.log.ConfirmCaughtUp(ctx)", "err := error(nil)"})
+	// The confirmation of the login would also delay the read until the node has caught up.
+	useMutatedBinary(t, mutation{"internal/store/commit/pipeline.go", "err := p.log.ConfirmCaughtUp(ctx)", "err := error(nil)"},
+		mutation{"internal/server/login_confirmation.go", "server := c.server\n\tif c.unconfirmedAccount == nil {", "server := c.server\n\tif true {"})
 	requireViolation(t, "went back", "old disk while cut off")
 }
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -27,9 +28,6 @@ type ListTransaction struct {
 // including those that involve real-time order.
 func CheckStrictSerializable(transactions []ListTransaction, finalLists map[int][]int64) error {
 	committed, err := findCommitted(transactions, finalLists)
-	if err != nil {
-		return err
-	}
 	graph := dependencyGraph{}
 	for _, transaction := range committed {
 		for key, list := range transaction.Reads {
@@ -43,48 +41,56 @@ func CheckStrictSerializable(transactions []ListTransaction, finalLists map[int]
 	}
 	graph.addRealTimeEdges(committed)
 	if cycle := graph.findCycle(); cycle != nil {
-		return fmt.Errorf("transactions %v form a dependency cycle (negative numbers are points in time)", cycle)
+		return errors.Join(err, fmt.Errorf("transactions %v form a dependency cycle (negative numbers are points in time)", cycle))
 	}
-	return nil
+	return err
 }
 
-func findCommitted(transactions []ListTransaction, finalLists map[int][]int64) ([]ListTransaction, error) {
+// findCommitted returns the committed transactions that agree with finalLists, and the first disagreement.
+func findCommitted(transactions []ListTransaction, finalLists map[int][]int64) (committed []ListTransaction, firstErr error) {
 	appendCounts := map[int64]int{}
 	for _, list := range finalLists {
 		for _, id := range list {
 			appendCounts[id]++
 		}
 	}
-	var committed []ListTransaction
 	for _, transaction := range transactions {
-		isCommitted := transaction.Outcome == workload.Acknowledged || appendCounts[transaction.ID] > 0
-		if isCommitted && transaction.Outcome == workload.Rejected {
-			return nil, fmt.Errorf("refused transaction is present: %+v", transaction)
-		}
-		expectedCount := 0
-		for key, list := range transaction.Reads {
-			final := finalLists[key]
-			if len(list) > len(final) || !slices.Equal(list, final[:len(list)]) {
-				return nil, fmt.Errorf("list %d never had the value read by %+v; it ends as %v", key, transaction, final)
-			}
-			if isCommitted && !transaction.ReadOnly {
-				if expectedCount++; len(final) == len(list) || final[len(list)] != transaction.ID {
-					return nil, fmt.Errorf("list %d lost the append of %+v; it ends as %v", key, transaction, final)
-				}
-			}
-		}
-		if appendCounts[transaction.ID] != expectedCount {
-			return nil, fmt.Errorf("expected %d appends, actual %d, of %+v", expectedCount, appendCounts[transaction.ID], transaction)
-		}
+		appendCount := appendCounts[transaction.ID]
+		isCommitted := transaction.Outcome == workload.Acknowledged || appendCount > 0
 		delete(appendCounts, transaction.ID)
-		if isCommitted {
+		if err := checkListTransaction(transaction, isCommitted, appendCount, finalLists); err != nil {
+			firstErr = cmp.Or(firstErr, err)
+		} else if isCommitted {
 			committed = append(committed, transaction)
 		}
 	}
 	for id := range appendCounts {
-		return nil, fmt.Errorf("no client appended %d", id)
+		return committed, cmp.Or(firstErr, fmt.Errorf("no client appended %d", id))
 	}
-	return committed, nil
+	return committed, firstErr
+}
+
+// checkListTransaction compares transaction with finalLists, which contain its ID appendCount times.
+func checkListTransaction(transaction ListTransaction, isCommitted bool, appendCount int, finalLists map[int][]int64) error {
+	if isCommitted && transaction.Outcome == workload.Rejected {
+		return fmt.Errorf("refused transaction is present: %+v", transaction)
+	}
+	expectedCount := 0
+	for key, list := range transaction.Reads {
+		final := finalLists[key]
+		if len(list) > len(final) || !slices.Equal(list, final[:len(list)]) {
+			return fmt.Errorf("list %d never had the value read by %+v; it ends as %v", key, transaction, final)
+		}
+		if isCommitted && !transaction.ReadOnly {
+			if expectedCount++; len(final) == len(list) || final[len(list)] != transaction.ID {
+				return fmt.Errorf("list %d lost the append of %+v; it ends as %v", key, transaction, final)
+			}
+		}
+	}
+	if appendCount != expectedCount {
+		return fmt.Errorf("expected %d appends, actual %d, of %+v", expectedCount, appendCount, transaction)
+	}
+	return nil
 }
 
 // dependencyGraph maps a transaction id to those that must follow it.
