@@ -169,7 +169,7 @@ func (c *Comparer) compareDefinitions(ctx context.Context, current state.Record,
 		if current.Reverse == nil {
 			found.AddUnreadableIndex(conn, check.table)
 			if err == nil {
-				err = found.AddKeyCollations(ctx, conn, check.table)
+				err = found.AddKeyTypes(ctx, conn, check.table)
 			}
 		}
 		mutex.Lock()

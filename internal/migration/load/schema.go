@@ -90,7 +90,7 @@ func (p *SchemaPlan) add(definition source.Definition) error {
 	}
 	session := ddl.Session{
 		Database: definition.Database, SQLMode: definition.SQLMode, StatementSettings: catalog.StatementSettings{DisableForeignKeyChecks: true}, Origin: ddl.OriginDefinition,
-		HiddenDefaults: definition.HiddenDefaults, KeyCollations: definition.KeyCollations,
+		HiddenDefaults: definition.HiddenDefaults, KeyTypes: definition.KeyTypes,
 		ServerVersion: definition.ServerVersion, TimeZoneName: definition.TimeZone,
 	}
 	if definition.Collation != "" {
@@ -152,7 +152,7 @@ func keepCompleteTables(state *statemachine.State) (*catalog.Catalog, error) {
 }
 
 // dropTablesWithOtherColumns removes the tables of dumped that schema defines with other columns. A dump omits
-// hidden defaults and ddl.KeyCollations, and may omit a generated invisible primary key.
+// hidden defaults and ddl.KeyTypes, and may omit a generated invisible primary key.
 func dropTablesWithOtherColumns(dumped *catalog.Catalog, schema *source.Schema) (*catalog.Catalog, error) {
 	empty, err := catalog.New().Apply(&catalog.Change{NameCase: &dumped.NameCase})
 	if err != nil {
@@ -162,7 +162,7 @@ func dropTablesWithOtherColumns(dumped *catalog.Catalog, schema *source.Schema) 
 	for _, expected := range PlanSchema(empty, schema).Catalog.AllTables() {
 		if table := dumped.Table(expected.Database, expected.Name); table != nil && (!slices.EqualFunc(table.Columns, expected.Columns, func(a, b catalog.Column) bool {
 			return a.Name == b.Name && (a.HasHiddenDefault || !b.HasHiddenDefault)
-		}) || !maps.Equal(ddl.ListKeyCollations(table), ddl.ListKeyCollations(expected))) {
+		}) || !maps.Equal(ddl.ListKeyTypes(table), ddl.ListKeyTypes(expected))) {
 			change.DropTables = append(change.DropTables, table.ID)
 		}
 	}

@@ -39,8 +39,8 @@ type Definition struct {
 	ServerVersion int
 	// HiddenDefaults has the names of the columns with a default of CURRENT_TIMESTAMP that SQL omits.
 	HiddenDefaults []string `json:",omitempty"`
-	// KeyCollations is set for a table with a unique functional index.
-	KeyCollations ddl.KeyCollations `json:",omitempty"`
+	// KeyTypes is set for a table with a unique functional index.
+	KeyTypes ddl.KeyTypes `json:",omitempty"`
 }
 
 // Describe names the object in a message.
@@ -270,7 +270,7 @@ func (c *Conn) completeDefinition(ctx context.Context, definition *Definition, r
 	}
 	if definition.Kind == KindTable && uniqueFunctionalIndexPattern.MatchString(definition.SQL) {
 		var err error
-		if definition.KeyCollations, err = c.ReadKeyCollations(ctx, ddl.Name{Database: definition.Database, Name: definition.Name}); err != nil {
+		if definition.KeyTypes, err = c.ReadKeyTypes(ctx, ddl.Name{Database: definition.Database, Name: definition.Name}); err != nil {
 			return err
 		}
 	}

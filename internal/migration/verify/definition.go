@@ -90,18 +90,18 @@ func (c *DefinitionComparison) AddUnreadableIndex(conn *source.Conn, table *cata
 	}
 }
 
-// AddKeyCollations adds the differences in ddl.KeyCollations. It applies only while the cluster follows the source.
-func (c *DefinitionComparison) AddKeyCollations(ctx context.Context, conn *source.Conn, table *catalog.Table) error {
-	inCluster := ddl.ListKeyCollations(table)
+// AddKeyTypes adds the differences in ddl.KeyTypes. It applies only while the cluster follows the source.
+func (c *DefinitionComparison) AddKeyTypes(ctx context.Context, conn *source.Conn, table *catalog.Table) error {
+	inCluster := ddl.ListKeyTypes(table)
 	if len(inCluster) == 0 || len(c.Differences) > 0 {
 		return nil
 	}
-	onSource, err := conn.ReadKeyCollations(ctx, ddl.GetTableName(table))
+	onSource, err := conn.ReadKeyTypes(ctx, ddl.GetTableName(table))
 	onSource = onSource.ApplyTo(table)
 	for _, name := range slices.Sorted(maps.Keys(inCluster)) {
 		if expected := onSource[name]; expected != inCluster[name] {
-			c.Differences = append(c.Differences, fmt.Sprintf("%s: the key %s of a unique functional index has the collation %s on the source and %s in the cluster",
-				table.QualifiedName(), name, expected.Name(), inCluster[name].Name()))
+			c.Differences = append(c.Differences, fmt.Sprintf("%s: the key %s of a unique functional index has %s on the source and %s in the cluster",
+				table.QualifiedName(), name, expected, inCluster[name]))
 		}
 	}
 	return err
@@ -293,7 +293,7 @@ func (v *verifier) compareDefinitions(ctx context.Context, snapshot *source.Snap
 		if !v.options.IsReverse {
 			comparison.AddUnreadableIndex(conn, table)
 			if readError == nil {
-				readError = comparison.AddKeyCollations(ctx, conn, table)
+				readError = comparison.AddKeyTypes(ctx, conn, table)
 			}
 		}
 		if readError == nil && len(comparison.Differences) == 0 {

@@ -32,18 +32,18 @@ func (b *tableBuilder) resolveFunctionalParts(index *catalog.Index) (hasEntries 
 		}
 		return part.Function == "" && part.Key == nil
 	})
-	collations := make([]catalog.Collation, len(index.Parts))
+	types := make([]KeyType, len(index.Parts))
 	for i := range index.Parts {
 		if part := &index.Parts[i]; part.Expression != "" {
 			if index.Unique {
-				collations[i] = b.findKeyCollation(index, i)
+				types[i] = b.findKeyType(index, i)
 			}
 			part.Function, part.Key, part.Column = "", nil, 0
 		}
 	}
 	for _, resolve := range []func(*catalog.Index) bool{b.resolveKeyFunctions, b.resolveComputedKeys} {
 		resolved := &catalog.Index{Name: index.Name, Unique: index.Unique, Parts: slices.Clone(index.Parts)}
-		if !isDeclared && b.err == nil && resolve(resolved) && b.applyKeyCollations(resolved, collations) {
+		if !isDeclared && b.err == nil && resolve(resolved) && b.applyKeyTypes(resolved, types) {
 			index.Parts = resolved.Parts
 			return true
 		}

@@ -161,7 +161,7 @@ func (b *tableBuilder) retainParts(old *catalog.Index) []catalog.IndexPart {
 				part.PrefixLength = 0
 			}
 		} else {
-			if part.Function != "" { // findKeyCollation reads it.
+			if part.Function != "" { // findKeyType reads it.
 				part.Key = &catalog.ComputedKey{Type: b.old.Columns[part.Column].Type}
 			}
 			part.Column = 0 // resolveFunctionalParts finds it again.

@@ -23,8 +23,8 @@ type replayContext struct {
 	// ImplicitIndexes and Defaults, which is by column name, complete a generated definition.
 	ImplicitIndexes []string                 `json:"implicit_indexes,omitempty"`
 	Defaults        map[string]loggedDefault `json:"defaults,omitempty"`
-	// KeyCollations completes it too, and is read by findKeyCollation.
-	KeyCollations KeyCollations `json:"key_collations,omitempty"`
+	// KeyTypes completes it too, and is read by findKeyType.
+	KeyTypes KeyTypes `json:"key_types,omitempty"`
 	// hasComment is true for a statement that has the comment, or must get it even if it is empty. No earlier release writes one.
 	hasComment bool
 }
@@ -41,7 +41,7 @@ func (c *replayContext) describeDefinition(table *catalog.Table) {
 			c.ImplicitIndexes = append(c.ImplicitIndexes, index.Name)
 		}
 	}
-	c.Defaults, c.KeyCollations = map[string]loggedDefault{}, ListKeyCollations(table)
+	c.Defaults, c.KeyTypes = map[string]loggedDefault{}, ListKeyTypes(table)
 	for _, column := range table.Columns {
 		isDropped := column.Default == nil && column.Nullable && column.Generated == nil
 		// The local time of an instant may occur twice.

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/binder"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -223,7 +224,7 @@ func listKeysOfExpressions(version int, table *catalog.Table, isChanged func(tex
 	for _, index := range table.Indexes {
 		if slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
 			if part.Expression != "" {
-				return hasChanged(part.Expression)
+				return hasChanged(part.Expression) || version < 3 && ddl.HasRescaledKey(table, &part)
 			}
 			return slices.Contains(changedColumns, part.Column)
 		}) {

@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/binder"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -95,9 +96,10 @@ func compileKey(table *catalog.Table, text string) *compiledKey {
 }
 
 // resolveType implements ddl.TypeResolver.
-func resolveType(table *catalog.Table, tree ast.Expression, connection catalog.Collation) *sqlvalue.Type {
+func resolveType(table *catalog.Table, tree ast.Expression, session *ddl.Session) *sqlvalue.Type {
 	ctx := &newEvaluation().Context
-	ctx.Collation = cmp.Or(connection, ctx.Collation)
+	ctx.Collation = cmp.Or(session.Collation, ctx.Collation)
+	ctx.DivisionScaleIncrement = *cmp.Or(session.DivisionScaleIncrement, &defaultSettings.DivisionScaleIncrement)
 	bound, err := binder.BindRowExpression(ctx, environment{}, table, tree)
 	if err != nil {
 		return nil

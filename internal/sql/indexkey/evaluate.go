@@ -86,6 +86,9 @@ func (e *evaluation) evaluateInMode(mode sqlvalue.Mode, key *compiledKey, keyTyp
 		return nil, false
 	}
 	exact := result
+	if keyType.Kind == catalog.KindDecimal && result.Type.Kind == catalog.KindDecimal && keyType.Scale != result.Type.Scale { // See ddl.KeyType.
+		result.Type = result.Type.With(func(t *sqlvalue.Type) { t.Precision, t.Scale = keyType.Precision, keyType.Scale })
+	}
 	result.Datum = e.ConvertStored(result)
 	e.isRounded = key.mayRoundKey && !result.IsNull() && e.ToDecimal(exact).Cmp(e.ToDecimal(result)) != 0
 	isKnown = e.Try(func(dryRun *sqlvalue.Context) {

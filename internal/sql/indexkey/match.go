@@ -29,7 +29,8 @@ func (m *Matcher) Matches(part *catalog.IndexPart, e plan.Expression) bool {
 		return false
 	case part.Key != nil:
 		key := getCompiledKey(m.Table, part)
-		return key != nil && m.isEquivalent(key, key.Value, e) && m.hasSameResults(key) && (!key.mayRoundKey || !isInUniqueIndex(m.Table, part))
+		return key != nil && m.isEquivalent(key, key.Value, e) && m.hasSameResults(key) && (!key.mayRoundKey || !isInUniqueIndex(m.Table, part)) &&
+			(part.Key.Type.Kind != catalog.KindDecimal || part.Key.Type.Scale == key.resultType.Scale)
 	case call.Name != string(part.Function):
 		return false
 	}

@@ -41,7 +41,7 @@ func newInformationSchema() map[string]systemTableDefinition {
 			withSystemTables(listRelations(describeColumns, describeViewColumns), describeColumns)},
 		"statistics": {`TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,NON_UNIQUE-,INDEX_SCHEMA=,INDEX_NAME,SEQ_IN_INDEX#,COLUMN_NAME,COLLATION,
 			CARDINALITY#,SUB_PART-,PACKED,NULLABLE,INDEX_TYPE,COMMENT,INDEX_COMMENT,IS_VISIBLE,EXPRESSION`, listRelations(describeIndexes, nil)},
-		"transload_key_collations": {"TABLE_SCHEMA=,TABLE_NAME=,COLUMN_NAME,COLLATION_NAME", listRelations(describeKeyCollations, nil)},
+		"transload_key_types": {"TABLE_SCHEMA=,TABLE_NAME=,COLUMN_NAME,COLUMN_TYPE,COLLATION_NAME", listRelations(describeKeyTypes, nil)},
 		"table_constraints": {"CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA=,CONSTRAINT_NAME,TABLE_SCHEMA=,TABLE_NAME=,CONSTRAINT_TYPE,ENFORCED",
 			listRelations(describeConstraints, nil)},
 		"key_column_usage": {`CONSTRAINT_CATALOG,CONSTRAINT_SCHEMA=,CONSTRAINT_NAME,TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,COLUMN_NAME,

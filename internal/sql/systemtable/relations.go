@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/types/rowcodec"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 func describeTable(l *listing, table *catalog.Table) {
@@ -177,11 +178,15 @@ func describeViewColumns(l *listing, view *catalog.Object) {
 	}
 }
 
-// describeKeyCollations lets a standby read what MySQL has in SHOW EXTENDED FULL COLUMNS.
-func describeKeyCollations(l *listing, table *catalog.Table) {
-	collations := ddl.ListKeyCollations(table)
-	for _, name := range slices.Sorted(maps.Keys(collations)) {
-		l.add(table.Database, table.Name, name, collations[name].Name())
+// describeKeyTypes lets a standby read what MySQL has in SHOW EXTENDED FULL COLUMNS.
+func describeKeyTypes(l *listing, table *catalog.Table) {
+	types := ddl.ListKeyTypes(table)
+	for _, name := range slices.Sorted(maps.Keys(types)) {
+		if t := types[name]; t.IsDecimal {
+			l.add(table.Database, table.Name, name, fmt.Sprintf("decimal(%d,%d)", sqlvalue.MaxPrecision, t.Scale), nil)
+		} else {
+			l.add(table.Database, table.Name, name, "varchar", t.Collation.Name())
+		}
 	}
 }
 

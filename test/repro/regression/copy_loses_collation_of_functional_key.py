@@ -1,4 +1,4 @@
-"""SHOW CREATE TABLE omits the collation of a unique functional key. Each way to copy a table must keep it: a load from MySQL or
+"""SHOW CREATE TABLE omits the collation and the scale of a unique functional key. Each way to copy a table must keep it: a load from MySQL or
 from a dump, the stream, and the load and the stream of a standby. Under utf8mb4_bin, 'x' and 'X' are distinct keys.
 
 Control: the rows are distinct in every collation.
@@ -11,8 +11,8 @@ VALUES = ["x", "y" if IS_CONTROL else "X"]
 
 
 def create_table(server, name: str, query: str = "") -> None:
-    server.query("SET NAMES utf8mb4 COLLATE utf8mb4_bin",
-                 f"CREATE TABLE d.{name} (id INT PRIMARY KEY, s VARCHAR(9), UNIQUE KEY {'k' * 64} ((CAST(s AS CHAR(9))))) {query}",
+    server.query("SET NAMES utf8mb4 COLLATE utf8mb4_bin", "SET div_precision_increment = 6",
+                 f"CREATE TABLE d.{name} (id INT PRIMARY KEY, s VARCHAR(9), UNIQUE KEY {'k' * 64} ((CAST(s AS CHAR(9)))), UNIQUE KEY q ((id / 3))) {query}",
                  f"INSERT INTO d.{name} VALUES (1, '{VALUES[0]}'), (2, '{VALUES[1]}')")
 
 
@@ -22,11 +22,14 @@ def require_rows(cluster: Cluster, *names: str) -> None:
     for name in names:
         actual = [value for value, in cluster.nodes[0].query(f"SELECT s FROM d.{name} ORDER BY id")]
         expect(actual == VALUES, f"{name}: expected {VALUES}, actual {actual}")
+        types = cluster.nodes[0].query("SELECT IFNULL(COLLATION_NAME, COLUMN_TYPE) FROM information_schema.TRANSLOAD_KEY_TYPES "
+                                       f"WHERE TABLE_NAME = '{name}' ORDER BY COLUMN_NAME")
+        expect(types == [("utf8mb4_bin",), ("decimal(65,6)",)], f"{name} has the key types {types}")
 
 
 def check_scenario() -> None:
     # MySQL 8.0.21 has other names for its hidden columns.
-    source, old_source = MySQL(), MySQL([], "MYSQL80_PREFIX")
+    source, old_source = MySQL(["div_precision_increment=6"]), MySQL([], "MYSQL80_PREFIX")
     cluster, standby = Cluster(1), Cluster(1)
     for server in source, old_source:
         server.query("CREATE DATABASE d")

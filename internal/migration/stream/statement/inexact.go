@@ -66,8 +66,8 @@ func (p Policy) ValidatePlan(statement *Classified, plan *ddl.Result) error {
 		}) {
 			return sqlerror.NewUnsupported("a cascade from a table that is not migrated")
 		}
-		if statement.IsGenerated && len(ddl.ListKeyCollations(table)) > 0 {
-			return sqlerror.NewUnsupported("CREATE TABLE ... SELECT with a unique functional index on text, whose collation the source does not log")
+		if statement.IsGenerated && len(ddl.ListKeyTypes(table)) > 0 {
+			return sqlerror.NewUnsupported("CREATE TABLE ... SELECT with a unique functional index, whose type the source does not log")
 		}
 		if statement.IsGenerated && slices.ContainsFunc(table.Columns, source.MayBePrintedInexactly) {
 			return sqlerror.NewUnsupported("a label or default that the source may have logged inexactly")
