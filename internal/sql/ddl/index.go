@@ -195,7 +195,7 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 		if written.Expression != nil {
 			b.checkFunctionalPart(definition, written.Expression)
 			index.Kind = catalog.IndexFunctional
-			b.resolveWrittenPart(&part, written.Expression)
+			b.resolveWrittenPart(&part, written.Expression, index.Unique)
 		} else if part.Column = b.table.FindColumn(written.Column); part.Column < 0 {
 			b.fail(sqlerror.KeyColumnDoesNotExist, "Key column '%s' doesn't exist in table", written.Column)
 		} else if slices.ContainsFunc(index.Parts, func(other catalog.IndexPart) bool { return other.Expression == "" && other.Column == part.Column }) {

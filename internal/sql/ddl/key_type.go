@@ -90,7 +90,7 @@ func (types KeyTypes) ApplyTo(table *catalog.Table) KeyTypes {
 }
 
 // resolveWrittenPart sets the expression of a new part, and a Key that asks resolveFunctionalParts for entries of its KeyType.
-func (b *tableBuilder) resolveWrittenPart(part *catalog.IndexPart, written *syntax.Expression) {
+func (b *tableBuilder) resolveWrittenPart(part *catalog.IndexPart, written *syntax.Expression, isUnique bool) {
 	part.Expression, part.Key = written.Text, &catalog.ComputedKey{}
 	// MySQL prints an index expression after it has resolved it, and other expressions before.
 	resolved := written.FormatResolved(func(call *ast.Call) int {
@@ -104,8 +104,10 @@ func (b *tableBuilder) resolveWrittenPart(part *catalog.IndexPart, written *synt
 	}
 	if t := resolveType(b.table, written.Tree, &b.session); t != nil && b.session.Origin != OriginDefinition {
 		part.Key.Type = catalog.Type{Kind: t.Kind, Collation: t.Collation, Scale: t.Scale}
-		if t.Kind == catalog.KindDecimal && hasTokens(part.Expression, "/") && !b.session.IsFromEarlierRelease() {
-			b.result.UsesUnloggedSettings = true
+		if isUnique && t.Kind == catalog.KindDecimal && hasTokens(part.Expression, "/") && !b.session.IsFromEarlierRelease() {
+			if b.result.UsesUnloggedSettings = true; b.session.OverridesDivisionScale {
+				b.rejectIfReplayed("a unique functional index on a quotient with the session's div_precision_increment, which a binlog cannot carry")
+			}
 		}
 	}
 }

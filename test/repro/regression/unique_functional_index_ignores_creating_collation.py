@@ -31,6 +31,11 @@ def check_scenario() -> None:
     cluster.run("migrate", "verify")
     cluster.run("migrate", "cutover")
     actual = insert_row(cluster.get_leader(), 2, "a@x.org ")
+    try:
+        cluster.get_leader().query("SET div_precision_increment = 8", "CREATE TABLE d.ratio (id INT PRIMARY KEY, UNIQUE KEY ((id / 3)))")
+        expect(False, "the source gives that key another scale, but the cluster has accepted it")
+    except pymysql.NotSupportedError:
+        pass
     rollback = cluster.run("migrate", "rollback", check=False)
     expect(actual == expected and rollback.returncode == 0,
            f"the insert gets error {expected} in MySQL and {actual} in the cluster; rollback exits with {rollback.returncode}: {rollback.stderr[-400:]}")
