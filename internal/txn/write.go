@@ -33,6 +33,7 @@ type ForeignKeyChecks struct {
 	// more than once, and only in a table with foreign keys.
 	BeforeEntries func() error
 	// BeforeUniqueCheck precedes the lock of the row's value in a unique index, so that a wait for a parent holds no duplicate.
+	// It is only for inserts.
 	BeforeUniqueCheck func(*catalog.Index) error
 	// AfterWrite sees the row. If it fails, the caller undoes that row.
 	AfterWrite func() error
@@ -146,7 +147,7 @@ type rowWrite struct {
 	duplicateLock  LockMode
 	// provisional holds the locks to release if the write has to wait for a gap, or fails.
 	provisional []grant
-	// parentGrants are released only for the wait for a gap.
+	// parentGrants are released only for a wait: for a gap, or for the row of a duplicate.
 	parentGrants []grant
 }
 
@@ -204,9 +205,8 @@ func (w *rowWrite) execute(ctx context.Context, checks ForeignKeyChecks) error {
 		return err
 	}
 	for gapTimeout := t.options.LockWaitTimeout; len(newEntries) > 0; {
-		var completion *lock
-		err := w.checkUniqueness(ctx, checks.BeforeUniqueCheck)
-		if err == nil {
+		completion, err := w.checkUniqueness(ctx, newEntries, checks.BeforeUniqueCheck)
+		if err == nil && completion == nil {
 			completion, err = w.findAdjacentGap(ctx, newEntries)
 		}
 		if err == nil && completion == nil {
@@ -215,7 +215,7 @@ func (w *rowWrite) execute(ctx context.Context, checks ForeignKeyChecks) error {
 			}
 		}
 		if err == nil {
-			w.provisional, w.parentGrants = append(w.provisional, w.parentGrants...), nil
+			w.unlockParents()
 		}
 		// The owner of the gap may insert the same key, so its lock is not held during the wait.
 		for _, granted := range w.provisional {
@@ -272,6 +272,13 @@ func (w *rowWrite) recordParentGrants(lockParents func() error) error {
 	return err
 }
 
+func (w *rowWrite) unlockParents() {
+	for _, granted := range w.parentGrants {
+		w.transaction.unlockRow(granted)
+	}
+	w.parentGrants = nil
+}
+
 func estimateRowSize(row rowcodec.Row) int {
 	size := 8
 	for _, value := range row {
@@ -317,33 +324,46 @@ func (w *rowWrite) listNewEntries() (keys []string, size int) {
 }
 
 // checkUniqueness locks the new primary key and the new values of unique indexes, and checks that no
-// other row has them.
-func (w *rowWrite) checkUniqueness(ctx context.Context, beforeCheck func(*catalog.Index) error) error {
-	lockParents := func(index *catalog.Index) error {
+// other row has them. InnoDB inserts into the earlier indexes before it locks a parent, so a locked gap of one of
+// those ends the check before beforeCheck. completion is then the lock to pass to waitForScope.
+func (w *rowWrite) checkUniqueness(ctx context.Context, entries []string, beforeCheck func(*catalog.Index) error) (completion *lock, err error) {
+	table := w.state.table
+	lockParents := func(index *catalog.Index, earlierEntryCount int) (completion *lock, err error) {
 		if beforeCheck == nil {
-			return nil
+			return nil, nil
 		}
-		return w.recordParentGrants(func() error { return beforeCheck(index) })
+		if completion, err = w.findLockedGap(ctx, entries[:earlierEntryCount]); completion != nil || err != nil {
+			return completion, err
+		}
+		return nil, w.recordParentGrants(func() error { return beforeCheck(index) })
 	}
 	if !bytes.Equal(w.oldKey, w.newKey) {
-		if err := lockParents(w.state.table.Primary); err != nil {
-			return err
+		if completion, err = lockParents(table.Primary, 0); completion != nil || err != nil {
+			return completion, err
 		}
 		if err := w.lockNewKey(ctx); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	for _, index := range w.state.table.Indexes {
-		if index.Unique && !rowcodec.HasNullPart(w.state.table, index, w.after) && (w.before == nil || !rowcodec.EqualParts(index, w.before, w.after)) {
-			if err := lockParents(index); err != nil {
-				return err
+	for position, index := range table.Indexes {
+		if index.Unique && !rowcodec.HasNullPart(table, index, w.after) && (w.before == nil || !rowcodec.EqualParts(index, w.before, w.after)) {
+			if completion, err = lockParents(index, 1+position); completion != nil || err != nil {
+				return completion, err
 			}
 			if err := w.lockUniqueValue(ctx, index); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return nil, nil
+}
+
+// findLockedGap returns the lock to pass to waitForScope if one of entries falls into a gap of another scope, or else nil.
+func (w *rowWrite) findLockedGap(ctx context.Context, entries []string) (*lock, error) {
+	if completion, err := w.findAdjacentGap(ctx, entries); completion != nil || err != nil {
+		return completion, err
+	}
+	return w.transaction.scope.addIntents(w.state, entries, nil)
 }
 
 // lockNewKey locks w.newKey exclusively if it has no row. It waits in the mode of duplicateLock, so
@@ -386,8 +406,21 @@ func (w *rowWrite) lockUniqueValue(ctx context.Context, index *catalog.Index) er
 	}
 	w.provisional = append(w.provisional, granted)
 	prefix := lockKey[len(uniqueLockPrefix):]
+	// InnoDB's shared check does not wait for a writer of other columns, who may go on to change a parent.
+	if w.duplicateLock == LockShared && len(w.parentGrants) > 0 {
+		if err := w.findDuplicate(ctx, index, prefix, NoWait); !errors.Is(err, ErrLockNotAvailable) {
+			return err
+		}
+		w.unlockParents()
+	}
+	return w.findDuplicate(ctx, index, prefix, WaitForLock)
+}
+
+// findDuplicate returns a DuplicateKeyError if another row has an entry with prefix in index.
+func (w *rowWrite) findDuplicate(ctx context.Context, index *catalog.Index, prefix []byte, wait WaitPolicy) error {
+	t, table := w.transaction, w.state.table
 	cursor := t.newLockingCursor(w.state, index, ScanOptions{
-		ReadOptions: ReadOptions{Lock: w.duplicateLock, ForWrite: true}, Lower: prefix, Upper: rowcodec.AppendPrefixEnd(nil, prefix),
+		ReadOptions: ReadOptions{Lock: w.duplicateLock, Wait: wait, ForWrite: true}, Lower: prefix, Upper: rowcodec.AppendPrefixEnd(nil, prefix),
 	}, false)
 	defer cursor.Close()
 	for {

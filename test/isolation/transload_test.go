@@ -45,3 +45,17 @@ func TestTranscriptsTellLevelsApart(t *testing.T) {
 	require.NotEqual(t, expected[current.name+", REPEATABLE READ"], actual)
 	require.NotEqual(t, expected[current.name+", SERIALIZABLE"], actual)
 }
+
+// InnoDB does not wait here at all, so the scenario has no transcript.
+func TestWaitForADuplicateHoldsNoParent(t *testing.T) {
+	transcript := runScenario(t, transloadServer{enginetest.Start(t)}, scenario{steps: []step{
+		{session: "setup", statement: "CREATE TABLE u (id INT PRIMARY KEY, parent_id INT UNIQUE, n INT, FOREIGN KEY (parent_id) REFERENCES t (id))"},
+		{session: "setup", statement: "INSERT INTO u VALUES (1, 1, 0)"},
+		{session: "A", statement: "UPDATE u SET n = 1 WHERE id = 1"},
+		{session: "b", statement: "INSERT IGNORE INTO u VALUES (5, 1, 0)"},
+		{session: "A", statement: "UPDATE t SET v = 11 WHERE id = 1"},
+		{session: "A", statement: "COMMIT"},
+	}}, "REPEATABLE READ")
+	require.Contains(t, transcript, "A: UPDATE t SET v = 11 WHERE id = 1 -> ok 1")
+	require.Contains(t, transcript, "b: INSERT IGNORE INTO u VALUES (5, 1, 0) -> ok 0")
+}

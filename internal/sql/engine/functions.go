@@ -73,7 +73,7 @@ func newSessionFunctions() map[string]*expression.FunctionDefinition {
 			s.stopExecutionTimer()
 			return true, poll.Sleep(ctx, remaining)
 		}
-		return false, s.waitWhileConnected(ctx, sleepDisconnectDelay, func(ctx context.Context) error { return poll.Sleep(ctx, parseTimeout(arguments[0])) })
+		return false, s.waitWhileConnected(ctx, sleepDisconnectDelay, nil, func(ctx context.Context) error { return poll.Sleep(ctx, parseTimeout(arguments[0])) })
 	})
 	functions["last_insert_id"] = &expression.FunctionDefinition{Name: "last_insert_id", MaximumCount: 1, Type: sqlvalue.TypeUnsigned, Evaluate: accessLastInsertID}
 	define("version", 0, 0, text, func(*expression.Context, *Session, []string) (any, error) { return sysvar.ServerVersion, nil })
@@ -151,8 +151,8 @@ func parseTimeout(text string) time.Duration {
 // MySQL checks the client's connection at these intervals of a wait.
 const sleepDisconnectDelay, namedLockDisconnectDelay = 5 * time.Second, time.Second
 
-// waitWhileConnected calls wait, and ends it without an error, as a timeout would, once it has lasted for delay without a client.
-func (s *Session) waitWhileConnected(ctx context.Context, delay time.Duration, wait func(context.Context) error) error {
+// waitWhileConnected calls wait, and ends it with disconnectErr, which may be nil, once it has lasted for delay without a client.
+func (s *Session) waitWhileConnected(ctx context.Context, delay time.Duration, disconnectErr error, wait func(context.Context) error) error {
 	if s.options.ClientLifetime == nil {
 		return wait(ctx)
 	}
@@ -165,7 +165,7 @@ func (s *Session) waitWhileConnected(ctx context.Context, delay time.Duration, w
 	if err := wait(limited); ctx.Err() != nil || limited.Err() == nil || !errors.Is(err, context.Canceled) {
 		return err
 	}
-	return nil
+	return disconnectErr
 }
 
 func acquireNamedLock(ctx *expression.Context, s *Session, arguments []string) (any, error) {
@@ -175,7 +175,7 @@ func acquireNamedLock(ctx *expression.Context, s *Session, arguments []string) (
 	}
 	s.discardUnreadSnapshot()
 	isAcquired := false
-	err = s.waitWhileConnected(ctx, namedLockDisconnectDelay, func(ctx context.Context) (err error) {
+	err = s.waitWhileConnected(ctx, namedLockDisconnectDelay, errQueryInterrupted, func(ctx context.Context) (err error) {
 		isAcquired, err = s.locks.AcquireNamedLock(ctx, name, parseTimeout(arguments[1]))
 		return err
 	})

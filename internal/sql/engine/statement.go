@@ -317,6 +317,8 @@ func (s *Session) reportError(ctx context.Context, err error) error {
 	return converted
 }
 
+var errQueryInterrupted = sqlerror.New(sqlerror.QueryInterrupted, "Query execution was interrupted")
+
 func convertError(ctx context.Context, err error) *sqlerror.Error {
 	converted, hasNumber := sqlerror.As(err)
 	if !hasNumber {
@@ -326,7 +328,7 @@ func convertError(ctx context.Context, err error) *sqlerror.Error {
 		if errors.Is(context.Cause(ctx), errExecutionTimeout) {
 			return errExecutionTimeout
 		}
-		return sqlerror.New(sqlerror.QueryInterrupted, "Query execution was interrupted")
+		return errQueryInterrupted
 	}
 	return converted
 }
