@@ -14,3 +14,6 @@
 `day = COALESCE(?)` of invalid text matches the zero date, and `DATE(?)` of a date with a zero month is NULL. These were not attempted.
 
 **Tests.** The script, and `invalid_computed_dates.txt`. **Cost.** None.
+
+**A regression** (an independent model's test). `LEAST` of `DATE` columns with a zero date also compared as NULL beside a `DATETIME`. MySQL inserts a cast there, if the operator is binary and neither operand is constant, and so compares the date.
+Test: `extreme_date_beside_datetime.txt`.

@@ -25,3 +25,5 @@ padded `IF(c, ?, n)` of negative text with zeros, and made `? BETWEEN` of an inv
 and the trailing zeros of `ABS(?)`, `-?` and of numbers beyond 65 digits.
 
 **Tests.** The script, `converted_parameters.txt`, and the rule `converted parameter` of the differential grammar. **Cost.** That refusal.
+
+**A regression** (an independent model's test). `ADDTIME(?, t)` also dropped the date of a parameter of type `DATE`, for which MySQL prepares the statement again. It is no longer converted. Test: `addtime_drops_date_of_date_parameter.py`.

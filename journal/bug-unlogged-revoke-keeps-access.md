@@ -8,4 +8,6 @@
 - **What failed:** A login of its own locked the migration's account after a change of its password (`identity_probes_lock_source_account.py`). It now takes over the connection of the address check, so an account with `MAX_CONNECTIONS_PER_HOUR` compares only every 5 minutes.
 - **What remains:** A change in the last interval before the source is lost.
 - **Test:** `unlogged_revoke_keeps_access.py`.
-- **Cost:** One read of the accounts every 10 s. The interval grows so that the reads take at most 1% of the time. The first read of a new leader has no predecessor, so it does revert such changes, as any other copy of the accounts does.
+- **Cost:** One read of the accounts every 10 s. The interval grows so that the reads take at most 1% of the time.
+- **A regression** (an independent model's test, `leader_change_undoes_account_statement.py`): a new leader had no previous read, so it undid an operator's `REVOKE` or `ACCOUNT LOCK`.
+  Each copy, and each read that differs, now stores a digest of every account in `migration/account_digests`. Only the first read after an upgrade lacks them.

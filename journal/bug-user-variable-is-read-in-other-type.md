@@ -19,3 +19,6 @@ Typing every NULL variable by its context changed `(SELECT @v := 0)` in `FROM`, 
 The first type is still forgotten on another node. `COALESCE(@v, @w) + 1` of two unset variables is a `DOUBLE`.
 
 **Tests.** The script, `kept_variable_types.txt` and `unset_variable_types.txt`. **Cost.** That refusal.
+
+**A regression** (an independent model's test). After `SET @total = 0.00` and `SET @total = NULL`, the context made the variable an integer, and a running total was rounded.
+A NULL variable now keeps the class of its earlier value, or takes that of a typed NULL, as in MySQL. Test: `null_variable_types.txt`.

@@ -13,7 +13,6 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
-	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -24,15 +23,12 @@ const (
 	// sourceAccountsInterval separates the reads of the source's accounts. It grows to sourceAccountsIdleFactor times a read's duration.
 	sourceAccountsInterval   = 10 * time.Second
 	sourceAccountsIdleFactor = 100
-	// unloggedChangeMarker takes the place of a GTID in stream.StaleAccountsRecordName.
-	unloggedChangeMarker = "(not in the binlog)"
 )
 
 // monitorSourceAccounts finds the changes of accounts of which the binlog has no sign: statements with sql_log_bin = 0, and direct edits
 // that FLUSH LOCAL PRIVILEGES or a restart has put into effect.
 func (c *leaderController) monitorSourceAccounts(ctx context.Context) {
-	previous, err := accounts.Decode(c.machine.State().Record(accounts.RecordName))
-	for delay := sourceAccountsInterval; err == nil && poll.Sleep(ctx, delay) == nil; {
+	for delay := sourceAccountsInterval; poll.Sleep(ctx, delay) == nil; {
 		var conn *source.Conn
 		select {
 		case conn = <-c.probeConnections:
@@ -49,7 +45,7 @@ func (c *leaderController) monitorSourceAccounts(ctx context.Context) {
 		server, executed, readErr := readSourceAccounts(ctx, conn, current, c.machine.State())
 		if readErr == nil {
 			delay = max(sourceAccountsInterval, sourceAccountsIdleFactor*time.Since(startTime))
-			previous, readErr = c.markUnloggedAccountChange(ctx, server, executed, previous)
+			readErr = c.markUnloggedAccountChange(ctx, server, executed)
 		}
 		if readErr != nil {
 			c.logger.Debug("cannot compare the source's accounts", "error", readErr)
@@ -57,20 +53,16 @@ func (c *leaderController) monitorSourceAccounts(ctx context.Context) {
 	}
 }
 
-// markUnloggedAccountChange marks the accounts as stale if server has a change since previous that the stream has not applied with
-// executed. It returns the accounts with which the next read is to be compared.
-func (c *leaderController) markUnloggedAccountChange(ctx context.Context, server *load.ServerState, executed gtid.Set, previous *accounts.Set) (*accounts.Set, error) {
+// markUnloggedAccountChange marks the accounts as stale if server has a change since the last read that the stream has not applied with executed.
+func (c *leaderController) markUnloggedAccountChange(ctx context.Context, server *load.ServerState, executed gtid.Set) error {
 	if err := c.waitForSourceGTIDSet(ctx, executed); err != nil {
-		return previous, err
+		return err
 	}
-	isChanged, err := server.HasUncopiedChange(previous, c.machine.State())
-	if err == nil && isChanged {
-		err = c.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{{Name: stream.StaleAccountsRecordName, Value: []byte(unloggedChangeMarker)}}})
+	records, err := server.ListAccountChangeRecords(c.machine.State())
+	if err != nil || len(records) == 0 {
+		return err
 	}
-	if err != nil {
-		return previous, err
-	}
-	return server.GetCarriedAccounts(), nil
+	return c.epoch.Commit(ctx, &logentry.Transaction{Records: records})
 }
 
 // readSourceAccounts also returns a GTID set that includes each logged change of the accounts that it has read. It closes conn.

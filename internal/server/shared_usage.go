@@ -135,7 +135,9 @@ func (u *sharedUsage) endRetryDelays() {
 func (s *Server) reportUsageToPeer(ctx context.Context, member consensus.Member, reports []usageReport) usageOutcome {
 	stored, _ := s.usage.peers.LoadOrStore(member.ID, &usagePeer{})
 	peer := stored.(*usagePeer)
-	if retryTime := peer.retryTime.Load(); member.ID == s.config.Cluster.Self().ID || retryTime != nil && time.Now().Before(*retryTime) {
+	// A missed account change would leave revoked access in effect, so only a member that is still silent is skipped.
+	ignoresDelay := reports[0].Kind == usageAccountChange && s.config.Cluster.IsReachable(member.ID)
+	if retryTime := peer.retryTime.Load(); member.ID == s.config.Cluster.Self().ID || !ignoresDelay && retryTime != nil && time.Now().Before(*retryTime) {
 		return usageOutcome{}
 	}
 	openStream := func(ctx context.Context, _, service string) (net.Conn, error) {

@@ -95,7 +95,7 @@ func (s *ServerState) addAccounts(transaction *logentry.Transaction, state *stat
 		carried = carried.Filter(func(name accounts.Name) bool { return set.Lookup(name) == nil || !set.Lookup(name).IsLocal })
 	}
 	names := slices.DeleteFunc(slices.Clone(s.AccountNames), func(name accounts.Name) bool { return carried.Lookup(name) == nil })
-	transaction.Records = append(transaction.Records, encodeRecord(carriedAccountsRecordName, carriedAccountsRecord{recordVersion, names}))
+	transaction.Records = append(transaction.Records, encodeRecord(carriedAccountsRecordName, carriedAccountsRecord{recordVersion, names}), s.encodeAccountDigests())
 	// An account that can no longer be carried is dropped too: its earlier copy may give access that the source has revoked.
 	dropped := slices.DeleteFunc(copied, func(name accounts.Name) bool { return carried.Lookup(name) != nil })
 	// A cluster without accounts creates its administrator first, which an empty record would prevent.
@@ -103,26 +103,6 @@ func (s *ServerState) addAccounts(transaction *logentry.Transaction, state *stat
 		return nil
 	}
 	return set.AddToTransaction(transaction, state.Record(accounts.RecordName))
-}
-
-// GetCarriedAccounts returns the accounts of the source that the cluster can have.
-func (s *ServerState) GetCarriedAccounts() *accounts.Set { return s.carried }
-
-// HasUncopiedChange reports whether an account of the source differs both from previous and from its copy in state.
-// A change that a client has made to the copy is therefore none.
-func (s *ServerState) HasUncopiedChange(previous *accounts.Set, state *statemachine.State) (bool, error) {
-	set, copied, err := listCopiedAccounts(state)
-	if err != nil || len(s.AccountNames) == 0 {
-		return false, err
-	}
-	return slices.ContainsFunc(slices.Concat(copied, s.AccountNames), func(name accounts.Name) bool {
-		carried := s.carried.Lookup(name)
-		differs := func(other *accounts.Account) bool {
-			return (carried == nil) != (other == nil) || other != nil && !other.HasSameAccess(carried)
-		}
-		own := set.Lookup(name)
-		return (own == nil || !own.IsLocal && !own.IsReserved()) && differs(own) && differs(previous.Lookup(name))
-	}), nil
 }
 
 // listCopiedAccounts returns the accounts of state, and the names of those that came from a source, by a copy or through the stream.

@@ -65,7 +65,7 @@ type tableRecord struct {
 }
 
 type storedRecord interface {
-	stageRecord | tableRecord | carriedAccountsRecord
+	stageRecord | tableRecord | carriedAccountsRecord | accountDigestsRecord
 }
 
 // isLoaded reports whether the load owns a database. Clients may use the others meanwhile.

@@ -2,6 +2,8 @@ package accounts
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/json"
 	"maps"
 )
 
@@ -38,6 +40,16 @@ func (s *Set) ListNames(session Session, text string) ([]Name, error) {
 		}
 	}
 	return e.names, nil
+}
+
+// HashAccess returns a digest of what HasSameAccess compares. It is equal for two reads of an unchanged account from one server.
+func (a *Account) HashAccess() []byte {
+	encoded, err := json.Marshal([]any{a.Credential, a.Locked, a.RequiresTLS, a.Grants, a.Roles, a.Dynamic, a.AllDynamic})
+	if err != nil {
+		panic(err) // The fields consist of numbers, strings and byte slices.
+	}
+	digest := sha256.Sum256(encoded)
+	return digest[:]
 }
 
 // HasSameAccess reports whether a and other have the same password, lock and grants.

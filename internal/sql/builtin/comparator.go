@@ -29,6 +29,8 @@ type Comparator struct {
 	hasDateVariable bool
 	// acceptsInvalidDate says that a constant that is no date causes only a warning.
 	acceptsInvalidDate bool
+	// castsDate says that MySQL casts a DATE operand to DATETIME, which reads its value without checking sql_mode.
+	castsDate bool
 }
 
 // Operand is a value in the form in which it is compared.
@@ -41,6 +43,8 @@ type Operand struct {
 func NewComparator(settings *sqlvalue.Settings, operation string, left, right Argument) (*Comparator, error) {
 	general, err := settings.NewComparison(operation, left.Type, right.Type)
 	m := &Comparator{general: general, constantIndex: 1}
+	m.castsDate = slices.Contains(comparisonOperators, operation) && !left.IsConstant && !right.IsConstant && left.Type.Kind.IsTemporal() &&
+		right.Type.Kind.IsTemporal() && (left.Type.Kind == catalog.KindDate) != (right.Type.Kind == catalog.KindDate)
 	if !settings.DerivesParameterTypes() {
 		left.IsConstant = left.IsConstant || left.isTemporalUserVariable(right.Type)
 		right.IsConstant = right.IsConstant || right.isTemporalUserVariable(left.Type)
@@ -286,7 +290,7 @@ func (m *Comparator) convertArgument(c *Call, index, otherIndex, side int) (*sql
 	}
 	comparison := &m.general
 	switch argument := &c.function.arguments[index]; {
-	case comparison.Type.Class() == sqlvalue.ClassDateTime && c.isInvalidExtremeDate(index):
+	case comparison.Type.Class() == sqlvalue.ClassDateTime && (!m.castsDate || argument.Type.Kind != catalog.KindDate) && c.isInvalidExtremeDate(index):
 		return comparison, nil
 	case m.column != nil && side != m.constantIndex:
 		if c.get(index).IsNull() {

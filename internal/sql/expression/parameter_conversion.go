@@ -86,7 +86,7 @@ func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlval
 	case c == contextValidDate, c == contextValidTime, c == contextDateOrTime && state.DerivesParameterTypes():
 		return convertValidTemporal(state, v, c == contextValidTime), true
 	case c == contextTimeOperand:
-		if state.AddsToParameterAsTime() && !v.IsNull() {
+		if state.AddsToParameterAsTime() && !v.IsNull() && v.Type.Kind != catalog.KindDate { // For a DATE, MySQL prepares the statement again.
 			return convertToTime(state, v)
 		}
 	case c == contextDecimalQuotient, c == contextDoubleQuotient:

@@ -26,16 +26,54 @@ type UserVariable struct {
 	takesPeerType bool
 }
 
-// UnsetVariableType equals sqlvalue.TypeNull. Its identity marks a variable whose context decides its type: one that was never assigned, or
-// was set to NULL after another value, whose type MySQL keeps. A variable that has only held NULL is a binary string.
+// UnsetVariableType equals sqlvalue.TypeNull. Its identity marks a variable that was never assigned, whose context decides its type.
+// A variable that has only held the literal NULL is a binary string.
 var UnsetVariableType = new(*sqlvalue.TypeNull)
+
+// These equal sqlvalue.TypeNull too. Their identity marks the type that a NULL variable has kept.
+var (
+	nullSignedType   = new(*sqlvalue.TypeNull)
+	nullUnsignedType = new(*sqlvalue.TypeNull)
+	nullDecimalType  = new(*sqlvalue.TypeNull)
+	nullDoubleType   = new(*sqlvalue.TypeNull)
+	nullTextType     = new(*sqlvalue.TypeNull)
+
+	keptNumberTypes = map[*sqlvalue.Type]*sqlvalue.Type{
+		nullSignedType: sqlvalue.TypeSigned, nullUnsignedType: sqlvalue.TypeUnsigned, nullDecimalType: decimalVariableType, nullDoubleType: sqlvalue.TypeDouble,
+	}
+)
+
+// GetNullVariableType returns the type of a variable of previousType, which is nil for a new one, after it is set to a NULL of assignedType.
+// As in MySQL, the literal NULL keeps the previous type.
+func GetNullVariableType(previousType, assignedType *sqlvalue.Type) *sqlvalue.Type {
+	t := assignedType
+	if t == UnsetVariableType {
+		return nullTextType
+	} else if t.Kind == sqlvalue.KindNull && t != nullTextType && keptNumberTypes[t] == nil {
+		t = cmp.Or(previousType, sqlvalue.TypeNull)
+	}
+	switch {
+	case t.Kind == sqlvalue.KindNull:
+		return t
+	case t.Class() == sqlvalue.ClassInteger:
+		return generic.IfElse(t.Unsigned, nullUnsignedType, nullSignedType)
+	case t.Class() == sqlvalue.ClassDecimal:
+		return nullDecimalType
+	case t.Class() == sqlvalue.ClassDouble:
+		return nullDoubleType
+	default:
+		return generic.IfElse(t.IsBinaryString(), sqlvalue.TypeNull, nullTextType)
+	}
+}
 
 // NewVariableRead returns @name, which must be in lowercase. mayBeAssigned says that a stored function of the statement may set it.
 // assignedType is nil, or the type of an assignment of the variable that was bound before this read.
 func NewVariableRead(ctx *Context, name string, isAssigned, mayBeAssigned bool, assignedType *sqlvalue.Type) Expression {
 	t := ctx.Session.GetUserVariableType(name)
 	read := &UserVariable{Name: name, IsAssigned: isAssigned, valueType: t, initialType: t, takesPeerType: isAssigned && assignedType == nil && t == UnsetVariableType}
-	if isAssigned && t == UnsetVariableType && assignedType != sqlvalue.TypeNull {
+	if kept := keptNumberTypes[t]; kept != nil && (isAssigned || mayBeAssigned) {
+		read.valueType = kept
+	} else if isAssigned && (t == nullTextType || t == UnsetVariableType && assignedType != sqlvalue.TypeNull) {
 		read.valueType = sqlvalue.NewString(ctx.Collation, sqlvalue.CoercibilityImplicit, catalog.MediumBlobLength)
 	} else if (isAssigned || mayBeAssigned) && t.Kind == sqlvalue.KindNull {
 		read.valueType = sqlvalue.NewString(catalog.CollationBinary, sqlvalue.CoercibilityImplicit, catalog.MediumBlobLength)
@@ -80,9 +118,9 @@ func adoptPeerTypes(name string, operands []Expression) []Expression {
 	return operands
 }
 
-// AdoptCollation returns v, in collation if it reads a variable that is unset until its statement assigns it.
+// AdoptCollation returns v, in collation if it reads a variable that has no text until its statement assigns it.
 func (v *UserVariable) AdoptCollation(collation catalog.Collation) *UserVariable {
-	if !v.IsAssigned || v.initialType != UnsetVariableType || v.valueType.IsBinaryString() || collation == 0 {
+	if !v.IsAssigned || v.initialType != UnsetVariableType && v.initialType != nullTextType || v.valueType.IsBinaryString() || collation == 0 {
 		return v
 	}
 	adopted := *v

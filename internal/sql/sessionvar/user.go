@@ -64,8 +64,8 @@ func (u *User) Set(ctx *expression.Context, originalName string, value sqlvalue.
 	if err != nil {
 		return previous, err
 	}
-	if old, exists := u.values[name]; exists && variable.IsNull() && old.Type != sqlvalue.TypeNull {
-		variable.Type = expression.UnsetVariableType
+	if variable.IsNull() {
+		variable.Type = expression.GetNullVariableType(u.values[name].Type, value.Type)
 	}
 	size := int64(len(parameter.Text))
 	for otherName, other := range u.values {
