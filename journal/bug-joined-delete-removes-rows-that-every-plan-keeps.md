@@ -13,3 +13,6 @@ About 40 of the 3,000, which had matched MySQL's own choice, now match another o
 **Remaining.** If a constant target cascades to a later table, the count and triggers can still be those of no plan (`joined_delete_after_two_constant_targets_counts_other_rows.py`).
 
 **Cost.** The forced first table may scan and lock more rows.
+
+**A regression** (an independent model's test, `joined_delete_removes_restricted_parent_first.py`). The candidate without cascades could be a parent that another target restricts, which gave error 1451.
+Such a candidate no longer counts. Counts can still be those of a plan that MySQL's costs do not select.

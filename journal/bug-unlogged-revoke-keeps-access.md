@@ -11,3 +11,5 @@
 - **Cost:** One read of the accounts every 10 s. The interval grows so that the reads take at most 1% of the time.
 - **A regression** (an independent model's test, `leader_change_undoes_account_statement.py`): a new leader had no previous read, so it undid an operator's `REVOKE` or `ACCOUNT LOCK`.
   Each copy, and each read that differs, now stores a digest of every account in `migration/account_digests`. Only the first read after an upgrade lacks them.
+- **Another regression** (an independent model's test): a logged statement that followed the read looked like an unlogged change, and `promote` was refused. An account whose copy changed during the read is now left to the next one.
+  An account that changes and changes back within one read can still cause a needless copy. Test: `TestAccountChangeAfterTheReadIsNotUnlogged`.

@@ -89,7 +89,7 @@ func (r *replica) diagnoseMissingLeader() error {
 		}
 	}
 	if _, hasLeader := node.Leader(); !hasLeader {
-		node.setWaitingFor("a quorum of %d of %d voters to elect a leader%s", newest.Quorum(), newest.VoterCount(), result.formatFailures())
+		node.setWaitingFor("a quorum of %d of %d voters to elect a leader%s%s", newest.Quorum(), newest.VoterCount(), result.formatFailures(), result.formatPeerWaits())
 	}
 	return nil
 }

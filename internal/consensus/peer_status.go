@@ -45,6 +45,8 @@ type description struct {
 	RestoreAge time.Duration `json:"restore_age,omitempty"`
 	// IsRestoreUnchecked is true from a restored node that waits in confirmRestore. It has replaced no cluster.
 	IsRestoreUnchecked bool `json:"is_restore_unchecked,omitempty"`
+	// WaitingFor is, from a node that has not finished the verification of its disk, its Status.WaitingFor.
+	WaitingFor string `json:"waiting_for,omitempty"`
 }
 
 func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, error) {
@@ -66,6 +68,9 @@ func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, e
 	}
 	described.Member.ID, described.Configuration, described.Role, described.LeaderID = current.id, current.configuration, current.role, current.leaderID
 	described.Term = max(current.term, n.log.State().Term)
+	if n.verification.Load() != nil {
+		described.WaitingFor = current.waitingFor
+	}
 	if current.role == RoleJoining {
 		described.KnownCommitIndex = max(current.salvagedCommitIndex, n.log.State().Commit)
 	}
@@ -175,6 +180,16 @@ func (s peerStatusSet) formatFailures() string {
 		failures = append(failures, describeFailure(address, s.failures[address]))
 	}
 	return "; no answer from " + strings.Join(failures, ", ")
+}
+
+// formatPeerWaits describes what keeps the responding peers from voting.
+func (s peerStatusSet) formatPeerWaits() (text string) {
+	for _, address := range slices.Sorted(maps.Keys(s.descriptions)) {
+		if reason := s.descriptions[address].WaitingFor; reason != "" {
+			text += "; " + address + " is running, and waits for " + reason
+		}
+	}
+	return text
 }
 
 // selectCluster returns a configuration of the cluster with the most answers that satisfy isEligible, or nil.

@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -41,11 +42,11 @@ func (c *leaderController) monitorSourceAccounts(ctx context.Context) {
 			conn.Close()
 			continue
 		}
-		startTime := time.Now()
-		server, executed, readErr := readSourceAccounts(ctx, conn, current, c.machine.State())
+		startTime, before := time.Now(), c.machine.State()
+		server, executed, readErr := readSourceAccounts(ctx, conn, current, before)
 		if readErr == nil {
 			delay = max(sourceAccountsInterval, sourceAccountsIdleFactor*time.Since(startTime))
-			readErr = c.markUnloggedAccountChange(ctx, server, executed)
+			readErr = c.markUnloggedAccountChange(ctx, server, executed, before)
 		}
 		if readErr != nil {
 			c.logger.Debug("cannot compare the source's accounts", "error", readErr)
@@ -54,11 +55,11 @@ func (c *leaderController) monitorSourceAccounts(ctx context.Context) {
 }
 
 // markUnloggedAccountChange marks the accounts as stale if server has a change since the last read that the stream has not applied with executed.
-func (c *leaderController) markUnloggedAccountChange(ctx context.Context, server *load.ServerState, executed gtid.Set) error {
+func (c *leaderController) markUnloggedAccountChange(ctx context.Context, server *load.ServerState, executed gtid.Set, beforeRead *statemachine.State) error {
 	if err := c.waitForSourceGTIDSet(ctx, executed); err != nil {
 		return err
 	}
-	records, err := server.ListAccountChangeRecords(c.machine.State())
+	records, err := server.ListAccountChangeRecords(beforeRead.Record(accounts.RecordName), c.machine.State())
 	if err != nil || len(records) == 0 {
 		return err
 	}

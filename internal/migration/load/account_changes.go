@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -33,7 +34,8 @@ func (s *ServerState) encodeAccountDigests() logentry.RecordWrite {
 
 // ListAccountChangeRecords returns the writes that record s as the last read of the source's accounts, or nil if that read had the same ones.
 // They mark the accounts as stale if one differs both from that read and from its copy in state.
-func (s *ServerState) ListAccountChangeRecords(state *statemachine.State) ([]logentry.RecordWrite, error) {
+// accountsBeforeRead is the cluster's accounts record from before s was read.
+func (s *ServerState) ListAccountChangeRecords(accountsBeforeRead []byte, state *statemachine.State) ([]logentry.RecordWrite, error) {
 	write := s.encodeAccountDigests()
 	if len(s.AccountNames) == 0 || bytes.Equal(write.Value, state.Record(write.Name)) {
 		return nil, nil
@@ -42,6 +44,12 @@ func (s *ServerState) ListAccountChangeRecords(state *statemachine.State) ([]log
 	if err != nil {
 		return nil, err
 	}
+	before, err := accounts.Decode(accountsBeforeRead)
+	if err != nil {
+		return nil, err
+	}
+	hasConcurrentChange := !bytes.Equal(accountsBeforeRead, state.Record(accounts.RecordName))
+	records := []logentry.RecordWrite{write}
 	// previous stays empty if an earlier release has copied the accounts.
 	var previous accountDigestsRecord
 	if err := decodeRecord(state, accountDigestsRecordName, &previous, &previous.Version); err != nil {
@@ -55,9 +63,13 @@ func (s *ServerState) ListAccountChangeRecords(state *statemachine.State) ([]log
 		}
 		differsFromCopy := (carried == nil) != (own == nil) || own != nil && !own.HasSameAccess(carried)
 		isChanged := previous.Digests == nil || !bytes.Equal(digest, previous.Digests[name.Quote()])
-		if differsFromCopy && isChanged && (own == nil || !own.IsLocal && !own.IsReserved()) {
+		switch old := before.Lookup(name); {
+		case !differsFromCopy || !isChanged || own != nil && (own.IsLocal || own.IsReserved()):
+		case hasConcurrentChange && (own == nil || old == nil || !own.HasSameAccess(old)):
+			records = nil // The stream may have applied a statement that followed the read, so the next read decides.
+		default:
 			return []logentry.RecordWrite{write, {Name: stream.StaleAccountsRecordName, Value: []byte(unloggedChangeMarker)}}, nil
 		}
 	}
-	return []logentry.RecordWrite{write}, nil
+	return records, nil
 }

@@ -167,7 +167,8 @@ func (j *joinedTables) takeLeadingScans(order *joinOrder) []*plan.Scan {
 		return append(constants, next)
 	}
 	// Reading the join first has the rows of a plan whose first table cascades to no other. Without such a plan, one of the others must run.
-	if constants == nil && len(candidates) > 1 && !order.hasSemiJoin && !slices.ContainsFunc(candidates, func(operand *joinOperand) bool { return !j.cascadesToJoin(operand.scan) }) {
+	if constants == nil && len(candidates) > 1 && !order.hasSemiJoin && j.cascadesToJoin(candidates[max(firstLookup, 0)].scan) &&
+		!slices.ContainsFunc(candidates, func(operand *joinOperand) bool { return j.canPrecedeBufferedJoin(operand.scan) }) {
 		return []*plan.Scan{order.takeScan(func(operand *joinOperand) bool { return operand == candidates[max(firstLookup, 0)] })}
 	}
 	if order.isOnlyCandidate(nil) && candidates[0].outerJoin != nil {
@@ -186,6 +187,16 @@ func (j *joinedTables) cascadesToJoin(scan *plan.Scan) bool {
 	})
 }
 
+// canPrecedeBufferedJoin reports whether scan, which may be nil, can be the first table of a join that is read before the first deletion.
+// That excludes a target that another one references without a referential action, because its deletion would fail with error 1451.
+func (j *joinedTables) canPrecedeBufferedJoin(scan *plan.Scan) bool {
+	return scan == nil || scan.StoredRow == nil || !j.cascadesToJoin(scan) && !slices.ContainsFunc(j.scans, func(child *plan.Scan) bool {
+		return child != scan && child.StoredRow != nil && slices.ContainsFunc(child.Table.ForeignKeys, func(key *catalog.ForeignKey) bool {
+			return key.OnDelete != catalog.ActionCascade && key.OnDelete != catalog.ActionSetNull && j.schema.Table(key.ReferencedDatabase, key.ReferencedTable) == scan.Table
+		})
+	})
+}
+
 // sortForBufferedJoin gives targets the order of a plan of MySQL whose first table cascades to no other. Only such a plan has the
 // counts and triggers of a join that is read before the first deletion.
 func (j *joinedTables) sortForBufferedJoin(order *joinOrder, targets []plan.Target) {
@@ -197,7 +208,7 @@ func (j *joinedTables) sortForBufferedJoin(order *joinOrder, targets []plan.Targ
 		if candidate.scan == nil || candidate.scan.StoredRow == nil {
 			first = nil
 			break
-		} else if first == nil && !j.cascadesToJoin(candidate.scan) {
+		} else if first == nil && j.canPrecedeBufferedJoin(candidate.scan) {
 			first = candidate.scan
 		}
 	}

@@ -17,15 +17,12 @@ def check_scenario() -> None:
     def read_access() -> tuple:
         return node.query("SHOW GRANTS FOR app"), node.query("SELECT account_locked FROM mysql.user WHERE user = 'app'")
 
-    def count_account_reads() -> list:
-        return source.query("SHOW GLOBAL STATUS LIKE 'Com_show_create_user'")
-
     expected = read_access()
     if not IS_CONTROL:
         node.kill()
         node.start()
-    read_count = count_account_reads()
-    wait_until(lambda: count_account_reads() != read_count, "a comparison of the accounts")
+    source.query("SET GLOBAL log_output = 'TABLE', GLOBAL general_log = ON")
+    wait_until(lambda: source.query("SELECT 1 FROM mysql.general_log WHERE argument LIKE 'SHOW GRANTS FOR%app%'"), "a comparison of the accounts")
     time.sleep(2)  # A wrong copy would follow within 250 ms.
     expect((actual := read_access()) == expected, f"expected {expected}, actual {actual}")
 

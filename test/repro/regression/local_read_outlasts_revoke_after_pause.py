@@ -1,15 +1,13 @@
 """For 5 s after a follower was silent once, the leader announces no account statement to it, although it is reachable again.
 
-The follower is paused for 1 s during an unrelated CREATE USER. One second later it is connected, with 50 ms of latency, and serves a
+The follower is paused for 1 s during an unrelated CREATE USER. Then it is connected, with 50 ms of latency, and serves a
 local read after an acknowledged REVOKE.
 
 docs/reference/guarantees.md, Limits, Accounts; docs/reference/security.md. Control: no pause.
 """
-import time
-
 import pymysql
 
-from harness import IS_CONTROL, Cluster, expect, query, run_scenario
+from harness import IS_CONTROL, Cluster, expect, query, run_scenario, wait_until
 
 
 def check_scenario() -> None:
@@ -19,7 +17,6 @@ def check_scenario() -> None:
                  "INSERT INTO d.t VALUES (1)")
     session, administrator = follower.connect(user="app", password="secret"), leader.connect()
     query(session, "SELECT id FROM d.t", "SET transload_read_consistency = 'local'")
-    time.sleep(6)
     if not IS_CONTROL:
         follower.pause()
     query(administrator, "CREATE USER other")
@@ -27,7 +24,7 @@ def check_scenario() -> None:
     for pair, link in cluster.links.items():
         if cluster.nodes.index(follower) in pair:
             link.delay_seconds = 0.05
-    time.sleep(1)
+    wait_until(lambda: all(member["reachable"] for member in cluster.get_status()["nodes"]), "the follower's report")
     follower.query("SELECT id FROM d.t")  # A linearizable read: the follower is connected and current.
     query(administrator, "REVOKE SELECT ON d.* FROM app")
     try:
