@@ -1,0 +1,47 @@
+package load
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/migration/stream"
+	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/store/commit/committest"
+	"github.com/transload/transload/internal/store/logentry"
+)
+
+func TestAccountChangeAfterTheReadIsNotUnlogged(t *testing.T) {
+	epoch := committest.Start(t).WaitForEpoch(t)
+	buildServerState := func(privilege string) *ServerState {
+		name := accounts.Name{User: "app", Host: "%"}
+		carried, failures := accounts.Import([]accounts.Definition{{Name: name, Statements: []string{"CREATE USER app", "GRANT " + privilege + " ON d.* TO app"}}})
+		require.Empty(t, failures)
+		return &ServerState{AccountNames: []accounts.Name{name}, carried: carried}
+	}
+	// setPrivilege changes only the cluster's account, as the stream or a client does.
+	setPrivilege := func(privilege string) {
+		transaction := &logentry.Transaction{}
+		require.NoError(t, buildServerState(privilege).carried.AddToTransaction(transaction, epoch.State().Record(accounts.RecordName)))
+		require.NoError(t, epoch.Commit(t.Context(), transaction))
+	}
+	marksStale := func(readPrivilege string, accountsBeforeRead []byte) bool {
+		records, err := buildServerState(readPrivilege).ListAccountChangeRecords(accountsBeforeRead, epoch.State())
+		require.NoError(t, err)
+		if len(records) > 0 {
+			require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{Records: records}))
+		}
+		return slices.ContainsFunc(records, func(write logentry.RecordWrite) bool { return write.Name == stream.StaleAccountsRecordName })
+	}
+	transaction := &logentry.Transaction{}
+	require.NoError(t, buildServerState("SELECT").AddCopiedAccounts(transaction, epoch.State()))
+	require.NoError(t, epoch.Commit(t.Context(), transaction))
+
+	setPrivilege("INSERT")
+	accountsBeforeRead := epoch.State().Record(accounts.RecordName)
+	require.False(t, marksStale("SELECT", accountsBeforeRead), "only the copy has changed")
+	setPrivilege("DELETE")
+	require.False(t, marksStale("UPDATE", accountsBeforeRead), "the copy has changed during the read")
+	require.True(t, marksStale("UPDATE", epoch.State().Record(accounts.RecordName)), "the next read still differs")
+}
