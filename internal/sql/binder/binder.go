@@ -76,6 +76,8 @@ type Reference struct {
 	IsListedTarget bool
 	// IsLockedForUpdate is true under FOR UPDATE.
 	IsLockedForUpdate bool
+	// IsListedInChange is true if a write names the table or view itself, outside its queries.
+	IsListedInChange bool
 
 	// scan is nil unless Table is set.
 	scan *plan.Scan
@@ -86,9 +88,6 @@ type Reference struct {
 	// this table into the outermost block of UPDATE or DELETE.
 	isInDerivedSubquery, isMergedIntoChange bool
 }
-
-// IsInSubquery reports whether only a subquery of the statement reads the table.
-func (r *Reference) IsInSubquery() bool { return r.isInSubquery }
 
 // Origin is the stored column that a result column shows unchanged.
 type Origin struct {

@@ -37,7 +37,7 @@ func (s *scope) addReference(name ast.Name) *Reference {
 	reference := &Reference{
 		Relation: must(s.environment.FindRelation(name, len(s.views) > 0)), Database: name.Database, Name: name.Name,
 		EnclosingViews: s.views, isInSubquery: s.isInSubquery && !s.isInDerivedTable,
-		isInDerivedSubquery: s.subqueryDerivedDepth == 1 && len(s.views) == 0,
+		isInDerivedSubquery: s.subqueryDerivedDepth == 1 && len(s.views) == 0, IsListedInChange: s.block != nil && !s.block.isQuery && len(s.views) == 0,
 	}
 	if reference.Table != nil && reference.Table.IsTemporary() && findReference(s.References, reference.Table) != nil {
 		failOnError(NewReopenError(reference.Name))

@@ -74,7 +74,7 @@ func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, qu
 				statement.ParameterTypes = s.deriveParameterTypes(ctx, query, bound)
 			}
 		}
-		if isReadOnly && s.opensStoredTableForWrite(described, bound) {
+		if _, isExplain := statement.command.(*ast.Explain); isReadOnly && s.opensStoredTableForWrite(described, bound, isExplain) {
 			return cmp.Or(err, error(txn.ErrReadOnly))
 		}
 		return cmp.Or(err, bound.DeferredError)
@@ -82,14 +82,15 @@ func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, qu
 	return columns, err
 }
 
-// opensStoredTableForWrite follows MySQL, which opens every table of a joined UPDATE for writing.
-func (s *Session) opensStoredTableForWrite(described *queryPlan, bound *binder.Statement) bool {
+// opensStoredTableForWrite follows MySQL, which opens each table and view that a joined UPDATE lists for writing. EXPLAIN ignores FOR UPDATE.
+func (s *Session) opensStoredTableForWrite(described *queryPlan, bound *binder.Statement, isExplain bool) bool {
 	tree := described.query.GetTree()
 	update, isUpdate := tree.(*ast.Update)
 	isJoinedUpdate := isUpdate && !mayReadSnapshot(update)
 	return slices.ContainsFunc(bound.References, func(reference *binder.Reference) bool {
-		return reference.Table != nil && !reference.Table.IsTemporary() &&
-			(reference.IsTarget || reference.IsDestination || reference.IsLockedForUpdate || isJoinedUpdate && !reference.IsInSubquery())
+		isListed := isJoinedUpdate && reference.IsListedInChange
+		return reference.View != nil && isListed || reference.Table != nil && !reference.Table.IsTemporary() &&
+			(reference.IsTarget || reference.IsDestination || reference.IsLockedForUpdate && !isExplain || isListed)
 	}) || len(described.objects) > 0 && slices.ContainsFunc(s.findProgramUses(described, tree).writtenTables, func(table *catalog.Table) bool {
 		return s.locks.FindTemporaryDefinition(table.Database, table.Name) == nil
 	})
