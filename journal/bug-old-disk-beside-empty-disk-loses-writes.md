@@ -18,4 +18,5 @@ A majority of old disks still looks like a power loss, and is outside P7.
 **Test.** `old_disk_beside_empty_disk_loses_writes.py`, `TestOldDiskBesideAnEmptyDiskElectsNobody`, and a new assertion in `TestPollRuleOnEveryStateOfSevenVotersOrFewer`.
 
 **Cost.** The promise to recover unaided "even with a minority of empty disks" no longer holds for the largest such minority of an odd count. The two tests of that promise now require the wait and then the recovery.
+The same wait, for the same reason, follows a reboot beside an old copy that its witness has detected, from which 96ea947 recovered unaided. An independent model's test found that the documents omitted this.
 `TestRandomFaultsViolateNoGuarantee` plays the operator again, as before 046e1617, and only beside two disks that it has taken itself.

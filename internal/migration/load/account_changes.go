@@ -27,7 +27,7 @@ type accountDigestsRecord struct {
 func (s *ServerState) encodeAccountDigests() logentry.RecordWrite {
 	digests := map[string][]byte{}
 	for _, account := range s.carried.List() {
-		digests[account.Name.Quote()] = account.HashAccess()
+		digests[account.Quote()] = account.HashAccess()
 	}
 	return encodeRecord(accountDigestsRecordName, accountDigestsRecord{recordVersion, digests})
 }
