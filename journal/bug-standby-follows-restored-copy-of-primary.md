@@ -10,6 +10,8 @@
 
 **Sibling.** A load balancer can lead the check and the binlog's connection to different clusters. The reader therefore rejects a GTID with another UUID than the checked one.
 
-**Test.** `standby_follows_restored_copy_of_primary.py`.
+A test of this fix found that a restored copy of the *successor* passed, because a restore keeps the record of the cutover. That record now has the UUID of the cluster that took over.
+
+**Tests.** `standby_follows_restored_copy_of_primary.py` and `standby_follows_restored_copy_of_successor.py`.
 
 **Cost.** After `recover` or a restore of the primary, its standby needs that command.

@@ -41,7 +41,7 @@ func (c *leaderController) recordSourceIdentity(ctx context.Context, conn *sourc
 func validateSuccessor(ctx context.Context, conn *source.Conn, server state.SourceIdentified, previousUUID string) error {
 	if server.IsCluster {
 		relation, err := readPrimaryRelation(ctx, conn)
-		if err != nil && !errors.Is(err, errRelationWithheld) || err == nil && relation.SourceUUID == previousUUID && relation.FinalGTIDSet != "" {
+		if err != nil && !errors.Is(err, errRelationWithheld) || err == nil && relation.SourceUUID == previousUUID && relation.FinalGTIDSet != "" && !relation.IsCopy {
 			return err
 		}
 	}

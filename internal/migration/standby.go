@@ -37,6 +37,8 @@ type StandbyRelation struct {
 	// FinalGTIDSet is the set of its source with which the cluster began to accept writes. SupersededGTIDSet is that of state.Record.
 	FinalGTIDSet      string   `json:"final_gtid_set,omitempty"`
 	SupersededGTIDSet gtid.Set `json:"superseded_gtid_set,omitzero"`
+	// IsCopy means that another cluster made that cutover or promotion, and this one was restored from it.
+	IsCopy bool `json:"is_copy,omitempty"`
 	// WillSupersede means that the cluster follows a source, and has transactions that its cutover or promotion will supersede.
 	WillSupersede bool `json:"will_supersede,omitempty"`
 }
@@ -78,6 +80,7 @@ func ReadStandbyRelation(applied *statemachine.State) (StandbyRelation, error) {
 	}
 	if current.Phase == PhaseCompleted && current.Cutover != nil {
 		relation.FinalGTIDSet, relation.SupersededGTIDSet = current.Cutover.FinalGTIDSet, current.SupersededGTIDSet
+		relation.IsCopy = current.TakeoverUUID != "" && current.TakeoverUUID != relation.ServerUUID
 	}
 	return relation, err
 }

@@ -123,13 +123,21 @@ func (s Session) listSupplementaryFence(ctx context.Context) (current state.Reco
 // LiftUnusedSupplementaryFence precedes the freeze of a rollback. It ends no session, and skips the databases that are in use.
 func (s Session) LiftUnusedSupplementaryFence(ctx context.Context) error {
 	current, databases, err := s.listSupplementaryFence(ctx)
-	if err != nil || len(databases) == 0 {
-		return err
+	// A session can take a lock after the check of its batch. Each such failure costs a lock timeout.
+	const maxFailureCount = 4
+	for failureCount := 0; err == nil && len(databases) > 0; {
+		batchSize := min(len(databases), MaintenanceBatchSize)
+		var unused []string
+		if unused, err = s.omitDatabasesInUse(ctx, slices.Clone(databases[:batchSize])); err == nil {
+			err = s.alterSchemaBatch(ctx, current, unused, false, false)
+		}
+		if !errors.Is(err, source.ErrRetry) {
+			databases = databases[batchSize:]
+		} else if failureCount++; failureCount < maxFailureCount {
+			err = nil
+		}
 	}
-	if databases, err = s.omitDatabasesInUse(ctx, databases); err != nil {
-		return err
-	}
-	return s.alterSchemasInBatches(ctx, current, databases, false, false)
+	return err
 }
 
 // LiftSupplementaryFence lifts the rest, and ends the sessions that block that. A lock that remains aborts the rollback at once.

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/server/binlogserver"
+	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -20,6 +21,9 @@ const ComparisonRequestRecordName = state.RecordPrefix + "relaxed_restart"
 
 func addEffectsToTransaction(effects state.Effects, selection source.Selection, transaction *logentry.Transaction, applied *statemachine.State) error {
 	transaction.AccessPolicy, transaction.ResetGTIDs = effects.AccessPolicy, effects.ResetGTIDSet
+	if effects.AccessPolicy != nil && effects.AccessPolicy.Mode != applied.AccessPolicy.Mode && applied.Record(engine.FenceOwnerRecordName) != nil {
+		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: engine.FenceOwnerRecordName})
+	}
 	conditions := &transaction.Conditions
 	conditions.SourceGTIDs, conditions.CatalogVersion, conditions.NoTables = effects.RequiredSourceGTIDSet, effects.RequiredCatalogVersion, effects.RequiresNoTables
 	if effects.ComparisonCause != "" {

@@ -100,6 +100,7 @@ func (e CutoverCompleted) apply(t *transition) error {
 	}
 	t.effects.RequiredSourceGTIDSet = &e.FinalGTIDSet
 	t.recordSupersededGTIDs(e.FinalGTIDSet)
+	t.TakeoverUUID = gtid.FormatUUID(t.cluster.ServerUUID)
 	t.openAccess()
 	t.Attempt.SourceStart, t.IsProxySuspended, t.HasEvents = e.SourceStart, false, true
 	t.nextPhase, t.Cutover = PhaseCompleted, &CutoverResult{FinalGTIDSet: e.FinalGTIDSet.String(), Notes: t.Attempt.Notes}

@@ -112,6 +112,7 @@ func (e Promoted) apply(t *transition) error {
 	}
 	t.effects.RequiredSourceGTIDSet = new(t.cluster.SourceGTIDSet)
 	t.recordSupersededGTIDs(t.cluster.SourceGTIDSet)
+	t.TakeoverUUID = gtid.FormatUUID(t.cluster.ServerUUID)
 	t.openAccess()
 	t.nextPhase, t.Attempt, t.AttemptFailure, t.Paused, t.Failure = PhaseCompleted, nil, cause, false, ""
 	// The external fence of an earlier cutover has ended with its rollback or abort.

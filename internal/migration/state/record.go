@@ -87,6 +87,8 @@ type Record struct {
 	// SupersededGTIDSet has the cluster's own transactions from before its cutover or promotion, or from before the start of a partial
 	// migration. The source's data has replaced their effects, so a cluster that has that data must skip them.
 	SupersededGTIDSet gtid.Set `json:"superseded_gtid_set,omitzero"`
+	// TakeoverUUID is the cluster's server UUID at its last cutover or promotion, which a restored copy does not share. An earlier release leaves it empty.
+	TakeoverUUID string `json:"takeover_uuid,omitempty"`
 	// LastLateRunTime is the latest time, in Unix seconds, for which any recurring event has had a late run on the source.
 	// The source does not record that as the event's start, so neither side may run a time up to this one.
 	LastLateRunTime int64 `json:"last_late_run_time,omitempty"`

@@ -14,13 +14,13 @@ import (
 const (
 	// FenceOwnerVariable is the user variable in which a cluster gives its server UUID to the source of its migration.
 	FenceOwnerVariable = "transload_fence_owner"
-	// fenceOwnerRecordName counts only in logentry.AccessReadOnly.
-	fenceOwnerRecordName = "fence_owner"
+	// FenceOwnerRecordName counts only in logentry.AccessReadOnly. A migration deletes it when it changes the access mode.
+	FenceOwnerRecordName = "fence_owner"
 )
 
 // recordFenceOwner completes transaction, which sets or lifts the fence of state. It returns false if that must be left as it is.
 func (s *Session) recordFenceOwner(transaction *logentry.Transaction, state *statemachine.State) (mayCommit bool, err error) {
-	previous, owner := state.Record(fenceOwnerRecordName), logentry.RecordWrite{Name: fenceOwnerRecordName}
+	previous, owner := state.Record(FenceOwnerRecordName), logentry.RecordWrite{Name: FenceOwnerRecordName}
 	if datum := s.GetUserVariable(FenceOwnerVariable).Datum; datum != nil {
 		owner.Value = fmt.Appendf(nil, "%.36v", datum)
 	}
@@ -37,6 +37,6 @@ func (s *Session) recordFenceOwner(transaction *logentry.Transaction, state *sta
 		owner.Value = previous
 	}
 	transaction.Records = append(transaction.Records, owner)
-	transaction.Conditions.Records = append(transaction.Conditions.Records, logentry.RecordWrite{Name: fenceOwnerRecordName, Value: previous})
+	transaction.Conditions.Records = append(transaction.Conditions.Records, logentry.RecordWrite{Name: FenceOwnerRecordName, Value: previous})
 	return true, nil
 }

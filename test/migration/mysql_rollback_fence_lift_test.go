@@ -1,0 +1,40 @@
+//go:build mysql
+
+package migration_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/testenv/clustertest"
+)
+
+func TestLateReaderLeavesOnlyItsDatabaseToTheRollbackFreeze(t *testing.T) {
+	const databaseCount = fence.MaintenanceBatchSize + 5
+	k, _ := newRestartableTakeover(t, 1)
+	for index := range databaseCount {
+		k.execute(fmt.Sprintf("CREATE DATABASE d%03d", index))
+	}
+	busyDatabase := fmt.Sprintf("d%03d", databaseCount-3)
+	k.execute("CREATE TABLE " + busyDatabase + ".reports (id INT PRIMARY KEY)")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	k.waitForCondition(k.source, fmt.Sprintf("(SELECT COUNT(*) FROM information_schema.SCHEMATA_EXTENSIONS WHERE OPTIONS <> '') > %d AND @@init_slave = ''", databaseCount))
+	// Each failpoint blocks until its file with WaitingSuffix is removed.
+	k.armFailpoint("during-maintenance", failpoint.WaitAction)
+	k.armFailpoint("rollback-before-drain", failpoint.WaitAction)
+	wait := k.startCLI("migrate", "rollback", "--timeout", "2m")
+	k.waitForFailpoint("during-maintenance")
+	clustertest.Execute(t, k.openSession(clustertest.Connect(t, k.sourceEndpoint, busyDatabase)), "BEGIN", "SELECT * FROM reports")
+	k.disarmFailpoint("during-maintenance" + failpoint.WaitingSuffix)
+	k.waitForFailpoint("rollback-before-drain")
+	readOnlyDatabases := k.listReadOnlyDatabases()
+	k.disarmFailpoint("rollback-before-drain" + failpoint.WaitingSuffix)
+	output, err := wait()
+	require.NoError(t, err, output)
+	require.Equal(t, []string{busyDatabase}, readOnlyDatabases)
+}
