@@ -26,14 +26,15 @@ func (s *Stream) WaitUntilReady(ctx context.Context, checked state.Record, timeo
 		if err := checkReverseStatus(s.status.Load()); err != nil {
 			return err
 		}
-		var measurementError, lockError error
+		var measurementError, lockError, scanError error
 		err := s.runOnReverseSession(ctx, func(sessionContext context.Context, session fence.Session) error {
 			if _, measurementError = s.measureLag(sessionContext, session); measurementError == nil {
 				lockError = s.endRowLockHolders(sessionContext, session, false)
+				scanError = s.detectManualCommits(sessionContext, session.Conn, reverseStatusInterval)
 			}
 			return measurementError
 		})
-		return cmp.Or(checkReverseStatus(s.status.Load()), measurementError, lockError, err, s.checkResyncHasEnded())
+		return cmp.Or(checkReverseStatus(s.status.Load()), measurementError, lockError, err, scanError, s.checkResyncHasEnded())
 	})
 	// On a slow source, even maxReverseLag would make a long freeze.
 	for err == nil && throttle.isActive.Load() && ctx.Err() == nil {

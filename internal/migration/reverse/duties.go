@@ -24,7 +24,11 @@ func (s *Stream) Start(ctx context.Context, session fence.Session, current state
 	if err != nil { // Only begin tells implicit truncations from writes.
 		return []upkeep.Duty{fenceExtension}, err
 	}
-	if err = s.startChannel(ctx, session, current); err == nil {
+	// The first position must precede the first transaction of the channel.
+	if err = s.advanceBinlogScan(ctx, session.Conn); err == nil {
+		err = s.startChannel(ctx, session, current)
+	}
+	if err == nil {
 		duties = append(duties, s.listChannelDuties(resync, current)...)
 	}
 	return append(duties, fenceExtension), err
@@ -45,6 +49,7 @@ func (s *Stream) listChannelDuties(resync *memoryResync, current state.Record) [
 			}
 			return tuner.adaptSettings(ctx, current, status)
 		}},
+		{Name: "detect manual commits", Run: func(ctx context.Context) error { return s.advanceBinlogScan(ctx, session.Conn) }},
 		{Name: "detect unsynced commits", Run: func(ctx context.Context) error { return s.detectUnsyncedCommits(ctx, session, current) }},
 		{Name: "resync tables", Run: func(ctx context.Context) error { return resync.advance(ctx, current) }},
 		{Name: "redirect the channel", Run: func(ctx context.Context) error { return s.redirectReverseStream(ctx, session, current) }},

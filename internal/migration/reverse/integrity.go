@@ -128,6 +128,9 @@ func (s *Stream) confirmReverseStreamEnd(ctx context.Context, session fence.Sess
 			return err
 		}
 	}
+	if err := s.completeBinlogScan(ctx, session.Conn); err != nil {
+		return err
+	}
 	if err := s.detectSourceWrites(ctx, &memoryResync{stream: s, session: session}, current); err != nil {
 		return err
 	}

@@ -67,6 +67,7 @@ type Stream struct {
 	// isRestartingApplier is true from beginApplierRestart until startApplier.
 	isRestartingApplier atomic.Bool
 	counters            counterCache
+	binlogScan          atomic.Pointer[binlogScan]
 	sessionRequests     chan func(context.Context, fence.Session) error
 }
 

@@ -27,6 +27,8 @@ type ReverseStream struct {
 	ApplierErrorDigest uint64 `json:"applier_error_digest,omitempty"`
 	// ApplierThreadID identifies the last applier that a leader has started or seen. It is empty if that is unknown.
 	ApplierThreadID string `json:"applier_thread_id,omitempty"`
+	// CheckedPosition is where the search of the source's binlog for manual commits continues. Its File is empty before the first search.
+	CheckedPosition BinlogPosition `json:"checked_position,omitzero"`
 	// NeedsAccountComparison means that the source may have lost changes of accounts.
 	NeedsAccountComparison bool `json:"needs_account_comparison,omitempty"`
 	// NeedsResync means that a restart has emptied the source's MEMORY tables, and that its applier may be idempotent.
@@ -45,6 +47,12 @@ type ReverseStream struct {
 	HasExactLocalAccounts bool `json:"has_exact_local_accounts,omitempty"`
 	// Failure says why the source may lack writes whose GTIDs it has, which permanently rules out a rollback.
 	Failure string `json:"failure,omitempty"`
+}
+
+// BinlogPosition is the start of an event in the old source's binlog. Offset 0 stands for the first one of File.
+type BinlogPosition struct {
+	File   string `json:"file"`
+	Offset uint64 `json:"offset"`
 }
 
 // ReverseTuning tracks the durability of the old source.

@@ -107,6 +107,20 @@ func (e ApplierThreadChanged) apply(t *transition) error {
 	return nil
 }
 
+// SourceBinlogChecked advances CheckedPosition. ComparisonCause, unless it is empty, says why the source may have skipped a transaction.
+type SourceBinlogChecked struct {
+	Position        BinlogPosition
+	ComparisonCause string
+}
+
+func (e SourceBinlogChecked) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrNoChange
+	}
+	t.Reverse.CheckedPosition, t.effects.ComparisonCause = e.Position, e.ComparisonCause
+	return nil
+}
+
 // UnsyncedCommitsDetected identifies a process of the source whose own settings do not sync each commit.
 type UnsyncedCommitsDetected struct{ ServerStart string }
 

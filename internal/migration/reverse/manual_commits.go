@@ -1,0 +1,186 @@
+package reverse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/mysql/gtid"
+)
+
+// An administrator can commit a GTID of the cluster on the old source, and the applier then skips that transaction without an error.
+// Only the source's binlog shows it: such a commit has the source's own server_id, and is logged even without log_replica_updates.
+// So the leader reads the event headers of that binlog. Such a commit, or a part that it cannot read, makes every table pending.
+
+const (
+	errorUnreadableBinlog = 1220
+	errorBinlogDisabled   = 1381
+	eventsPerQuery        = 5000
+	// maxUnrecordedBinlogBytes bounds what the next leader reads again.
+	maxUnrecordedBinlogBytes = 16 << 20
+)
+
+var (
+	errBinlogScanIncomplete = errors.New("the leader is still checking the source's binlog for skipped transactions")
+	errUnreadableBinlog     = errors.New("a part of the old source's binlog could not be checked for skipped transactions")
+)
+
+// binlogScan has the position that this leader has reached from the recorded one.
+type binlogScan struct{ recorded, reached state.BinlogPosition }
+
+// detectManualCommits returns errBinlogScanIncomplete if it has not reached the binlog's end after timeout.
+func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, timeout time.Duration) error {
+	current, err := s.store.Read()
+	if err != nil || current.Reverse == nil || !conn.Capabilities().HasReplication {
+		return err
+	}
+	fileEnds, err := listBinlogFileEnds(ctx, conn)
+	if err != nil || len(fileEnds) == 0 {
+		return err
+	}
+	recorded, end := current.Reverse.CheckedPosition, fileEnds[len(fileEnds)-1]
+	if recorded.File == "" {
+		return s.recordFirstPosition(ctx, conn, current, end)
+	}
+	position := recorded
+	if scan := s.binlogScan.Load(); scan != nil && scan.recorded == recorded {
+		position = scan.reached
+	}
+	var cause string
+	for deadline := time.Now().Add(timeout); cause == "" && position != end; {
+		index := slices.IndexFunc(fileEnds, func(fileEnd state.BinlogPosition) bool { return fileEnd.File == position.File })
+		if index < 0 || position.Offset > fileEnds[index].Offset {
+			position, cause = end, errUnreadableBinlog.Error()
+			break
+		} else if position == fileEnds[index] {
+			position = state.BinlogPosition{File: fileEnds[index+1].File}
+			continue
+		} else if time.Now().After(deadline) {
+			err = errBinlogScanIncomplete
+			break
+		}
+		nextOffset, manual, err := readManualCommits(ctx, conn, position, fileEnds[index].Offset)
+		manual = manual.FilterByUUID(s.store.Machine.State().ServerUUID).Subtract(current.Reverse.Skipped)
+		switch {
+		case errors.Is(err, errUnreadableBinlog) || source.GetErrorNumber(err) == errorUnreadableBinlog:
+			position, cause = end, errUnreadableBinlog.Error()
+		case err != nil:
+			return err
+		case !s.store.Machine.State().ExecutedGTIDSet().ContainsSet(manual):
+			// A comparison would precede the skipped transaction. detectSourceWrites reports these GTIDs until the cluster has them.
+			end = position
+		case !manual.IsEmpty():
+			position.Offset, cause = nextOffset, "a session on the old source has committed the cluster's GTIDs "+manual.String()
+		default:
+			position.Offset = nextOffset
+		}
+	}
+	if cause == "" && position.File == recorded.File && position.Offset < recorded.Offset+maxUnrecordedBinlogBytes {
+		s.binlogScan.Store(&binlogScan{recorded: recorded, reached: position})
+		return err
+	}
+	if cause != "" && position != end {
+		err = errBinlogScanIncomplete
+	}
+	if commitError := s.store.CommitEvent(nil, state.SourceBinlogChecked{Position: position, ComparisonCause: cause}); commitError != nil {
+		return commitError
+	}
+	return err
+}
+
+// recordFirstPosition starts the scan at end. What the source has of the cluster's later transactions by then is unchecked.
+func (s *Stream) recordFirstPosition(ctx context.Context, conn *source.Conn, current state.Record, end state.BinlogPosition) error {
+	executed, err := conn.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	unchecked := executed.FilterByUUID(s.store.Machine.State().ServerUUID).Subtract(current.Reverse.Skipped)
+	if current.Cutover != nil {
+		final, err := gtid.Parse(current.Cutover.FinalGTIDSet)
+		if err != nil {
+			return err
+		}
+		unchecked = unchecked.Subtract(final)
+	}
+	event := state.SourceBinlogChecked{Position: end}
+	if !unchecked.IsEmpty() {
+		event.ComparisonCause = errUnreadableBinlog.Error()
+	}
+	return s.store.CommitEvent(nil, event)
+}
+
+// listBinlogFileEnds returns the files in order, or none if the source has no binlog.
+func listBinlogFileEnds(ctx context.Context, conn *source.Conn) (fileEnds []state.BinlogPosition, err error) {
+	rows, err := conn.Query(ctx, "SHOW BINARY LOGS")
+	if source.GetErrorNumber(err) == errorBinlogDisabled {
+		return nil, nil
+	}
+	for _, row := range rows {
+		size, err := strconv.ParseUint(row[1], 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("parse the size of binlog file %s: %w", row[0], err)
+		}
+		fileEnds = append(fileEnds, state.BinlogPosition{File: row[0], Offset: size})
+	}
+	return fileEnds, err
+}
+
+// readManualCommits reads some events from start, and none from endOffset on. It returns the GTIDs that no applier has committed.
+func readManualCommits(ctx context.Context, conn *source.Conn, start state.BinlogPosition, endOffset uint64) (nextOffset uint64, manual gtid.Set, err error) {
+	const offsetColumn, typeColumn, serverIDColumn, endColumn, infoColumn = 1, 2, 3, 4, 5
+	serverID, err := conn.ReadVariable(ctx, "server_id")
+	if err != nil {
+		return 0, manual, err
+	}
+	rows, err := conn.Query(ctx, fmt.Sprintf("SHOW BINLOG EVENTS IN %s FROM %d LIMIT %d", catalog.QuoteString(start.File), start.Offset, eventsPerQuery))
+	if err != nil {
+		return 0, manual, err
+	}
+	for _, row := range rows {
+		offset, offsetError := strconv.ParseUint(row[offsetColumn], 10, 64)
+		eventEnd, endError := strconv.ParseUint(row[endColumn], 10, 64)
+		if offsetError != nil || endError != nil {
+			return 0, manual, errUnreadableBinlog
+		} else if offset >= endOffset {
+			break
+		}
+		// End_log_pos has only 32 bits.
+		nextOffset = max(nextOffset, offset+uint64(uint32(eventEnd-offset)))
+		if row[typeColumn] == "Gtid" && row[serverIDColumn] == serverID {
+			_, quoted, _ := strings.Cut(row[infoColumn], "'")
+			id, err := gtid.Parse(strings.TrimSuffix(quoted, "'"))
+			if err != nil {
+				return 0, manual, errUnreadableBinlog
+			}
+			manual.AddSet(id)
+		}
+	}
+	if nextOffset <= start.Offset {
+		err = errUnreadableBinlog
+	}
+	return nextOffset, manual, err
+}
+
+// advanceBinlogScan is the duty of detectManualCommits.
+func (s *Stream) advanceBinlogScan(ctx context.Context, conn *source.Conn) error {
+	if err := s.detectManualCommits(ctx, conn, reverseStatusInterval); !errors.Is(err, errBinlogScanIncomplete) {
+		return err
+	}
+	return nil
+}
+
+// completeBinlogScan returns once detectManualCommits has reached the binlog's end.
+func (s *Stream) completeBinlogScan(ctx context.Context, conn *source.Conn) error {
+	for {
+		if err := s.detectManualCommits(ctx, conn, reverseStatusInterval); !errors.Is(err, errBinlogScanIncomplete) {
+			return err
+		}
+	}
+}
