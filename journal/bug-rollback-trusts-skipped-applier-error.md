@@ -1,11 +1,16 @@
 # A rollback trusted a transaction that an administrator had skipped
 
-Scripts: `rollback_trusts_skipped_applier_error` (K15), from independent models' tests.
+Scripts: `rollback_trusts_skipped_applier_error` and `rollback_trusts_gtid_committed_in_advance` (K15), from independent models' tests.
 
 **Cause.** Only an error that a leader had read caused a comparison, and `START REPLICA` clears the error.
 
-**Fix.** The record has the thread of the applier. Any change of it that the leader did not cause makes every table pending. A search of the source's binlog for empty transactions was rejected: it reads all of it, and needs `log_replica_updates`.
+**Fix.** The record has the thread of the applier. Any change of it that the leader did not cause makes every table pending.
 
-**Test.** The script.
+A GTID that an administrator commits beside a running applier, or without `performance_schema`, changes no visible thread. But that commit is in the source's binlog with the source's own `server_id`, even without `log_replica_updates`.
+So the leader follows that binlog with `SHOW BINLOG EVENTS`, which omits the rows, and reads its end in the rollback's freeze. Such a commit makes every table pending, and so does a part that is purged or unreadable. The record has the position.
 
-**Cost.** A manual restart of the applier, or a leader change while the leader restarts it, costs a comparison. Not detected: a GTID that is committed in advance beside a running applier, and any restart without `performance_schema`.
+**Test.** The scripts.
+
+**Cost.** A manual restart of the applier, or a leader change while the leader restarts it, costs a comparison. So do an upgrade after a cutover, and an event above the source's `max_allowed_packet`. The source reads its binlog once more, and sends about 100 bytes for each event.
+
+**Still open.** Beside a running applier, a GTID that is added with `sql_log_bin=0` or through `gtid_purged` leaves no event.

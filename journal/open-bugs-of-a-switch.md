@@ -4,7 +4,7 @@ No fix was built for these. Each row has the designs that were weighed.
 
 | Bug | Why it is open |
 |---|---|
-| K15: a GTID committed in advance, or a skip with `performance_schema=OFF` | Only the source's binlog shows the empty transaction, and it needs `log_replica_updates`. `Com_replica_start` also counts the leader's own starts, which would cause endless comparisons. Comparing all tables at every rollback would close it, and takes hours on a large source. |
+| K15: a GTID added without a binlog event | It takes `sql_log_bin=0` or `gtid_purged` beside a running applier. Comparing all tables at every rollback would close it, and takes hours on a large source. |
 | K16: the reverse stream continues after a difference | The rollback is refused until the table is equal, so no acknowledged write is lost. Stopping the stream would let the cluster purge the binlog that the rollback needs. |
 | K31: one `GET_LOCK` name on both sides | A fenced MySQL server cannot be told to refuse `GET_LOCK`. The leader can only poll, and 5.7 shows no holder unless an instrument is changed. |
 | K44: a counter from just before the freeze | It needs an administrator who switches instruments off and on during the command, and concerns only ids that no committed row has. Reading every counter in the freeze costs 0.5 ms for each table. |

@@ -150,7 +150,7 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 	}
 	if missing := recorded.Skipped.Subtract(executed); !missing.IsEmpty() {
 		if err := markExecuted(ctx, session, current.Source, missing); err != nil {
-			return err
+			return fmt.Errorf("mark the cluster's %d transactions from before the cutover as executed on the source: %w", missing.Count(), err)
 		}
 	}
 	target := fence.ChannelTarget{
