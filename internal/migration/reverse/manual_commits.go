@@ -23,6 +23,8 @@ const (
 	errorUnreadableBinlog = 1220
 	errorBinlogDisabled   = 1381
 	eventsPerQuery        = 5000
+	// encryptionHeaderSize counts in the size of an encrypted file, and not in its offsets.
+	encryptionHeaderSize = 512
 	// maxUnrecordedBinlogBytes bounds what the next leader reads again.
 	maxUnrecordedBinlogBytes = 16 << 20
 )
@@ -126,6 +128,9 @@ func listBinlogFileEnds(ctx context.Context, conn *source.Conn) (fileEnds []stat
 		size, err := strconv.ParseUint(row[1], 10, 64)
 		if err != nil {
 			return nil, fmt.Errorf("parse the size of binlog file %s: %w", row[0], err)
+		}
+		if len(row) > 2 && row[2] == "Yes" {
+			size -= encryptionHeaderSize
 		}
 		fileEnds = append(fileEnds, state.BinlogPosition{File: row[0], Offset: size})
 	}
