@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/node/admin"
 	"github.com/transload/transload/internal/testenv/clustertest"
 	"github.com/transload/transload/internal/testenv/proxy"
@@ -136,6 +137,10 @@ func TestPlantedResumeFromReadPosition(t *testing.T) {
 	deposeLeader := func(i injection, ctx context.Context, _ []int) error {
 		leaderIndex, err := i.waitUntilWhole(ctx)
 		if err != nil {
+			return err
+		}
+		// A load would wait for the skipped transactions until the run's timeout, and show no row.
+		if status, err := admin.GetStatus.Call(ctx, i.Admin(), admin.Empty{}); err != nil || status.Migration.Phase == migration.PhaseLoading {
 			return err
 		}
 		leader := []int{leaderIndex}
