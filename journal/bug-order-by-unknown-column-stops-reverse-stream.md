@@ -10,4 +10,6 @@
 
 **Siblings.** A column that the same statement adds or renames, and a change of the engine. With `DROP PRIMARY KEY`, the clause was [ignored](bug-alter-table-order-by-is-ignored.md); it is now refused if the table has rows.
 
-**Test.** `internal/sql/ddl/testdata/order_clause.sql`, recorded from MySQL. **Cost.** That refusal.
+**Tests.** `internal/sql/ddl/testdata/order_clause.sql`, recorded from MySQL, and `invalid_partitioning_or_order_stops_reverse_stream.py`. **Cost.** That refusal.
+
+**What failed.** The first version ran after the work on rows was planned, and so lost the earlier refusal. `alter_table_order_by_is_ignored.py` showed that.

@@ -10,6 +10,6 @@
 
 **Siblings.** Adding a unique key later, and dropping the key or making its column nullable.
 
-**Test.** `internal/sql/ddl/testdata/partitions.sql`, recorded from MySQL.
+**Tests.** `internal/sql/ddl/testdata/partitions.sql`, recorded from MySQL, and `invalid_partitioning_or_order_stops_reverse_stream.py`.
 
 **Cost.** If an earlier release has created such a table, an `ALTER TABLE` must also correct its keys or remove the partitioning.

@@ -42,7 +42,7 @@ func (p *planner) buildTable(old *catalog.Table, change *syntax.TableChange) *ca
 	b := &tableBuilder{planner: p, old: old, table: copyTable(old), change: change}
 	for _, step := range []func(){
 		b.buildOptions, b.resolveDropConstraints, b.buildColumns, b.buildIndexes, b.buildChecks, b.buildForeignKeys,
-		b.checkColumns, b.validateReferencedDefaults, b.buildPartitioning, b.planStorage, b.checkOrderClause, b.checkEngineLimits, b.checkReplayable, b.renameReferencedColumns,
+		b.checkColumns, b.validateReferencedDefaults, b.buildPartitioning, b.planStorage, b.checkEngineLimits, b.checkReplayable, b.renameReferencedColumns,
 	} {
 		if step(); p.err != nil {
 			return nil

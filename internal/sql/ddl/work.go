@@ -107,6 +107,7 @@ func (b *tableBuilder) planStorage() {
 	}
 	work := &b.work
 	work.Old, work.New, b.isCopied = b.old, b.table, b.isCopiedByMySQL()
+	b.checkOrderClause()
 	b.checkReusedForeignKeyNames()
 	b.checkMethod()
 	if b.isCopied {
