@@ -11,4 +11,4 @@
 **Tests.** The script, `prepare_in_read_only_mode.txt`, `TestPreparationOfAWriteFollowsTheAccessMode` and `proxy_changes_session_state.py`. **Cost.** None.
 
 **A regression** (an independent model's test). The tables inside a derived table or CTE of a joined `UPDATE` counted too, and so did `FOR UPDATE` under `EXPLAIN`. Only listed tables and views do now. Test: `prepare_read_only_join.txt`.
-Without `PREPARE`, the cluster still runs such an `UPDATE` of a temporary table, or `EXPLAIN` of a write, where MySQL gives error 1792.
+Without `PREPARE`, the cluster still runs such an `UPDATE` of a temporary table, or `EXPLAIN` of a write, where MySQL gives error 1792 (`read_only_transaction_accepts_more.py`).
