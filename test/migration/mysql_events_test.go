@@ -353,6 +353,26 @@ func TestLastTimeWithinAnAbortedCutoverRunsOnce(t *testing.T) {
 	require.Equal(t, fmt.Sprint(eventCount, eventCount), queryValue(t, k.source, "SELECT CONCAT(COUNT(*), ' ', COUNT(DISTINCT event_number)) FROM charges"))
 }
 
+func TestLastTimeRunsAfterACrashBetweenItsLateRunAndItsCompletion(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE charges (id SERIAL)", "CREATE EVENT idle ON SCHEDULE AT '2037-01-01' DO DO 1")
+	k.follow()
+	k.armFailpoint("cutover-before-fence", failpoint.WaitAction)
+	waitForCutover := k.startCLI("migrate", "cutover", "--timeout", "100s")
+	k.waitForFailpoint("cutover-before-fence")
+	k.execute("CREATE EVENT charge ON SCHEDULE EVERY 1 DAY STARTS NOW() + INTERVAL 1 SECOND ENDS NOW() + INTERVAL 1 HOUR DO INSERT INTO charges VALUES ()")
+	clustertest.Execute(t, k.openSession(k.source), "DO SLEEP(2)", "LOCK TABLES mysql.help_keyword WRITE")
+	k.releaseFailpoint("cutover-before-fence")
+	k.armFailpoint("during-last-late-run", "")
+	k.startCLI("migrate", "abort")
+	k.waitForFailpoint("during-last-late-run")
+	k.StartNodes()
+	_, err := waitForCutover()
+	require.Error(t, err)
+	k.waitForCondition(k.source, "COUNT(*) = 1 AND @@event_scheduler = 'ON' FROM information_schema.EVENTS")
+	require.Equal(t, "1", queryValue(t, k.source, "SELECT COUNT(*) FROM charges"))
+}
+
 func TestLateRunsSurviveALeaderCrash(t *testing.T) {
 	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
 		k.execute("SET GLOBAL event_scheduler = ON", "CREATE TABLE charges (id SERIAL, event_number INT)")

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -61,7 +62,7 @@ func (s Session) ResumeSourceEvents(ctx context.Context, current state.Record) (
 				continue
 			}
 			event.cursor, hasCreated = missedTime, true
-			if err = s.createLateRun(ctx, current, *event, missedTime); source.IsRejection(err) {
+			if err = s.replaceMissedRun(ctx, current, *event, missedTime); source.IsRejection(err) {
 				warnings, err = append(warnings, fmt.Sprintf("Event %s has skipped its run of %s (%s)", catalog.QuoteQualifiedName(event.Database, event.Name),
 					time.Unix(missedTime, 0).UTC(), state.DescribeError(err))), nil
 			}
@@ -212,12 +213,17 @@ func (s Session) enableLateRuns(ctx context.Context, current state.Record) (warn
 	return s.runEventRestorations(ctx, statements)
 }
 
-func (s Session) createLateRun(ctx context.Context, current state.Record, event recurringEvent, missedTime int64) error {
-	if !events.HasLaterTime(event.Schedule, missedTime) {
-		if err := s.completeEvent(ctx, event); err != nil {
-			return err
-		}
+// replaceMissedRun completes an event only after the creation of its late run, because a repeated step finds only enabled events.
+func (s Session) replaceMissedRun(ctx context.Context, current state.Record, event recurringEvent, missedTime int64) error {
+	err := s.createLateRun(ctx, current, event, missedTime)
+	if events.HasLaterTime(event.Schedule, missedTime) || err != nil && !source.IsRejection(err) {
+		return err
 	}
+	failpoint.Trigger("during-last-late-run")
+	return cmp.Or(s.completeEvent(ctx, event), err)
+}
+
+func (s Session) createLateRun(ctx context.Context, current state.Record, event recurringEvent, missedTime int64) error {
 	name := catalog.QuoteQualifiedName(event.Database, fmt.Sprintf("%s%d_%x", formatLateRunPrefix(current), missedTime, xxhash.Sum64String(event.Name)))
 	return s.executeWithSettings(ctx,
 		fmt.Sprintf("SET sql_mode = %s, time_zone = %s, collation_connection = %d", catalog.QuoteString(event.SQLMode), catalog.QuoteString(event.Schedule.TimeZone), event.Collation),
