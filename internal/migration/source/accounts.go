@@ -59,7 +59,29 @@ func (c *Conn) readAccounts(ctx context.Context) ([]accounts.Definition, error) 
 	if err := c.readAccountStatements(ctx, result, hasPartialRevokes); err != nil {
 		return nil, err
 	}
+	if c.Dialect() == Transload {
+		if err := c.readImplicitExecute(ctx, result); err != nil {
+			return nil, err
+		}
+	}
 	return result, nil
+}
+
+// readImplicitExecute sets HasImplicitExecute in definitions. Release 96ea947 does not show it, and gives it to each new account.
+func (c *Conn) readImplicitExecute(ctx context.Context, definitions []accounts.Definition) error {
+	rows, err := c.Query(ctx, "SELECT USER, HOST FROM information_schema.TRANSLOAD_IMPLICIT_EXECUTE")
+	isEarlierRelease := GetErrorNumber(err) == sqlerror.UnknownTable
+	if err != nil && !isEarlierRelease {
+		return err
+	}
+	isListed := map[accounts.Name]bool{}
+	for _, row := range rows {
+		isListed[accounts.Name{User: row[0], Host: strings.ToLower(row[1])}] = true
+	}
+	for index, definition := range definitions {
+		definitions[index].HasImplicitExecute = isEarlierRelease || isListed[definition.Name]
+	}
+	return nil
 }
 
 // readAccountStatements sets the Statements of each of definitions that is not reserved, in one round trip.

@@ -16,6 +16,8 @@ type Definition struct {
 	PasswordState
 	// LifetimeDays is absent from CREATE USER while the password is expired.
 	LifetimeDays *int
+	// HasImplicitExecute is the inverse of Account.NeedsExecuteGrant. Only a cluster has such accounts.
+	HasImplicitExecute bool
 }
 
 // Import returns the accounts of a source, and the cause for each one that it leaves out. An account with a
@@ -48,6 +50,7 @@ func Import(definitions []Definition) (imported *Set, failures map[Name]error) {
 			e.drop(definition.Name)
 		} else if account != nil {
 			account.PasswordState, account.Policy.LifetimeDays = definition.PasswordState, definition.LifetimeDays
+			account.NeedsExecuteGrant = !definition.HasImplicitExecute
 		}
 	}
 	return newSet(e.accounts), failures

@@ -85,6 +85,13 @@ func describeAccountMetadata(l *listing, account *accounts.Account) {
 	l.add(account.User, account.Host, getOptionalText(account.Metadata))
 }
 
+// describeImplicitExecute lists the accounts for which CREATE ROUTINE stands for EXECUTE, so that a standby can copy that.
+func describeImplicitExecute(l *listing, account *accounts.Account) {
+	if !account.NeedsExecuteGrant {
+		l.add(account.User, account.Host)
+	}
+}
+
 // listPrivileges returns the rows of USER_PRIVILEGES, or of its counterpart for another level.
 func listPrivileges(level accounts.Level) func(*expression.Context, *source) ([]expression.Row, error) {
 	return listAccounts(false, func(l *listing, account *accounts.Account) {

@@ -56,6 +56,7 @@ func newInformationSchema() map[string]systemTableDefinition {
 			PARTITION_COMMENT,NODEGROUP,TABLESPACE_NAME`, listRelations(describePartitions, nil)},
 		"st_geometry_columns":                   {"TABLE_CATALOG,TABLE_SCHEMA=,TABLE_NAME=,COLUMN_NAME,SRS_NAME,SRS_ID#,GEOMETRY_TYPE_NAME", listRelations(describeGeometryColumns, nil)},
 		"user_attributes":                       {"USER=,HOST,ATTRIBUTE=", listAccounts(false, describeAccountMetadata)},
+		"transload_implicit_execute":            {"USER=,HOST", listAccounts(false, describeImplicitExecute)},
 		"user_privileges":                       {"GRANTEE,TABLE_CATALOG,PRIVILEGE_TYPE,IS_GRANTABLE", listPrivileges(accounts.GlobalLevel)},
 		"schema_privileges":                     {"GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,PRIVILEGE_TYPE,IS_GRANTABLE", listPrivileges(accounts.DatabaseLevel)},
 		"table_privileges":                      {"GRANTEE,TABLE_CATALOG,TABLE_SCHEMA,TABLE_NAME,PRIVILEGE_TYPE,IS_GRANTABLE", listPrivileges(accounts.TableLevel)},
