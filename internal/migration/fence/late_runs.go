@@ -48,11 +48,19 @@ type recurringEvent struct {
 // ResumeSourceEvents starts the source's scheduler, and returns a sentence for each missed time that cannot run.
 func (s Session) ResumeSourceEvents(ctx context.Context, current state.Record) (warnings []string, err error) {
 	recurring, warnings, err := s.listRecurringEvents(ctx, current)
+	// The source is writable, so the list ages. A steady creation of events must not keep the scheduler off.
+	const maxListAge, maxListCount = 350 * time.Millisecond, 4
+	listTime, listCount := time.Now(), 1
 	// More times may pass during the creation of a late run.
 	for hasCreated := current.Fence.StopsEventScheduler; err == nil && hasCreated; {
 		var now int64
 		if len(recurring) > 0 {
 			now, err = s.readStableTime(ctx, recurring)
+		}
+		if err == nil && time.Since(listTime) > maxListAge && listCount < maxListCount {
+			recurring, err = s.addNewRecurringEvents(ctx, current, recurring)
+			listTime, listCount = time.Now(), listCount+1
+			continue
 		}
 		hasCreated = false
 		for index := 0; index < len(recurring) && err == nil; index++ {
@@ -77,6 +85,16 @@ func (s Session) ResumeSourceEvents(ctx context.Context, current state.Record) (
 		return nil, err
 	}
 	return warnings, s.setEventScheduler(ctx, current, "ON")
+}
+
+// addNewRecurringEvents keeps the cursors of known.
+func (s Session) addNewRecurringEvents(ctx context.Context, current state.Record, known []recurringEvent) ([]recurringEvent, error) {
+	isKnown := map[string]bool{}
+	for _, event := range known {
+		isKnown[event.onSource.QualifiedName()] = true
+	}
+	latest, _, err := s.listRecurringEvents(ctx, current)
+	return append(known, slices.DeleteFunc(latest, func(event recurringEvent) bool { return isKnown[event.onSource.QualifiedName()] })...), err
 }
 
 func isFrequent(schedule *catalog.Schedule) bool {
