@@ -14,3 +14,5 @@ Fewer could delay the reverse stream by a minute.
 **Test.** `many_own_transactions_stop_replicas_of_source.py`.
 
 **Cost.** With a replica, the reverse stream and a rollback wait for all of them.
+
+A test measured this delay: with 11,200 transactions and syncs of 18 ms, the cutover reports that the reverse stream has not started, and an immediate rollback takes 24 s. It was kept, because a replica that stops is worse. The report names the marking as its cause.
