@@ -9,6 +9,7 @@
 **Fix.** A client's statement is checked with the columns of the primary index, and gets error 1488 if the table has none.
 
 **Siblings.** Adding a unique key later, and dropping the key or making its column nullable.
+MySQL 8.4 also rejects an index on a prefix of a `KEY` column, or of any column with an empty list (error 6123). Earlier versions accept it, so it is refused only while the old source follows; see `unreplayableStatements`.
 
 **Tests.** `internal/sql/ddl/testdata/partitions.sql`, recorded from MySQL, and `invalid_partitioning_or_order_stops_reverse_stream.py`.
 

@@ -29,6 +29,9 @@ func (b *tableBuilder) checkReplayablePartitioning() {
 			b.rejectIfReplayed("replacing the partitioning column %s", name)
 		}
 	}
+	if partitioning.Method == "KEY" && (b.change.Partitioning != nil || len(b.change.Indexes) > 0) && b.hasPrefixOfColumns(partitioning.Columns) {
+		b.rejectIfReplayed("an index on a column prefix in a table that is partitioned by KEY")
+	}
 	if b.change.Partitioning == nil && (change == nil || change.Definitions == nil) && !b.changesPartitionColumn(partitioning) {
 		return
 	}
@@ -44,6 +47,15 @@ func (b *tableBuilder) checkReplayablePartitioning() {
 	if !isCommon || partitioning.Subpartitioning != nil {
 		b.rejectIfReplayed("this form of partitioning")
 	}
+}
+
+// hasPrefixOfColumns reports whether an index has a prefix of one of names, or of any column if names is empty. MySQL 8.4 rejects that.
+func (b *tableBuilder) hasPrefixOfColumns(names []string) bool {
+	return slices.ContainsFunc(b.indexes, func(index *catalog.Index) bool {
+		return slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
+			return part.PrefixLength > 0 && (len(names) == 0 || containsName(names, b.table.Columns[part.Column].Name))
+		})
+	})
 }
 
 func (b *tableBuilder) changesPartitionColumn(partitioning *catalog.Partitioning) bool {

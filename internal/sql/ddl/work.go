@@ -108,6 +108,7 @@ func (b *tableBuilder) planStorage() {
 	work := &b.work
 	work.Old, work.New, b.isCopied = b.old, b.table, b.isCopiedByMySQL()
 	b.checkOrderClause()
+	b.checkRedefinedDefaults()
 	b.checkReusedForeignKeyNames()
 	b.checkMethod()
 	if b.isCopied {
@@ -378,6 +379,24 @@ func (b *tableBuilder) hasChangedInput(expression string) bool {
 	})
 }
 
+func (b *tableBuilder) checkBinlogSafety(expression string) {
+	if slices.ContainsFunc(b.parseStored(expression).Functions, func(name string) bool { return slices.Contains(unsafeFunctions, name) }) {
+		b.fail(sqlerror.BinlogUnsafeSystemFunction, "Statement is unsafe because it uses a system function that may return a different value on the replica.")
+	}
+}
+
+// checkRedefinedDefaults follows MySQL, which in a statement that adds a column also checks the defaults of MODIFY and CHANGE.
+func (b *tableBuilder) checkRedefinedDefaults() {
+	if !b.session.isClient() || b.old.IsTemporary() || !slices.Contains(b.sources, NewColumn) {
+		return
+	}
+	for columnIndex, column := range b.table.Columns {
+		if b.definitions[columnIndex] != nil && column.Default != nil && column.Default.Expression != "" {
+			b.checkBinlogSafety(column.Default.Expression)
+		}
+	}
+}
+
 func (b *tableBuilder) planNewColumn(column *catalog.Column) ColumnSource {
 	source, t := ColumnSource{ColumnIndex: NewColumn, Expression: getExpression(column)}, &column.Type
 	b.result.UsesTime = b.result.UsesTime || (column.Default != nil && (column.Default.CurrentTimestamp || source.Expression != ""))
@@ -385,9 +404,7 @@ func (b *tableBuilder) planNewColumn(column *catalog.Column) ColumnSource {
 	case column.AutoIncrement:
 		b.work.NumbersRows = true
 	case source.Expression != "":
-		if slices.ContainsFunc(b.parseStored(source.Expression).Functions, func(name string) bool { return slices.Contains(unsafeFunctions, name) }) {
-			b.fail(sqlerror.BinlogUnsafeSystemFunction, "Statement is unsafe because it uses a system function that may return a different value on the replica.")
-		}
+		b.checkBinlogSafety(source.Expression)
 		b.planNullHandling(column, &source)
 		if t.Kind == catalog.KindGeometry && !column.Nullable && column.Generated == nil && b.session.isClient() {
 			b.work.RowError = sqlerror.New(sqlerror.InvalidUseOfNull, "Invalid use of NULL value")
