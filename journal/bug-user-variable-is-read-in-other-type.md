@@ -22,3 +22,6 @@ The first type is still forgotten on another node. `COALESCE(@v, @w) + 1` of two
 
 **A regression** (an independent model's test). After `SET @total = 0.00` and `SET @total = NULL`, the context made the variable an integer, and a running total was rounded.
 A NULL variable now keeps the class of its earlier value, or takes that of a typed NULL, as in MySQL. Test: `null_variable_types.txt`.
+
+**A regression of the kept type.** An independent model's test found that `SELECT @v := s, @v` returned 0 for text after `SET @v = 1.5, @v = NULL`. MySQL sends such a result column unconverted.
+It now has the assigned text's type, where MySQL declares DECIMAL. The test is in null_variable_types.txt. A DECIMAL variable that is not NULL is unchanged.

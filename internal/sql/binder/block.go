@@ -78,6 +78,9 @@ func (s scope) bindSelect(query *ast.Select, use queryUse) *block {
 	}
 	s.applyLocks(query.Locks)
 	s.bindSelectList(query.Items, use.isExistenceTest && query.Having == nil)
+	if use.isResult {
+		s.sendVariablesAsText()
+	}
 	b.where = s.bindConditions(query.Where, clauseWhere)
 	b.rows = plan.AddFilter(b.rows, b.where)
 	s.bindGroupBy(query.GroupBy, use)

@@ -80,6 +80,15 @@ func (s *scope) bindVariableAssignment(assignment *ast.VariableAssignment) plan.
 	return bound
 }
 
+// sendVariablesAsText applies AdoptAssignedText to each item of the bound select list that only reads an assigned variable.
+func (s *scope) sendVariablesAsText() {
+	for _, selected := range s.block.items {
+		if variable, isVariable := selected.value.(*expression.UserVariable); isVariable && s.assignedTypes[variable.Name] != nil {
+			selected.value = variable.AdoptAssignedText(s.assignedTypes[variable.Name])
+		}
+	}
+}
+
 func (s *scope) recordVariableAccess() {
 	rejectIf(!s.block.isEvaluatedOnce || s.clause != clauseSelect || s.isInAggregate, unorderedAssignment)
 	s.block.accessesVariables = true

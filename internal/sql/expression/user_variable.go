@@ -128,6 +128,17 @@ func (v *UserVariable) AdoptCollation(collation catalog.Collation) *UserVariable
 	return &adopted
 }
 
+// AdoptAssignedText returns v, in assignedType if that is a string and v reads a NULL that has kept the type DECIMAL.
+// MySQL sends the text of such a result column unconverted.
+func (v *UserVariable) AdoptAssignedText(assignedType *sqlvalue.Type) *UserVariable {
+	if v.initialType != nullDecimalType || assignedType.Kind == sqlvalue.KindNull || assignedType.Class() != sqlvalue.ClassString {
+		return v
+	}
+	adopted := *v
+	adopted.valueType = assignedType
+	return &adopted
+}
+
 // NewVariableAssignment returns @name := operand.
 func NewVariableAssignment(ctx *Context, name string, operand Expression) (Expression, error) {
 	assignment := &UserVariable{operandList: operandList{operand}, Name: name, IsAssigned: true, valueType: sqlvalue.TypeNull}
