@@ -2,7 +2,7 @@
 MySQL converts the text of that result, and in strict mode gives a client error 1265.
 
 A rollback returns the rows that clients have read.
-Control: the expression is the column itself.
+Control: the expression is TIME_TO_SEC().
 """
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
@@ -12,7 +12,7 @@ def check_scenario() -> None:
     source.query("CREATE DATABASE d", "CREATE TABLE d.other (id INT PRIMARY KEY)")
     cluster.follow(source)
     cluster.run("migrate", "cutover")
-    expression, read = "a" if IS_CONTROL else "COALESCE(b, a)", "SELECT seconds FROM d.t"
+    expression, read = "TIME_TO_SEC(a)" if IS_CONTROL else "COALESCE(b, a)", "SELECT seconds FROM d.t"
     actual = cluster.nodes[0].query(f"CREATE TABLE d.t (id INT PRIMARY KEY, a TIME(2), b TIME(2), seconds FLOAT(7,2) AS ({expression}) STORED)",
                                     "INSERT INTO d.t (id, a) VALUES (1, 1)", read)
     cluster.run("migrate", "rollback")
