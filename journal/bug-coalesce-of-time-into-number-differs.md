@@ -4,7 +4,7 @@
 
 **Symptom.** `seconds FLOAT(7,2) AS (COALESCE(b, a)) STORED`, over `TIME(2)` columns, is 1 in the cluster and 0 on the source after a successful rollback.
 
-**Cause.** Inferred: MySQL converts the text of that result, where a strict `UPDATE` gets error 1265. The cluster converts it as a number.
+**Cause.** Inferred: MySQL converts the text of that result, where a strict `UPDATE` gets error 1265. The cluster converts it as a number. `rejectTextConversion` (internal/sql/binder/copy.go) refuses that conversion in assignments, but is not called for the expression of a generated column.
 
 **Fix.** Not attempted.
 
