@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -33,9 +34,9 @@ type indexSums struct {
 // listDifferingIndexes returns the names of the secondary indexes of table whose entries do not match its rows.
 // The balance of an index is the sum of the hashes of the entries that the rows imply, minus that of the stored entries.
 // Each of its goroutines holds one unit of workers.
-func listDifferingIndexes(ctx context.Context, reader storage.Reader, table *catalog.Table, workers *semaphore.Weighted) (names []string, _ error) {
+func listDifferingIndexes(ctx context.Context, view *statemachine.View, table *catalog.Table, workers *semaphore.Weighted) (names []string, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
-	s := &indexSums{reader: reader, workers: workers, group: group, balances: make([]atomic.Uint64, len(table.Indexes))}
+	s := &indexSums{reader: view, workers: workers, group: group, balances: make([]atomic.Uint64, len(table.Indexes))}
 	s.startScan(ctx, table.Primary, func() entrySummer { return newRowSummer(table) })
 	for ordinal, index := range table.Indexes {
 		s.startScan(ctx, index, func() entrySummer {
@@ -48,8 +49,10 @@ func listDifferingIndexes(ctx context.Context, reader storage.Reader, table *cat
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	// After an upgrade, the engine compares such indexes with its present functions, and rebuilds those that differ.
+	hasUncheckedKeys := view.GetTableFunctionsVersion(table.ID) < statemachine.FunctionsVersion
 	for ordinal, index := range table.Indexes {
-		if s.balances[ordinal].Load() != 0 {
+		if s.balances[ordinal].Load() != 0 && (!hasUncheckedKeys || !table.IsIndexOnExpression(index)) {
 			names = append(names, index.Name)
 		}
 	}

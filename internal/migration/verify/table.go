@@ -9,7 +9,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/sql/schemachange"
-	"github.com/transload/transload/internal/store/storage"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // tableComparison collects the findings of one table's range queries, across snapshots.
@@ -17,7 +17,7 @@ type tableComparison struct {
 	// indexID is that of the primary index.
 	indexID uint32
 	// reader, table and estimatedBytes belong to the current snapshot.
-	reader         storage.Reader
+	reader         *statemachine.View
 	table          *catalog.Table
 	estimatedBytes int64
 
@@ -28,7 +28,7 @@ type tableComparison struct {
 }
 
 // beginSnapshot continues the comparison in a later view, in which table has the same primary index.
-func (c *tableComparison) beginSnapshot(reader storage.Reader, table *catalog.Table, estimatedBytes int64) {
+func (c *tableComparison) beginSnapshot(reader *statemachine.View, table *catalog.Table, estimatedBytes int64) {
 	c.reader, c.table, c.estimatedBytes = reader, table, max(estimatedBytes, c.ByteCount)
 	c.Result.ID, c.Result.Database, c.Result.Name = table.ID, table.Database, table.Name
 	c.compared = nil
