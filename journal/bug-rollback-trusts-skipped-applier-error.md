@@ -14,3 +14,4 @@ So the leader follows that binlog with `SHOW BINLOG EVENTS`, which omits the row
 **Cost.** A manual restart of the applier, or a leader change while the leader restarts it, costs a comparison. So do an upgrade after a cutover, and an event above the source's `max_allowed_packet`. The source reads its binlog once more, and sends about 100 bytes for each event.
 
 **Still open.** Beside a running applier, a GTID that is added with `sql_log_bin=0` or through `gtid_purged` leaves no event.
+An independent model's test showed that recurring large events put that comparison into the freeze (`large_row_event_makes_rollback_compare_all_tables.py`). The fix stays, because it closes a loss.
