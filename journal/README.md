@@ -182,6 +182,8 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Independent check of the changes after 4e7f83e](check-after-4e7f83e.md)
 - [The check on separate machines, with data beyond the page cache](check-on-separate-machines.md)
 - [The cost of the correctness fixes](cost-of-the-correctness-fixes.md)
+- [The cost of the fixes since 96ea947](cost-of-the-fixes-since-96ea947.md)
+- [Where the time goes](where-the-time-goes.md)
 - [A cheaper CI, with the race detector](ci-cost.md)
 - [Documented limits that have a script](documented-limits.md)
 - [Testing the migration without MySQL](migration-tests-without-mysql.md)

@@ -6,6 +6,8 @@
 It never applies an offset or a seventh fractional digit. The cluster rounded at once, and used the rules of `CAST`.
 
 **Fix.** The decimal has hidden digits, like a quotient, and `ParseJSONTemporal` has MySQL's rules. `RETURNING DATETIME` of a text with an offset is refused: MySQL returns `10:00:00+2:00`, which no column accepts.
+The first version refused it in every statement, so rows that `96ea947` had accepted became unreadable. An independent model's test found that (`upgrade_makes_json_value_offset_rows_unreadable.py`).
+Now only strict writes are refused. Other statements omit the offset; what MySQL stores for a non-strict write was not compared.
 An upgrade rebuilds the affected indexes.
 
 **Tests.** The transcript `json_value_returning.txt` and `json_value_decimal_differs_on_old_source.py`.

@@ -10,3 +10,6 @@ An automatic resend was rejected: after a cutover, the source's rows may be the 
 **Test.** The script returns early once the message has another remedy, so `TestResendRepairsTheOldSourceUnderTraffic` replaces it.
 
 **Cost.** The table's writers wait while it is read, and all tables are compared afterward. A differing definition still needs a repair on the source.
+
+The report's script can no longer run: it damages the old source after lifting only `super_read_only`, and the [stored fence](bug-source-without-defaults-accepts-writes-after-finish.md) gives error 3989.
+`TestResendRepairsTheOldSourceUnderTraffic` lifts both fences and covers the bug.

@@ -4,84 +4,97 @@ This page counts the work on the bugs of `96ea947`. The [README](../README.md#kn
 
 ## Counts
 
-| Source | Scripts | Fixed or refused narrowly | Open |
+| Source | Finds | Fixed or refused narrowly | Open |
 |---|---|---|---|
 | Reports at `96ea947`: loss | 92 | 92 | 0 |
 | Security | 24 | 24 | 0 |
-| Wrong answers | 65 | 62 | 3 |
+| Wrong answers | 65 | 65 | 0 |
 | Progress | 78 | 78 | 0 |
 | Three independent models' tests of `96ea947` | 26 | 26 | 0 |
-| Six independent models' tests of the fixes | 21 | 12 | 9 |
+| Six independent models' tests of the first fixes | 21 | 21 | 0 |
+| Three independent models' tests of `22d425c2` | 33 | 33 | 0 |
+| Six independent models' tests of the fixes after it | 37 | 28 | 9 |
 
-One run of all 259 scripts of the reports, unchanged, on the last product commit gave 256 passes and those three bugs. Their controls ran only on earlier commits.
-
-A refusal instead of a result is the fix for `ALTER TABLE ... ORDER BY`, `CONNECTION_ID()` as a default, two comparisons of dates with numbers, and the other new refusals in the changelog.
-One attempt failed and was reverted: [K26](bug-returning-node-serves-lost-writes-of-the-same-term.md). [K5](bug-cutover-misses-unlogged-write-during-load.md) has no fix outside the freeze.
+The changelog lists the refusals. Most finds of the last row were regressions. The latest testers still found new bugs, none of which loses rows.
 
 ## Remaining losses
 
 | Bug | State |
 |---|---|
-| `replay_of_earlier_release_ddl_differs.py`, `upgrade_leaves_archive_unrestorable.py` | **Regressions** of the fixes of values. A replay must know the release that logged a statement, and a rewrite of keys must start a backup. Not attempted. |
-| `position_replica_skips_writes_after_local_account.py` | The fix of K46 misses it. Not attempted. |
-| `resend_empties_table_of_promoted_standby.py` | **New** with `migrate resend`: a standby applies its two GTIDs separately. Not attempted. |
-| K8 (`source_without_defaults_accepts_writes_before_finish.py`) | Fixed after `finish`. A stored fence before it was weighed and not built. |
-| K17 (`leader_crash_discards_received_transactions.py`) | Fixed for planned changes. The crash was not attempted. |
-| K7, K13, K15, K16, K134 | Partly fixed; no script shows the rest |
-| K12, K20, K45 | Not reached; no script |
+| K8 (`mysql57_without_its_option_accepts_writes_before_finish.py`) | Fixed from MySQL 8.0.22 on, except for a minute behind a long reader and for an account that may not set it. Earlier versions: weighed, not built. |
+| K45 (`rollback_leaves_orphans_in_excluded_table.py`) | [Weighed](open-bugs-of-a-switch.md), not built |
+| `two_old_disks_with_old_peers_lose_writes.py`, K12's memory image, [K5](bug-cutover-misses-unlogged-write-during-load.md) | Argued to have no fix |
+| K17 | Fixed, except for the last 500 ms, beyond 32 MiB, and behind a very large transaction. No script. |
+| K15 | Fixed, except for a GTID that leaves no binlog event. No script. |
+| K47; a trial import on `96ea947`; an archive after a return to disk snapshots | Refused or fixed where it can be detected. No script shows the rest. |
 
 ## Remaining wrong answers
 
 | Bug | State |
 |---|---|
-| `table_expression_compares_month_name_in_table_collation.py` | **Regression.** Not attempted. |
-| K21 (`invalid_date_*.py`), K40 (`malformed_text_*.py`), K34 | Partly fixed |
-| K35, K36, `convert_tz_after_2037_differs_from_source.py` | Not reached |
-| K25, K33, K42, K43, K44, K48, K51, K132 | Partly fixed; no script shows the rest |
-| K23, K26 to K32, K37, K38, K41, K47, K49, K50, K52, K53 | Not reached, except K26; no script |
+| `json_value_truncates_hidden_fraction.py` | Attempted and undone, because it broke `GROUP BY` |
+| `coalesce_of_time_into_number_differs_on_old_source.py`, `functional_key_ignores_division_scale.py`, `invalid_values_convert_unlike_mysql.py` (the rest of K21, K36 and K40) | Not attempted |
+| The scripts in `test/repro/open/limits`: K7's counts, K33, READ UNCOMMITTED of K34, K104, K58 on a cut-off node, and invalid statements | Partly fixed |
+| K25, K32, K35, K41 to K44, K49, K51, K132 | Partly fixed; no script shows the rest |
+| K16, K31; [K27 to K29](bug-remains-of-earlier-releases.md) | Weighed, not built; no script |
+| K23, K30, K37, K38, K52, K53 | Not reached; no script |
+| K126 | Its seeds last failed, mostly on what look like MySQL's own faults. Not traced again. |
 
 ## Other open bugs
 
-- **Regressions:** `trigger_writers_starve_flush_tables_with_read_lock.py`, `child_insert_waiting_for_gap_deadlocks_parent_update.py`, `disconnected_call_keeps_locks_during_wait.py` and `rollback_freeze_grows_with_upserted_tables.py`. The fixes that caused them stay, because those closed losses or wrong answers.
-- **Security, not attempted:** K58 to K61, K64, K66, and parts of K54 to K57 and K65.
-- **Progress, not reached:** K67 to K69, K71 to K73, K76 to K78, K80, K82 to K87, K89 to K92, K96 to K98, K101, K103 to K106 and K108 to K114, and parts of K74, K75, K81, K88, K93, K94, K100 and K102.
-- **Intermittent tests:** K116, K117 and [the late runs](bug-late-runs-test-waits-for-an-outdated-set.md) have fixes. K119 to K130 were not tried.
-  Each of these failed once on saturated cores, and is untraced: `TestMySQLTakeoverAndRollbackUnderFaults/seed2` (no response for 20 s in a cutover), `TestXATransactionsCannotCommitAfterCutover`,
-  `TestRollbackIsRefusedWhileTheSourceCannotApply` and `aborted_cutover_ends_unrelated_transaction.py`.
+- **Costs of fixes for losses, which stay.** K134's rule is withdrawn, so the cluster waits for the operator after a reboot beside an empty disk, a detected old copy or a corrupt log (`corrupt_log_after_power_loss_needs_operator.py`). **That narrows two promises of `96ea947`, CORE-5 and P9.**
+  The stored fence gives error 3989 to some writes. A large row event makes a rollback compare all tables (`large_row_event_makes_rollback_compare_all_tables.py`). Thousands of own transactions before a cutover delay the reverse stream.
+- **New, not attempted:** `widened_column_overflows_functional_key_on_old_source.py` and `proceed_without_asks_removed_voter.py`. An event from the last moments of a rollback can still skip a time.
+- **The way back has no general remedy for a definition that the source rejects.** Generated DDL on MySQL 5.7 (2,499 accepted statements) always ended in an equal rollback. On 8.4, five of about 13,000 stopped the applier, from four causes that are now fixed.
+- **Security:** K59 and parts of K56, K61, K64 to K66.
+- **Progress, not reached:** K67 to K69, K71 to K73, K76 to K78, K80, K82 to K85, K87, K89, K90, K96, K97, K101, K103, K105, K106, K108 to K110 and K112, and parts of K74, K75, K81, K86, K88, K93, K94, K100, K102, K111 and K114. K113 did not reproduce.
+- **Intermittent tests.** These have fixes: K116, K117, K127, [the late runs](bug-late-runs-test-waits-for-an-outdated-set.md), [a withheld commit](bug-source-withholds-commit-during-heartbeat.md), [the relaxed source](bug-relaxed-source-test-waits-for-no-lag.md),
+  [`migrate wait`](bug-wait-returns-before-the-last-transaction.md), [a closing session](bug-slowly-closing-session-counts-as-direct-client.md) and `TestLoadFromReplicaReadsNoRowOfTheSource`. K128 did not reproduce. K119 to K125, K129 and K130 were not tried.
+  Each of these once failed on saturated cores, and has passed in every run since: `TestMySQLTakeoverAndRollbackUnderFaults/seed2`, `TestXATransactionsCannotCommitAfterCutover`, `TestRollbackIsRefusedWhileTheSourceCannotApply` and `aborted_cutover_ends_unrelated_transaction.py`.
+- **Weakened tests and promises:** K131 and K134 are fixed, and K132, K133, K136, K137, K140 and K145 partly. K135, K138, K139, K141 to K144 and K146 still hold.
 
-## Changes to existing fault tests
+## Changes to existing tests
 
-No seed, workload or time limit of `test/faults` has changed. A model that did not write the change read each of these.
+No seed, workload or time limit of `test/faults` has changed. The review is by a model that did not write the change.
 
 | Test | Change | Review |
 |---|---|---|
-| `test/faults`: `waitUntilWhole` | It requires the role of each node. | Stricter; only the model that took it over read it |
-| `test/faults/planted_test.go` | A new argument of `RunEvent` | As strict |
+| `test/faults`: `waitUntilWhole`, `zones_test.go` | They require the role of each node. | Stricter |
+| `test/faults/planted_test.go`, `history/list.go` | [Five stale planted bugs](bug-planted-bugs-went-stale.md) were repaired, and the list checker reports a cycle beside another violation. | **None** |
+| `TestRandomFaultsViolateNoGuarantee`, the tests of the poll rule; `reboot_beside_empty_disk_needs_operator.py` (deleted) | They asserted the withdrawn rule, and now require the wait or grant the waiver. | **Weaker, on purpose** |
 | Five restore tests in `internal/consensus`, `restore_on_one_member_stops_healthy_majority.py` | The lone start was the bug. They now trust the disk, or require the wait. | As strict |
-| `TestDifferentialMigration` | It runs `migrate wait` before it compares. | It now tolerates a needless recopy. |
-| Four cascade tests, `mysql_replica_diverges_like_the_cluster.py`, `streamed_ddl_lacks_session_settings.py`, `mysql_write_depends_on_plan_or_cache.py` | They asserted a refusal or the bug, and now require MySQL's rows. | As strict |
-| `TestSourceThatDiesDuringRollbackReturnsFenced`, the tests of a lagging source | They asserted a loss without consent, and `sync_binlog=1000`. | As strict |
-| `replaced_root_password_changes_nothing.py`, `local_read_uses_applied_accounts.py` | They present the access token. | As strict |
-| `TestComparisonFindsPlantedBugs`, `TestLateRunsSurviveALeaderCrash`, `TestBackupAfterFinishLacksTheSourcePassword`, and the Go tests that replace slow scripts | See their `bug-*.md`. | **Not yet compared** with their predecessors |
+| `TestDifferentialMigration` | It runs `migrate wait` before it compares. | **Weaker.** `TestSerialTrafficNeedsNoRecopy` catches what it now misses. |
+| `TestComparisonFindsPlantedBugs` | It lost the cases of the one-pass check. | The same kinds of damage |
+| `relaxSource` | It awaits a lag of 0 after the slow syncs end. | Slightly weaker; no check of data is lost |
+| `TestLoadFromReplicaReadsNoRowOfTheSource` | It ignores the comparison's digests. | Weaker only in that |
+| `executeUnlogged`, `TestFenceSurvivesRestartAfterFinish`, three tests of 5.7's events | They follow the stored fence and the disabled events. | The same assertions, or nearly |
+| Three tests of `internal/txn`, five cases of `TestMySQLContradictsItself` | They asserted the narrow locks, or tested only MySQL. | As strict |
+| Four cascade tests, three scripts that asserted a difference, the tests of a lagging or dying source, two scripts that now present the access token | They asserted a refusal or the bug. | As strict |
+| `TestLateRunsSurviveALeaderCrash`, `TestBackupAfterFinishLacksTheSourcePassword`, three scripts of the proxy and reserved words | See their `bug-*.md`. | Stricter |
+| Former expected failures: `disconnected_call_keeps_locks_during_wait.py`, `large_crashed_myisam_table_stops_rollback.py`, `resend_empties_table_of_promoted_standby.py`, and the replacement of `rollback_freeze_grows_with_upserted_tables.py` | Longer time limits, or none | **Weaker** in their bounds on time |
 
-## Checks not yet made
+## Checks
 
-- The cost of the fixes against `96ea947`, `make test-faults` with the planted bugs, and ten runs of each script that depends on a race
-- A recorded history with a migration on the new code. Without one, 50,278 transactions on five nodes under faults showed no violation.
-- A second reader for the twelve fixes that came from the tests of the fixes
-- The new code with S3, encryption keys, pruning, a standby across an upgrade, or network partitions during a switch
+| Check | Result |
+|---|---|
+| Recorded histories under faults, with migrations, standbys and rolling upgrades from `96ea947`, by a model that wrote no fix | 57 histories with about 750,000 acknowledged transactions, up to `e39cd98b`. None was lost or repeated. |
+| Planted bugs; `make demo` | All 24 tests pass after five repairs; it passes. Both ran before the last fixes. |
+| Cost | [Measured](cost-of-the-fixes-since-96ea947.md) |
+
+Not done: the 200 seeds of `make test-faults`, ten runs of each script that depends on a race, real clock steps, TLS to a store, and a tester for the last fixes of locks, standbys and accounts.
+Some new unit tests were never seen to fail without their fix, and the fix of a comparison that cleared a later mark has no test.
 
 ## Leads
 
 | Area | Lead |
 |---|---|
-| Rollback | After a timeout in `carryCounters`, `init_replica` kept its script with `sql_log_bin = 0` beside a running channel (seen once). Any failing `ALTER` there skips the later tables with only a log line. |
-| Confirmation | A first cascade with over 4 MiB of keys marks an equal table as differing until a scan. `runCheckRound` may clear a mark that was set after its snapshot. Ambiguous records stay while `96ea947` leads. |
-| Cutover | Two cutovers of 2,000 tables froze for 2 s. `sync_binlog` is not checked at the cutover. A `BIT(8)` that cascades into a `BIT(4)` stops the migration. |
-| Standby | It follows any server at its source's address that has its GTIDs. |
-| Dumps | `dump.Open` and `Dump.Read` do not compare GTID sets. A dump with `--force`, or `--where` and `--skip-comments`, may pass as complete. |
-| Events | Error 1114 or a failed spill consumes a one-time event. One that reschedules itself repeats, and does not in MySQL. |
-| DDL | `waitForResumption` may take an old interrupted job as proof that a later statement has not committed. DDL that MySQL rejects while parsing commits the open transaction here. |
-| Upserts | After unique keys are dropped and added in one `ALTER`, a collision on both updates another row than in MySQL. |
-| Accounts | A revoked account still gets the status on a cut-off node. |
-| Membership | A leader of `96ea947` may drop the removed addresses that a newer one recorded. |
+| Events | Some "never ran" notes of the recorded histories are untraced, one just after a node's kill. A one-second event twice had the same `NOW()` after a restart. |
+| Upgrade | A standby never rewrites keys with U+FFFF, so a delete on its rewritten primary leaves an index entry until its promotion (seen twice). |
+| Standby | One whose source's address leads to itself reports no lag. A promoted, unfinished one makes any new cluster at that address read-only. `promote --external-fence` checks the source only before its wait for the archive. |
+| Restore | A backup from an aborted rollback is writable, while its status says read-only (seen twice). A stray file in the archive's `cluster/` fails a restore. |
+| Rollback | The fence's `ALTER SCHEMA` deadlocks the applier, which stops with `replica_transaction_retries=0`. The repair of a MyISAM table may drop its `CHECK` constraints. A stored `LOG10` differs in its last bit. |
+| Cutover | On 5.7, an event whose database's collation has changed refuses it. A few proxied errors 1317 and 1290, and one stall of the source's writers for 40 s beside DDL, are untraced. A `BIT(8)` that cascades into a `BIT(4)` stops the migration. |
+| Confirmation | A first cascade with over 4 MiB of keys marks an equal table as differing until a scan. Ambiguous records stay while `96ea947` leads. |
+| Values | Possible regressions: `NULLIF(?, time)` of an empty text stores 00:00:00; `BETWEEN` with an invalid date or with 0 and 99999999 as parameters; 16 of 1,458 joined `DELETE`s succeed where MySQL gives 1451. |
+| Locks | A locking `MIN` or `MAX` of a range, and some plans, lock gaps that InnoDB does not. |
+| DDL | `waitForResumption` may take an old interrupted job as proof that a later statement has not committed. |

@@ -100,7 +100,8 @@ func (c *Call) convertJSONMatch(match *node) (result datum, isValid bool) {
 		return c.convertJSONValue(value{Type: sqlvalue.TypeSigned, Datum: sqlvalue.NewBoolean(match.Kind == binaryjson.KindTrue)})
 	case match.Kind == binaryjson.KindString && t.Kind.IsTemporal():
 		text := value{Type: typeParsedText, Datum: scalar.Datum}
-		if _, hasOffset, isValid := c.ParseJSONTemporal(c.ToUTF8(text), t.Kind); isValid && hasOffset && t.Kind == catalog.KindDateTime {
+		// Reads ignore the offset, so that rows of an earlier release stay readable.
+		if _, hasOffset, isValid := c.ParseJSONTemporal(c.ToUTF8(text), t.Kind); c.IsStrict && isValid && hasOffset && t.Kind == catalog.KindDateTime {
 			return c.Reject("JSON_VALUE ... RETURNING DATETIME of a text with a time zone offset; use CAST(document->>'path' AS DATETIME)"), true
 		}
 		return c.convertJSONValue(text)
