@@ -25,10 +25,15 @@ type dependencyTracker struct {
 type writeSet struct {
 	slots     []uint32
 	isBarrier bool
+	// freedKeys has the hashes of the secondary keys that it has freed. reusesKey says that it has taken one of them again.
+	freedKeys map[uint64]bool
+	reusesKey bool
 	keyBuffer []byte
 }
 
-func (w *writeSet) reset() { w.slots, w.isBarrier = w.slots[:0], false }
+func (w *writeSet) reset() {
+	w.slots, w.isBarrier, w.freedKeys, w.reusesKey = w.slots[:0], false, nil, false
+}
 
 func (w *writeSet) addKey(key []byte) {
 	w.slots = append(w.slots, uint32(xxhash.Sum64(key)%dependencySlotCount))
@@ -53,6 +58,27 @@ func (w *writeSet) addUniqueKeys(table *catalog.Table, before, after rowcodec.Ro
 	}
 }
 
+// detectKeyReuse sets reusesKey. InnoDB checks such a key under gap locks, which deadlock with an earlier transaction
+// if the replica keeps the commit order. MySQL 5.7 can miss that deadlock, and then never stops its workers.
+func (w *writeSet) detectKeyReuse(table *catalog.Table, before, after rowcodec.Row, isPrimaryKeyChanged bool) {
+	for _, index := range table.Indexes {
+		if w.reusesKey || !index.Unique || !isPrimaryKeyChanged && before != nil && after != nil && rowcodec.EqualParts(index, before, after) {
+			continue
+		}
+		if before != nil && !rowcodec.HasNullPart(table, index, before) {
+			if w.freedKeys == nil {
+				w.freedKeys = map[uint64]bool{}
+			}
+			w.keyBuffer = rowcodec.AppendRowPrefix(w.keyBuffer[:0], table, index, before)
+			w.freedKeys[xxhash.Sum64(w.keyBuffer)] = true
+		}
+		if after != nil && w.freedKeys != nil {
+			w.keyBuffer = rowcodec.AppendRowPrefix(w.keyBuffer[:0], table, index, after)
+			w.reusesKey = w.freedKeys[xxhash.Sum64(w.keyBuffer)]
+		}
+	}
+}
+
 // addTransaction returns the sequence number that the transaction must be applied after.
 func (d *dependencyTracker) addTransaction(sequenceNumber uint32, changed *writeSet) (lastCommitted uint32) {
 	if changed.isBarrier {
@@ -65,6 +91,9 @@ func (d *dependencyTracker) addTransaction(sequenceNumber uint32, changed *write
 		if d.Slots[slot] != sequenceNumber {
 			lastCommitted, d.Slots[slot] = max(lastCommitted, d.Slots[slot]), sequenceNumber
 		}
+	}
+	if changed.reusesKey {
+		return sequenceNumber - 1
 	}
 	return lastCommitted
 }

@@ -93,7 +93,7 @@ func (l *Log) Observe(t *logentry.Transaction, before, after *statemachine.State
 			return err
 		}
 	}
-	writer := transactionWriter{Log: l, transaction: t, schema: after.Catalog, id: id}
+	writer := transactionWriter{Log: l, transaction: t, schema: after.Catalog, id: id, ordersKeyReuse: after.HasAppliedVersion11()}
 	if err := writer.writeTransaction(); err != nil {
 		return l.recordError(fmt.Errorf("transaction %s: %w", id, err))
 	}

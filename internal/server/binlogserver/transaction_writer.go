@@ -26,6 +26,8 @@ type transactionWriter struct {
 	id             gtid.GTID
 	isOpen         bool
 	settingsNumber uint32
+	// ordersKeyReuse is false while a member may run release 96ea947, because all must write the same bytes.
+	ordersKeyReuse bool
 }
 
 func (w *transactionWriter) writeTransaction() (err error) {
@@ -206,6 +208,9 @@ func (w *transactionWriter) encodeRow(change *logentry.RowChange) error {
 	}
 	hasDetails := w.transaction.Binlog != nil
 	scratch.writeSet.addUniqueKeys(table, before, after)
+	if w.ordersKeyReuse {
+		scratch.writeSet.detectKeyReuse(table, before, after, change.KeyChanged)
+	}
 	// A replica locks a nontransactional table as a whole, and cannot retry a change of it after a deadlock.
 	scratch.writeSet.isBarrier = scratch.writeSet.isBarrier || hasDetails && !table.HasTransactionalEngine()
 	if hasDetails && table.HasRowID() {

@@ -69,6 +69,9 @@ type State struct {
 // SourceGTIDSet returns the stored upstream set, which during a load is the load position.
 func (s *State) SourceGTIDSet() gtid.Set { return s.sourceGTIDSet.Clone() }
 
+// HasAppliedVersion11 reports whether an entry of that version is applied, which no member of an earlier release can do.
+func (s *State) HasAppliedVersion11() bool { return s.hasFunctionsVersion3 }
+
 // AppliedGTIDSet returns the upstream transactions whose rows are visible: none during a load.
 func (s *State) AppliedGTIDSet() gtid.Set {
 	if s.AccessPolicy.Mode == logentry.AccessLoading {
