@@ -51,3 +51,5 @@ A replica evaluates `STR_TO_DATE` in the cached mode too. MySQL's own replica st
 The transaction now records the key of each such row, and the freeze compares them with one query for each table. Beyond 2,000 keys, and where a key cannot show the difference, it
 changes a record that is part of the table's revision, so the whole table is compared. In that case steady writes can make a rollback time out. Only rows with a zero date pay for a record, and only
 tables with `STR_TO_DATE` for two more evaluations. The test is `TestRollbackFailsIfTheOldSourceParsedAZeroDateInAnotherMode` in test/migration.
+
+The records of single rows are [since replaced](bug-rollback-misses-other-generated-value.md) by keys in the memory of the leader.

@@ -75,7 +75,7 @@ func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Ep
 		NewReplicaRules: config.Engine.NewReplicaRules, ReportRetry: c.switchTask.setRetryError,
 	})
 	c.shadowValidation.Store(rehearsal.New())
-	c.comparer = comparison.New(c.store, comparison.Config{
+	c.comparer = comparison.New(c.ctx, c.store, comparison.Config{
 		Throttle: c.throttle, Evaluator: config.Evaluator, ReadFreeBytes: config.ReadFreeBytes, Members: config.Members, IdentifySource: c.identifySource,
 		OpenViewAt: c.openViewAt, OpenReverseViewAt: c.reverse.OpenViewAt, WaitUntilApplied: c.waitUntilApplied, WaitForRecopy: c.waitForRecopy,
 		ChangeCatalog: c.changeCatalog, RejectBlockedTables: manager.rejectBlockedTables,

@@ -3,7 +3,6 @@
 package comparison
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,15 +71,17 @@ type Comparer struct {
 	verificationCount atomic.Int32
 	// definitionsProof is the source's from before the last successful ValidateSchema, or nil.
 	definitionsProof atomic.Pointer[string]
+	uncertainRows    *uncertainRows
 }
 
-// New returns the Comparer of the term of store.
-func New(store *recordstore.Store, config Config) *Comparer {
-	return &Comparer{store: store, config: config, checkLock: semaphore.NewWeighted(1)}
+// New returns the Comparer of the term of store, which ends with ctx.
+func New(ctx context.Context, store *recordstore.Store, config Config) *Comparer {
+	return &Comparer{store: store, config: config, checkLock: semaphore.NewWeighted(1), uncertainRows: watchUncertainRows(ctx, store.Machine)}
 }
 
 // RunBackgroundChecks compares the pending tables until ctx ends or a comparison fails.
 func (c *Comparer) RunBackgroundChecks(ctx context.Context, current state.Record) error {
+	defer c.startUncertainRowChecks(ctx, current)()
 	var previousRevisions map[string]bool
 	for {
 		revisions := map[string]bool{}
@@ -118,12 +119,17 @@ func (c *Comparer) CheckTablesBeforeFreeze(ctx context.Context, current state.Re
 			if err := c.ApplyLatestDDL(ctx, current); err != nil {
 				return err
 			}
+			if err := c.rejectDifferingUncertainRows(ctx, current, roundCount == 1); err != nil {
+				return err
+			}
 			if compared, err = c.runCheckRound(ctx, current, round); err != nil || len(compared) == 0 {
 				return err
 			}
 			return c.ApplyLatestDDL(ctx, current)
 		})
-		if err != nil {
+		if errors.Is(err, errDifferingRow) {
+			return err
+		} else if err != nil {
 			return c.describeUnfinishedChecks(current, err)
 		}
 		summary, err := summarizeChecks(c.store.Machine.State(), &current)
@@ -152,6 +158,9 @@ func needsAnotherRound(compared, pending []tableCheck, duration, remainingTime t
 // CheckTablesInFreeze compares what has changed since CheckTablesBeforeFreeze, which is usually nothing.
 // Both sides must have the same transactions, and accept no writes.
 func (c *Comparer) CheckTablesInFreeze(ctx context.Context, current state.Record) error {
+	if err := c.rejectDifferingUncertainRows(ctx, current, true); err != nil {
+		return err
+	}
 	summary, err := summarizeChecks(c.store.Machine.State(), &current)
 	if err == nil && len(summary.pending) > 0 {
 		summary, err = c.runFrozenRound(ctx, current)
@@ -159,7 +168,7 @@ func (c *Comparer) CheckTablesInFreeze(ctx context.Context, current state.Record
 	if err != nil {
 		return c.describeUnfinishedChecks(current, err)
 	}
-	return cmp.Or(c.rejectDifferences(current, summary), c.compareUncertainRows(ctx, current))
+	return c.rejectDifferences(current, summary)
 }
 
 func (c *Comparer) runFrozenRound(ctx context.Context, current state.Record) (summary checkSummary, err error) {

@@ -2,8 +2,6 @@ package verify
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
@@ -12,9 +10,9 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// CompareRowsByKey returns a description of one row of table, among those with the given storage keys, that the source lacks or
-// has with other values, or "". It ignores the keys that reader lacks. Both sides must have the same transactions.
-func CompareRowsByKey(ctx context.Context, conn *source.Conn, reader storage.Reader, table *catalog.Table, keys [][]byte) (string, error) {
+// CompareRowsByKey returns, by storage key, a description of each row of table with one of keys that the source lacks or
+// has with other values. It ignores the keys that reader lacks.
+func CompareRowsByKey(ctx context.Context, conn *source.Conn, reader storage.Reader, table *catalog.Table, keys []string) (map[string]string, error) {
 	type expectedRow struct {
 		hash        uint64
 		description string
@@ -22,20 +20,20 @@ func CompareRowsByKey(ctx context.Context, conn *source.Conn, reader storage.Rea
 	columnIndexes, unmatchedRows := scan.ListComparableColumns(table), map[string]expectedRow{}
 	var bounds []scan.Bound
 	for _, key := range keys {
-		encoded, isFound, err := reader.Get(nil, key)
+		encoded, isFound, err := reader.Get(nil, []byte(key))
 		if err != nil {
-			return "", err
+			return nil, err
 		} else if !isFound {
 			continue
 		}
 		row, err := rowcodec.DecodeRow(nil, table, encoded)
 		if err != nil {
-			return "", err
+			return nil, err
 		}
-		bounds, unmatchedRows[string(key)] = append(bounds, scan.NewBound(table, row)), expectedRow{hashRow(table, columnIndexes, row), scan.DescribeKey(table, row)}
+		bounds, unmatchedRows[key] = append(bounds, scan.NewBound(table, row)), expectedRow{hashRow(table, columnIndexes, row), scan.DescribeKey(table, row)}
 	}
 	if len(bounds) == 0 {
-		return "", nil
+		return nil, nil
 	}
 	err := scan.ReadRowsByKey(ctx, conn, table, bounds, func(key []byte, row rowcodec.Row) error {
 		if unmatchedRows[string(key)].hash == hashRow(table, columnIndexes, row) {
@@ -43,8 +41,9 @@ func CompareRowsByKey(ctx context.Context, conn *source.Conn, reader storage.Rea
 		}
 		return nil
 	})
-	if err != nil || len(unmatchedRows) == 0 {
-		return "", err
+	descriptions := map[string]string{}
+	for key, row := range unmatchedRows {
+		descriptions[key] = row.description
 	}
-	return unmatchedRows[slices.Min(slices.Collect(maps.Keys(unmatchedRows)))].description, nil
+	return descriptions, err
 }

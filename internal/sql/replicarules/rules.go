@@ -55,8 +55,6 @@ type Rules struct {
 	// failedSearchCount is the number of consecutive rows of failedSearchTable for which findWriterSettings found nothing.
 	failedSearchTable *catalog.Table
 	failedSearchCount int
-	// uncertainRowCount is the number of rows that newUncertainRecord has recorded. It bounds those of one transaction.
-	uncertainRowCount int
 	// scope is decoded from encodedScope.
 	scope        *schemachange.Scope
 	encodedScope []byte
@@ -132,10 +130,8 @@ func (r *Rules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logg
 		before != nil && dependencies.FindsRowByGeneratedValue && r.dependsOnTableCache(table, dependencies, before)) {
 		err = ddl.NewReplayError("a zero or invalid date for which an expression of %s depends on sql_mode", table.QualifiedName())
 	}
-	if limits != nil && err == nil && hasAmbiguousImage {
-		logging.Record = newUncertainTableRecord(table)
-	} else if limits != nil && err == nil && after != nil && r.isUncertain(table, dependencies, after) {
-		logging.Record = r.newUncertainRecord(table, after)
+	if limits != nil && err == nil && (hasAmbiguousImage || after != nil && r.needsTableComparison(table, dependencies, after)) {
+		logging.Record = NewUncertainTableRecord(table)
 	}
 	return logging, err
 }

@@ -177,6 +177,9 @@ func (a *applier) addTransaction(t *logentry.Transaction, after *State, entryFor
 	if err := a.notifyObserver(t, after); err != nil {
 		return err
 	}
+	if watcher := a.machine.watcher; watcher != nil && t.CountGTIDs() > 0 {
+		(*watcher)(t, after)
+	}
 	var retiredIDs []uint32
 	if t.Catalog != nil {
 		retiredIDs = a.state.Catalog.ListRetiredIDs(t.Catalog)

@@ -83,6 +83,25 @@ type Machine struct {
 	// generation is nil after Close.
 	generation *generation
 	applier    applier
+	watcher    *Watcher
+}
+
+// Watcher gets each transaction with a GTID before the state after it is published. t is valid only during the call.
+type Watcher func(t *logentry.Transaction, after *State)
+
+// Watch replaces the Watcher until ctx ends. It returns the state that precedes the first call of watcher.
+func (m *Machine) Watch(ctx context.Context, watcher Watcher) *State {
+	m.writeMutex.Lock()
+	defer m.writeMutex.Unlock()
+	m.watcher = &watcher
+	context.AfterFunc(ctx, func() {
+		m.writeMutex.Lock()
+		defer m.writeMutex.Unlock()
+		if m.watcher == &watcher {
+			m.watcher = nil
+		}
+	})
+	return m.State()
 }
 
 // Open opens or creates the state in directory.

@@ -1,9 +1,7 @@
-"""The freeze of a rollback scans a whole table while clients write rows whose generated STR_TO_DATE is a zero date.
+"""The freeze of a rollback must not scan a whole table while clients write rows whose generated STR_TO_DATE is a zero date.
 
-With a large table, the rollback therefore times out. Control: the dates are valid.
-Cause: beyond 2,000 such rows, each further one makes the freeze compare the whole table.
+With a large table, the rollback would time out. Control: the dates are valid.
 """
-# Depends on timing.
 import contextlib
 import threading
 import time
