@@ -24,8 +24,12 @@ func (LeaderElected) apply(t *transition) error {
 		return ErrNoChange
 	}
 	const cause = "this cluster was restored from a backup, so it has left the source as it is"
-	t.HasLeftoverFence = t.HasLeftoverFence || t.Attempt != nil
+	// A replay has the changes of the access mode, but not those of the record. Only an abort or a promotion opens the cluster.
+	isRollbackReverted := t.HasRollbackFence() && t.cluster.AccessMode == logentry.AccessOpen
+	t.HasLeftoverFence = t.HasLeftoverFence || t.Attempt != nil && !isRollbackReverted
 	switch {
+	case isRollbackReverted:
+		t.nextPhase, t.HasUnfinishedRollback, t.AttemptFailure = PhaseCompleted, false, "the rollback was aborted after the backup from which this cluster was restored"
 	case t.IsCuttingOver():
 		t.nextPhase, t.Paused, t.AttemptFailure = PhaseFollowing, true, cause+"; the source may still be fenced"
 		t.restrictAccess(logentry.AccessFollowing)
