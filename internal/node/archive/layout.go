@@ -28,6 +28,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -145,11 +146,11 @@ func parseFenceName(name string) (id fenceID, err error) {
 
 func isTemporary(name string) bool { return strings.HasSuffix(name, objectstore.TemporarySuffix) }
 
-// listIDs returns the complete objects of a directory, in ascending order.
-func listIDs[ID any](ctx context.Context, store objectstore.Store, directory string, parseName func(string) (ID, error)) (ids []ID, err error) {
+// listIDs returns the complete objects of a directory, in ascending order. It omits a copy whose name has a further suffix.
+func listIDs[ID interface{ formatName() string }](ctx context.Context, store objectstore.Store, directory string, parseName func(string) (ID, error)) (ids []ID, err error) {
 	names, err := store.List(ctx, directory)
 	for _, name := range names {
-		if id, err := parseName(name); err == nil && !isTemporary(name) {
+		if id, err := parseName(name); err == nil && !isTemporary(name) && path.Base(id.formatName()) == path.Base(name) {
 			ids = append(ids, id)
 		}
 	}

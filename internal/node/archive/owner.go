@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/google/uuid"
 
@@ -31,10 +33,15 @@ func formatOwnerName(serverUUID uuid.UUID) string {
 	return ownerDirectory + "/" + serverUUID.String() + ".json"
 }
 
+func isOwnerName(name string) bool {
+	serverUUID, err := uuid.Parse(strings.TrimSuffix(path.Base(name), ".json"))
+	return err == nil && name == formatOwnerName(serverUUID)
+}
+
 // readOwner returns the identity of the archive.
 func readOwner(ctx context.Context, store objectstore.Store) (owner, error) {
 	names, err := store.List(ctx, ownerDirectory)
-	switch names = slices.DeleteFunc(names, isTemporary); {
+	switch names = slices.DeleteFunc(names, func(name string) bool { return !isOwnerName(name) }); {
 	case err != nil:
 		return owner{}, err
 	case len(names) == 0:
