@@ -138,7 +138,7 @@ func (c *cellConverter) convert(column *catalog.Column, cell dump.Cell) (rowcode
 		}
 	}
 	start := len(c.buffer)
-	buffer, err := rowcodec.ParseText(c.buffer, t, text)
+	buffer, err := rowcodec.ParseStoredText(c.buffer, t, text)
 	if err != nil {
 		return nil, err
 	}

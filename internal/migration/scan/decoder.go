@@ -121,7 +121,7 @@ func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 				d.isExact, d.inexactColumns = false, append(d.inexactColumns, columnIndex)
 			}
 		default:
-			d.buffer, err = rowcodec.ParseText(d.buffer, &column.Type, cell)
+			d.buffer, err = rowcodec.ParseStoredText(d.buffer, &column.Type, cell)
 		}
 		if err == nil {
 			err = d.checkValue(&column.Type, d.forms[i], d.buffer[start:], cell)

@@ -34,6 +34,14 @@ func ParseText(dst []byte, t *catalog.Type, text []byte) (Value, error) {
 	return value, nil
 }
 
+// ParseStoredText is ParseText for a value that MySQL has stored. A cascade copies whole bytes, so a BIT may exceed its width.
+func ParseStoredText(dst []byte, t *catalog.Type, text []byte) (Value, error) {
+	if t.Kind == catalog.KindBit && len(text) == t.FixedSize() {
+		return append(dst, text...), nil
+	}
+	return ParseText(dst, t, text)
+}
+
 func parseText(dst []byte, t *catalog.Type, text []byte) ([]byte, error) {
 	switch t.Kind {
 	case catalog.KindTinyInt, catalog.KindSmallInt, catalog.KindMediumInt, catalog.KindInt, catalog.KindBigInt:
