@@ -38,6 +38,19 @@ func IsUncomparedTable(state *statemachine.State, table *catalog.Table) bool {
 	return string(state.Record(getDifferingTableRecordName(table))) == uncomparedMark
 }
 
+// unconfirmedMarkPrefix starts the record of a table whose ambiguous rows only a comparison can confirm.
+const unconfirmedMarkPrefix = "unconfirmed "
+
+// MarkUnconfirmedTable is MarkDifferingTable for a table in which no difference is known.
+func MarkUnconfirmedTable(table *catalog.Table) logentry.RecordWrite {
+	return logentry.RecordWrite{Name: getDifferingTableRecordName(table), Value: []byte(unconfirmedMarkPrefix + rand.Text())}
+}
+
+// IsUnconfirmedTable reports whether MarkUnconfirmedTable is in effect.
+func IsUnconfirmedTable(state *statemachine.State, table *catalog.Table) bool {
+	return bytes.HasPrefix(state.Record(getDifferingTableRecordName(table)), []byte(unconfirmedMarkPrefix))
+}
+
 // IsDifferingTable reports whether the last comparison of table has found a difference.
 func IsDifferingTable(state *statemachine.State, table *catalog.Table) bool {
 	return state.Record(getDifferingTableRecordName(table)) != nil
@@ -72,9 +85,9 @@ func (s *Session) rejectDifferingTable(state *statemachine.State, table *catalog
 	case IsUncomparedTable(state, table):
 		return sqlerror.New(sqlerror.OptionPrevents, "Table %s was loaded from a dump or a replica, so only root can read it until it has been "+
 			"compared with its source; see `transload migrate status`", table.QualifiedName())
-	case IsDifferingTable(state, table):
+	case IsDifferingTable(state, table) && !IsUnconfirmedTable(state, table):
 		return sqlerror.New(sqlerror.OptionPrevents, "Table %s differs from its source, so only root can read it; see `transload migrate status`", table.QualifiedName())
-	case HasAmbiguousRows(state, table):
+	case IsUnconfirmedTable(state, table) || HasAmbiguousRows(state, table):
 		return sqlerror.New(sqlerror.OptionPrevents, "Table %s has rows that its source has yet to confirm; try again", table.QualifiedName())
 	default:
 		return nil

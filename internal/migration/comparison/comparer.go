@@ -25,6 +25,7 @@ import (
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/txn"
 )
 
 const (
@@ -89,7 +90,7 @@ func (c *Comparer) RunBackgroundChecks(ctx context.Context, current state.Record
 			revisions[check.rowsRevision] = true
 			// A comparison with progress continues at once.
 			isStable := previousRevisions[check.rowsRevision] || previousRevisions == nil && c.store.Machine.State().Record(checkProgressRecordName) != nil
-			isStable = isStable || awaitsFirstScan(c.store.Machine.State(), check.table)
+			isStable = isStable || awaitsFirstScan(c.store.Machine.State(), check.table) || txn.IsUnconfirmedTable(c.store.Machine.State(), check.table)
 			return !check.includesRows || (isStable && !check.needsFreeze() && c.verificationCount.Load() == 0 &&
 				!failpoint.IsArmed("skip-background-scans"))
 		}})

@@ -43,7 +43,7 @@ const (
 type CheckStatus struct {
 	// UncheckedTables have not been compared with the source since their copy or their last DDL.
 	UncheckedTables []string `json:"unchecked_tables,omitempty"`
-	// UnreadableTableCount is the number of those that only root can read until then, because they come from a dump or a replica.
+	// UnreadableTableCount is the number of those that only root can read until then, because they come from a dump or a replica, or have ambiguous rows.
 	UnreadableTableCount int `json:"unreadable_table_count,omitempty"`
 	// ComparedRows is the number of their rows that an unfinished comparison has covered.
 	ComparedRows int64 `json:"compared_rows,omitempty"`
@@ -293,7 +293,7 @@ func GetStatus(applied *statemachine.State, current *state.Record) (status Check
 	}
 	for _, check := range summary.pending {
 		status.UncheckedTables = append(status.UncheckedTables, check.table.QualifiedName())
-		if txn.IsUncomparedTable(applied, check.table) && !check.needsFreeze() {
+		if (txn.IsUncomparedTable(applied, check.table) || txn.IsUnconfirmedTable(applied, check.table)) && !check.needsFreeze() {
 			status.UnreadableTableCount++
 		}
 	}

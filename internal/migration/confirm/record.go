@@ -106,7 +106,7 @@ func GetTableRecordName(table *catalog.Table) string { return fmt.Sprint(tableRe
 func NewComparisonRequest(table *catalog.Table, isAmbiguous bool) []logentry.RecordWrite {
 	writes := []logentry.RecordWrite{{Name: GetTableRecordName(table), Value: []byte(rand.Text())}}
 	if isAmbiguous {
-		writes = append(writes, txn.MarkDifferingTable(table, true))
+		writes = append(writes, txn.MarkUnconfirmedTable(table))
 	}
 	return writes
 }
