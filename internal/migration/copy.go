@@ -67,7 +67,7 @@ func (c *leaderController) runCopy(ctx context.Context, current state.Record) er
 	return err
 }
 
-// loadAndFollow returns nil when tables must be copied again.
+// loadAndFollow returns nil when tables must be copied again or rewritten.
 func (c *leaderController) loadAndFollow(ctx context.Context, current state.Record) error {
 	options := stream.Options{
 		Source: current.Source, Selection: current.Selection, Evaluator: c.manager.config.Evaluator, StoresUnencrypted: current.StoresUnencrypted,
@@ -104,6 +104,7 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current state.Reco
 		c.recopyCount.Add(1)
 		nextRecopyTime = nextRecopyTime.Add(getRecopyDelay(time.Since(startTime)))
 	}
+	c.manager.config.Engine.RebuildDeferredWeights(ctx, c.epoch)
 	follower := stream.New(c.epoch, options)
 	c.follower.Store(follower)
 	defer c.follower.Store(nil)

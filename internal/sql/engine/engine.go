@@ -74,6 +74,8 @@ type Engine struct {
 	lastQueriedTableID atomic.Uint32
 	// staleKeys maps a staleKeysCacheKey to its staleKeys. It grows only during an upgrade.
 	staleKeys sync.Map
+	// deferredWeights has the IDs of the tables for ListDeferredWeights.
+	deferredWeights sync.Map
 }
 
 // New returns the engine of a node.
