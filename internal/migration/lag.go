@@ -63,7 +63,7 @@ func (c *leaderController) monitorLag(ctx context.Context, current state.Record)
 		return err
 	}
 	defer conn.Close()
-	serverUUID, err := conn.ReadVariable(ctx, "server_uuid")
+	serverUUID, err := c.identifyMonitoredServer(ctx, conn, current.Source.Address)
 	if err != nil {
 		return err
 	}

@@ -71,10 +71,8 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 		if err := checked.CheckPromotionIsPossible(applied.AccessPolicy.Mode); err != nil {
 			return err
 		}
-		if checked.GetFenceGuarantee() != state.FencedContinuously && (!checked.HasUnfinishedRollback || !fence.IsSourceFenced(ctx, checked.Source)) {
-			if err := checkSourceIsUnreachable(ctx, checked.Source); err != nil {
-				return fmt.Errorf("cannot promote: %w", err)
-			}
+		if err := c.rejectRunningSource(ctx, checked); err != nil {
+			return fmt.Errorf("cannot promote: %w", err)
 		}
 		// A request that is refused must not have made the stream omit its checks.
 		if err := request.CheckConfirmation(checked.GetFenceGuarantee(), checked.Proxy != nil); err != nil {
@@ -86,6 +84,9 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 		archiveError := c.waitForArchiveBeforePromotion(ctx)
 		if archiveError != nil && !request.AcceptsDataLoss {
 			return fmt.Errorf("cannot promote: %w. Pass --accept-data-loss to promote the cluster nevertheless", archiveError)
+		}
+		if err := c.rejectReturnedSource(ctx, checked); err != nil {
+			return fmt.Errorf("cannot promote: %w", err)
 		}
 		isSourceContained := checked.HasUnfinishedRollback && c.containsFencedSource(ctx, checked)
 		mayHaveProxiedSessions := c.mayHaveProxiedSessions(ctx, checked)
@@ -138,11 +139,35 @@ func (c *leaderController) containsFencedSource(ctx context.Context, current sta
 	return err == nil && c.machine.State().ExecutedGTIDSet().ContainsSet(executed.Subtract(current.ImplicitTruncations))
 }
 
+// rejectRunningSource fails if the source answers and may accept writes.
+func (c *leaderController) rejectRunningSource(ctx context.Context, current state.Record) error {
+	if current.GetFenceGuarantee() == state.FencedContinuously || current.HasUnfinishedRollback && fence.IsSourceFenced(ctx, current.Source) {
+		return nil
+	}
+	return c.checkSourceIsUnreachable(ctx, current.Source)
+}
+
+// rejectReturnedSource repeats rejectRunningSource after the waits of a promotion. The timeout bounds what a silent address adds to the outage.
+func (c *leaderController) rejectReturnedSource(ctx context.Context, current state.Record) error {
+	const timeout = 3 * time.Second
+	errTimeout := errors.New("the source does not answer")
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
+	defer cancel()
+	if err := c.rejectRunningSource(ctx, current); !errors.Is(err, errTimeout) {
+		return err
+	}
+	return nil
+}
+
 // checkSourceIsUnreachable cannot prove that the source has stopped, but it catches a wrong confirmation.
-func checkSourceIsUnreachable(ctx context.Context, config source.Config) error {
+func (c *leaderController) checkSourceIsUnreachable(ctx context.Context, config source.Config) error {
 	conn, err := source.Connect(ctx, config)
 	if err == nil {
-		conn.Close()
+		defer conn.Close()
+		// A load balancer may fall back to this cluster.
+		if errors.Is(fence.RejectOwnCluster(ctx, c.store, conn), fence.ErrOwnCluster) {
+			return nil
+		}
 	} else if source.GetErrorNumber(err) == 0 {
 		return context.Cause(ctx)
 	}
@@ -158,7 +183,7 @@ func (c *leaderController) abandonUnfencing(ctx context.Context) error {
 	if err := checked.CheckUnfencingMayBeAbandoned(); err != nil {
 		return err
 	}
-	if err := checkSourceIsUnreachable(ctx, checked.Source); err != nil {
+	if err := c.checkSourceIsUnreachable(ctx, checked.Source); err != nil {
 		return fmt.Errorf("cannot abort with --source-is-stopped: %w", err)
 	}
 	return c.store.CommitEvent(&checked, state.UnfencingAbandoned{})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/store/logentry"
@@ -25,15 +26,37 @@ func (c *leaderController) recordSourceIdentity(ctx context.Context, conn *sourc
 	event := state.SourceIdentified{Address: address, ServerUUID: uuid, IsCluster: conn.Dialect() == source.Transload}
 	// A commit of the record may hold the store's mutex while it waits for the stream.
 	current, err := c.store.Read()
+	if err == nil {
+		err = c.validateSourceServer(ctx, conn, current, event, isNamedByOperator)
+	}
 	if err != nil || current.HasIdentified(event) {
 		return err
 	}
-	if previousUUID := current.GetServerUUID(); current.SourceIsCluster && !isNamedByOperator && previousUUID != "" && previousUUID != uuid {
-		if err := validateSuccessor(ctx, conn, event, previousUUID); err != nil {
-			return err
-		}
-	}
 	return c.store.CommitEvent(nil, event)
+}
+
+// validateSourceServer fails if server, which conn has reached, cannot be the source of current.
+func (c *leaderController) validateSourceServer(ctx context.Context, conn *source.Conn, current state.Record, server state.SourceIdentified, isNamedByOperator bool) error {
+	if err := fence.RejectOwnCluster(ctx, c.store, conn); err != nil {
+		return err
+	}
+	if previousUUID := current.GetServerUUID(); current.SourceIsCluster && !isNamedByOperator && previousUUID != "" && previousUUID != server.ServerUUID {
+		return validateSuccessor(ctx, conn, server, previousUUID)
+	}
+	return nil
+}
+
+// identifyMonitoredServer returns the server UUID of conn. It fails for a server whose GTID set says nothing about the lag.
+func (c *leaderController) identifyMonitoredServer(ctx context.Context, conn *source.Conn, address string) (string, error) {
+	uuid, err := conn.ReadVariable(ctx, "server_uuid")
+	if err != nil {
+		return "", err
+	}
+	current, err := c.store.Read()
+	if err != nil {
+		return "", err
+	}
+	return uuid, c.validateSourceServer(ctx, conn, current, state.SourceIdentified{Address: address, ServerUUID: uuid, IsCluster: conn.Dialect() == source.Transload}, false)
 }
 
 // validateSuccessor fails unless the server of conn has taken over from the cluster previousUUID. A restored copy has that cluster's

@@ -42,7 +42,10 @@ func OpenSession(ctx context.Context, store *recordstore.Store, expected state.R
 
 // StartSession is OpenSession with a new connection, of which it takes ownership.
 func StartSession(ctx context.Context, store *recordstore.Store, conn *source.Conn, expected state.Record) (_ Session, err error) {
-	if err = rejectOwnCluster(ctx, store, conn); err == nil {
+	if err = RejectOwnCluster(ctx, store, conn); err == nil {
+		err = rejectUnrelatedServer(ctx, store, conn, expected)
+	}
+	if err == nil {
 		// While the fence waits for a running write statement, all other writers wait too.
 		err = conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", source.DisableStatisticsCache)
 	}
@@ -80,16 +83,36 @@ func takeControlLock(ctx context.Context, store *recordstore.Store, conn *source
 	}
 }
 
-// rejectOwnCluster detects that the source's address has moved to this cluster, which has a copy of the migration's account.
-func rejectOwnCluster(ctx context.Context, store *recordstore.Store, conn *source.Conn) error {
+// ErrOwnCluster is the transient error of RejectOwnCluster.
+var ErrOwnCluster = fmt.Errorf("the source's address leads to this cluster; make it lead to the source for the nodes: %w", source.ErrRetry)
+
+// RejectOwnCluster detects that the source's address has moved to this cluster, which has a copy of the migration's account.
+func RejectOwnCluster(ctx context.Context, store *recordstore.Store, conn *source.Conn) error {
 	if conn.Dialect() != source.Transload {
 		return nil
 	}
 	uuid, err := conn.ReadVariable(ctx, "server_uuid")
 	if err == nil && uuid == gtid.FormatUUID(store.Machine.State().ServerUUID) {
-		return fmt.Errorf("the source's address leads to this cluster; make it lead to the source for the nodes: %w", source.ErrRetry)
+		return ErrOwnCluster
 	}
 	return err
+}
+
+// rejectUnrelatedServer detects that a new server has got the address of the old source, if either is a cluster.
+// A restored or recovered copy of the old source shares transactions with this cluster, and is fenced like the original.
+func rejectUnrelatedServer(ctx context.Context, store *recordstore.Store, conn *source.Conn, expected state.Record) error {
+	if expected.Phase != state.PhaseCompleted || !expected.SourceIsCluster && conn.Dialect() != source.Transload {
+		return nil
+	}
+	uuid, err := conn.ReadVariable(ctx, "server_uuid")
+	if err != nil || uuid == expected.GetServerUUID() {
+		return err
+	}
+	executed, err := conn.ReadExecutedGTIDSet(ctx)
+	if err != nil || executed.Intersects(store.Machine.State().SourceGTIDSet()) {
+		return err
+	}
+	return fmt.Errorf("the source's address leads to the unrelated server %s, which is left as it is; if the source is gone, run `transload migrate finish`", uuid)
 }
 
 // KillSession succeeds if session id has already ended.
