@@ -1,10 +1,16 @@
-# A dropped table can stay on a nearly full follower (open)
+# A dropped table stayed on a nearly full follower
 
-**Found by** a run of CI, in which `follower_snapshot_pins_full_disk.py` failed. It had passed in eight runs.
+**Found by** a run of CI, in which `follower_snapshot_pins_full_disk.py` failed. `96ea947` has it too.
 
-**Showed.** Inserts still got error 1114, 35 s after the only large table was dropped, and 15 s after the idle transaction had ended. In 40 runs at once with a wait of 25 s, it showed in 2 of 26, and in 5 of 14 with `96ea947`.
-In the runs that were read, the follower kept 70 MB of state beside 12 to 14 MB of free space, and had closed no connection.
+**Showed.** Inserts still got error 1114, 35 s after the only large table was dropped. With 24 copies of the script on four cores, 18 failed.
 
-**Cause.** Not traced. A guess: `ReclaimSpace` abandons the compaction for lack of space (K85), so no file becomes obsolete, and `releasePinnedSpace` ends no transaction.
+**Cause.** An idle transaction's snapshot kept the rows, so their compaction had to write them again, and was abandoned for lack of space. Such a transaction ends when the obsolete data is large.
+But Pebble estimates that size only from the levels below a deletion, and here the rows were in level 0 beside it. The estimate stayed 0.
 
-**Fix.** None was attempted. The script is unchanged, but is now an expected failure that depends on timing. So CI no longer guards its [earlier fix](bugs-clients.md#follower-snapshot-pins-full-disk). Move it back to `test/repro/full_disk` with the fix.
+**Fix.** A key range with deletions that `ReclaimSpace` cannot compact counts as obsolete data.
+
+**Weighed.** Reading the range deletions gives a closer figure, but needs a scan, and misses deleted single rows.
+
+**Test.** `TestSnapshotThatPreventsACompactionCountsAsObsoleteData`. The script is back in `test/repro/full_disk`, unchanged.
+
+**Cost.** The range can include live rows. So a node that has no space to compact deletions ends its transactions older than 10 s, even if they pin little.

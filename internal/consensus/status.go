@@ -41,6 +41,9 @@ type Status struct {
 	// LogBytes counts the retained log and bulk files.
 	LogBytes int64 `json:"log_bytes"`
 
+	// MembershipVersion grows with each change of Members.
+	MembershipVersion uint64 `json:"membership_version"`
+
 	Members        []MemberStatus `json:"members"`
 	PreferredZones []string       `json:"preferred_zones,omitempty"`
 	Warnings       []string       `json:"warnings,omitempty"`
@@ -92,7 +95,7 @@ func (n *Node) Status() Status {
 		status.AwaitedMembers = pending.awaitedMembers
 	}
 	if configuration := current.configuration; configuration != nil {
-		status.PreferredZones = configuration.PreferredZones
+		status.MembershipVersion, status.PreferredZones = configuration.Version, configuration.PreferredZones
 		status.Warnings = configuration.ListZoneWarnings(func(voter Member) bool { return voter.ID == current.id || n.IsReachable(voter.ID) })
 	}
 	for _, member := range n.Members() {

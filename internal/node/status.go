@@ -60,6 +60,7 @@ func (n *node) GetStatus() admin.Status {
 			WaitingFor: status.WaitingFor, Snapshot: status.Snapshot, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 			DataBytes: n.machine.Size(), LogBytes: status.LogBytes, BinlogBytes: binlogUsage.Bytes, BinlogLimitBytes: binlogUsage.LimitBytes,
 			IsCorrupt: n.isCorrupt.Load() || len(n.listOccupiedQuarantines()) > 0, AwaitedMembers: status.AwaitedMembers,
+			MembershipVersion: status.MembershipVersion,
 		},
 	}
 	if status.ClusterID == "" {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,8 +26,8 @@ func (s *Server) GetEventExecutor() EventExecutor { return EventExecutor{s.confi
 
 // RunEvent implements events.Executor.
 func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook txn.CommitHook, endsWithCommit bool) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	processes, definer := e.server.processes, accounts.Name{User: event.DefinerUser, Host: event.DefinerHost}
 	p := &process{
 		identity:    identity{ConnectionID: e.server.allocateConnectionID(), Account: definer, User: definer.User, Host: definer.Host},
@@ -41,7 +42,7 @@ func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook
 		return err
 	}
 	defer e.server.committedEvents.Delete(p)
-	return session.engine.RunEvent(ctx, event, func(epoch *commit.Epoch) ([]logentry.RecordWrite, error) {
+	err := session.engine.RunEvent(ctx, event, func(epoch *commit.Epoch) ([]logentry.RecordWrite, error) {
 		// A run registers before it reads the pause, and PauseLocalEvents sets the pause before it reads the runs.
 		_, hasCommitted := e.server.committedEvents.LoadOrStore(p, event)
 		if pause := e.server.eventPause.Load(); !hasCommitted && pause != nil && (*pause).Err() == nil {
@@ -50,6 +51,11 @@ func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook
 		}
 		return hook.Run(epoch)
 	}, endsWithCommit)
+	// The scheduler repeats a run that KillOldSnapshots has ended, but none that KILL has.
+	if cause := context.Cause(ctx); errors.Is(cause, commit.ErrDiskFull) {
+		return cause
+	}
+	return err
 }
 
 // eventDrainTimeout bounds the wait of a planned leader change or a rollback for the events that it would cut short.

@@ -95,7 +95,7 @@ func (s *Server) killLocal(request killRequest) killOutcome {
 	case target.Account.User != request.User && (!request.AnyUser || request.LacksSystemUser && s.isSystemUser(target.Account)):
 		return killDenied
 	case target.cancelEvent != nil:
-		target.cancelEvent()
+		target.cancelEvent(nil)
 	case request.QueryOnly:
 		target.client.cancelCommand()
 	default:

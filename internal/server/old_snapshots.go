@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"time"
+
+	"github.com/transload/transload/internal/store/commit"
 )
 
 // KillOldSnapshots closes the connections whose transaction began before startLimit and holds a snapshot on this node. It returns their IDs.
@@ -14,7 +16,7 @@ func (s *Server) KillOldSnapshots(ctx context.Context, startLimit time.Time) (co
 		if connectionIDs = append(connectionIDs, p.ConnectionID); p.client != nil {
 			p.client.close()
 		} else if p.cancelEvent != nil {
-			p.cancelEvent()
+			p.cancelEvent(commit.ErrDiskFull)
 		} else {
 			s.killOnPeers(ctx, killRequest{ConnectionID: p.ConnectionID, AnyUser: true})
 		}

@@ -47,7 +47,7 @@ type process struct {
 	// proxyNode is the address of the node of another cluster whose proxy has opened the connection, or empty.
 	proxyNode string
 	// cancelEvent is set for the session of an event.
-	cancelEvent context.CancelFunc
+	cancelEvent context.CancelCauseFunc
 	// leaderActivity is the transaction or statement that needs this node to lead.
 	leaderActivity activity
 	// locks is nil until the session is open.

@@ -146,7 +146,7 @@ func (c *Client) WaitForLeader(ctx context.Context) (Status, error) {
 	}
 }
 
-// GetStatus returns the leader's status or, if no leader answers, that of another node with Leader empty.
+// GetStatus returns the leader's status or, if no leader answers, that of the node with the newest membership, with Leader empty.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -189,7 +189,9 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if statuses = slices.DeleteFunc(statuses, func(status Status) bool { return !selector.accepts(status) }); len(statuses) == 0 {
 		return Status{}, cmp.Or(selector.describeConflict(), fmt.Errorf("no node answered: %w", errors.Join(failures...)))
 	}
-	fallback := slices.MaxFunc(statuses, func(a, b Status) int { return cmp.Compare(len(a.Nodes), len(b.Nodes)) })
+	fallback := slices.MaxFunc(statuses, func(a, b Status) int {
+		return cmp.Or(cmp.Compare(a.Reporter.MembershipVersion, b.Reporter.MembershipVersion), cmp.Compare(len(a.Nodes), len(b.Nodes)))
+	})
 	fallback.Leader = ""
 	return c.rememberCluster(fallback), nil
 }

@@ -32,6 +32,8 @@ type Reporter struct {
 	ClusterID  string         `json:"cluster_id"`
 	Role       consensus.Role `json:"role"`
 	Term       uint64         `json:"term"`
+	// MembershipVersion grows with each change of the members.
+	MembershipVersion uint64 `json:"membership_version"`
 	// FounderAddress is, from a node without a cluster, the peer address of the node that decides its init requests.
 	FounderAddress string `json:"founder_address,omitempty"`
 	// WaitingFor says why the node does not vote or answer, and the remedy.

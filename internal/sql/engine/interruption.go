@@ -22,10 +22,11 @@ func IsInterruption(err error) bool {
 	return txn.IsUnavailable(err) || sqlerror.HasNumber(err, sqlerror.Deadlock) || sqlerror.HasNumber(err, sqlerror.ErrorDuringCommit)
 }
 
-// bypassesHandlers reports whether err ends a procedure where MySQL would have continued, or run one of its handlers.
+// bypassesHandlers reports whether no handler of a stored program may catch err. MySQL would have run an unsupported statement, and
+// after a storage failure the rest of a transaction would run outside it.
 func bypassesHandlers(err error) bool {
 	_, isSignal := errors.AsType[program.SignalError](err)
-	return IsInterruption(err) || !isSignal && sqlerror.HasNumber(err, sqlerror.NotSupportedYet)
+	return IsInterruption(err) || txn.IsStorageFailure(err) || !isSignal && sqlerror.HasNumber(err, sqlerror.NotSupportedYet)
 }
 
 // saveVariables precedes a client's CALL. A procedure that bypassesHandlers cannot reset the variables that it has set, such as

@@ -100,18 +100,14 @@ func (h *programHost) ConvertCatchableError(ctx *expression.Context, err error) 
 	s := h.session
 	_, isWriterError := errors.AsType[writerError](err)
 	// A trigger or function cannot continue once the transaction of its statement has been rolled back.
-	if isWriterError || ctx.Err() != nil || s.statement.hasBegun && !s.transaction.IsActive() || s.requiresStatementRetry(err) || IsInterruption(err) {
+	if isWriterError || ctx.Err() != nil || s.statement.hasBegun && !s.transaction.IsActive() || s.requiresStatementRetry(err) || bypassesHandlers(err) {
 		return nil
 	}
 	// As in MySQL, a lock wait timeout ends the statement that has invoked a trigger or function.
 	if s.statement.isRunning && errors.Is(err, txn.ErrLockWaitTimeout) {
 		return nil
 	}
-	// MySQL would have run an unsupported statement, so a handler that caught its error would give another result.
-	if raised := convertError(ctx, err); raised.Number != sqlerror.NotSupportedYet {
-		return raised
-	}
-	return nil
+	return convertError(ctx, err)
 }
 
 // requiresStatementRetry reports whether err makes the statement that invoked a function or trigger run again with a new plan.

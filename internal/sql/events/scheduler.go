@@ -27,8 +27,11 @@ import (
 // maxConcurrentRuns bounds the sessions of one event whose body takes longer than its interval.
 const maxConcurrentRuns = 64
 
-// storageRetryFactor times the duration of a run that storage has failed is the delay before its repetition.
-const storageRetryFactor = 4
+// storageRetryFactor times the duration of a run that storage has failed is the delay before its repetition, up to maxStorageRetryDelay.
+const (
+	storageRetryFactor   = 4
+	maxStorageRetryDelay = 10 * time.Second
+)
 
 // Executor runs SQL for the scheduler.
 type Executor interface {
@@ -266,7 +269,7 @@ func (s *scheduler) executeRun(ctx context.Context, event *catalog.Object, curre
 	}
 	isTooLate := event.Schedule.IsRecurring() && current.Time < time.Now().Unix()-catchUpSeconds
 	if txn.IsStorageFailure(err) && !isTooLate && s.epoch.State().Record(name) != nil {
-		_ = poll.Sleep(ctx, storageRetryFactor*time.Since(startedAt))
+		_ = poll.Sleep(ctx, min(storageRetryFactor*time.Since(startedAt), maxStorageRetryDelay))
 		return errInterrupted
 	}
 	// MySQL drops the event even if it has got a new schedule meanwhile.

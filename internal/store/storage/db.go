@@ -24,6 +24,8 @@ type DB struct {
 	// stopCacheLimiter is nil without Options.ShrinksCache.
 	stopCacheLimiter func()
 	compactions      *compactionScheduler
+	// unreclaimedBytes is the size of the largest key range that the last ReclaimSpace lacked the space to compact.
+	unreclaimedBytes atomic.Uint64
 	// rows is nil without Options.CachesRows, and after ReleaseRowCache.
 	rows atomic.Pointer[rowCache]
 	// failure ends with the first background error. Pebble retries a failed flush forever.
@@ -208,6 +210,7 @@ type Statistics struct {
 	// TableBytes is the size of the live files.
 	TableBytes int64
 	// ObsoleteBytes estimates the replaced files that iterators keep open, and the deleted rows that are still stored.
+	// It includes the key ranges with deletions that ReclaimSpace could not compact, since Pebble omits the deleted rows of level 0.
 	ObsoleteBytes int64
 	// WrittenBytes counts the output of flushes and compactions.
 	WrittenBytes uint64
@@ -224,10 +227,10 @@ type Statistics struct {
 // GetStatistics returns the current Statistics.
 func (d *DB) GetStatistics() Statistics {
 	metrics := d.db.Metrics()
-	total := metrics.Total()
+	total, garbage := metrics.Total(), metrics.Table.Garbage
 	statistics := Statistics{
 		TableBytes:             total.TablesSize + int64(metrics.BlobFiles.LiveSize),
-		ObsoleteBytes:          int64(metrics.Table.ZombieSize + metrics.Table.Garbage.PointDeletionsBytesEstimate + metrics.Table.Garbage.RangeDeletionsBytesEstimate),
+		ObsoleteBytes:          int64(metrics.Table.ZombieSize + max(garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate, d.unreclaimedBytes.Load())),
 		ReadAmplification:      metrics.ReadAmp(),
 		RunningCompactionCount: metrics.Compact.NumInProgress,
 		CompactionDebtBytes:    metrics.Compact.EstimatedDebt,

@@ -52,6 +52,7 @@ func (d *DB) ReclaimSpace(ctx context.Context) error {
 	attempted := map[pebble.TableNum]bool{}
 	// Tables that are flushed during the call are left to the next one.
 	var sequenceLimit pebble.SeqNum
+	var unreclaimedBytes uint64
 	for {
 		levels, err := d.db.SSTables(pebble.WithProperties())
 		if err != nil {
@@ -69,12 +70,18 @@ func (d *DB) ReclaimSpace(ctx context.Context) error {
 			return table.Properties.NumDeletions > 0 && table.LargestSeqNum <= sequenceLimit && !attempted[table.FileNum]
 		})
 		if len(tables) == 0 {
+			d.unreclaimedBytes.Store(unreclaimedBytes)
 			return nil
 		}
 		for _, table := range tables {
 			attempted[table.FileNum] = true
 			err = d.db.Compact(ctx, table.Smallest.UserKey, slices.Concat(table.Largest.UserKey, []byte{0}), false)
-			if err != nil && !errors.Is(err, errCompactionAbandoned) {
+			if errors.Is(err, errCompactionAbandoned) {
+				var size uint64
+				size, err = d.EstimateSize(table.Smallest.UserKey, table.Largest.UserKey)
+				unreclaimedBytes = max(unreclaimedBytes, size)
+			}
+			if err != nil {
 				return err
 			}
 		}

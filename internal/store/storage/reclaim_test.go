@@ -32,3 +32,27 @@ func TestCompactionWithoutDiskSpaceIsNoFailure(t *testing.T) {
 	require.NoError(t, db.ReclaimSpace(t.Context()))
 	require.InDelta(t, 4.2e6, db.GetStatistics().TableBytes, 0.3e6)
 }
+
+func TestSnapshotThatPreventsACompactionCountsAsObsoleteData(t *testing.T) {
+	db, err := Open("db", Options{FS: vfs.NewMem(), MemoryBudget: 256 << 20, Logger: slog.New(slog.DiscardHandler),
+		HasCompactionSpace: func() bool { return false }, OnFailure: func(err error) { t.Error(err) }})
+	require.NoError(t, err)
+	defer db.Close()
+	rows, random, value := db.NewBatch(0), rand.NewChaCha8([32]byte{}), make([]byte, 200)
+	for i := range 40000 {
+		_, _ = random.Read(value)
+		require.NoError(t, rows.Set(fmt.Appendf(nil, "%05d", i), value))
+	}
+	require.NoError(t, db.Commit(rows))
+	require.NoError(t, db.Flush())
+	snapshot, drop := db.NewSnapshot(), db.NewBatch(0)
+	require.NoError(t, drop.DeleteRange([]byte("0"), []byte("9")))
+	require.NoError(t, db.Commit(drop))
+	require.NoError(t, db.ReclaimSpace(t.Context()))
+	pinnedBytes := db.GetStatistics().ObsoleteBytes
+	require.NoError(t, snapshot.Close())
+	require.Greater(t, pinnedBytes, int64(8e6))
+	require.NoError(t, db.ReclaimSpace(t.Context()))
+	require.Less(t, db.GetStatistics().TableBytes, int64(1e5))
+	require.Zero(t, db.unreclaimedBytes.Load())
+}

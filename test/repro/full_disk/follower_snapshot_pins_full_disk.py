@@ -1,5 +1,4 @@
 """An idle transaction through a nearly full follower does not keep a dropped table on its disk."""
-# Depends on timing.
 import subprocess
 import time
 

@@ -1,8 +1,7 @@
-"""Two voters are removed. Later one disk is empty and one node reboots, and the first removed node is started again. The printed `member proceed-without` then fails on the second.
+"""Two voters are removed. Later one disk is empty and one node reboots, and the first removed node is started again. The printed `member proceed-without` works.
 
 --control leaves the removed node stopped.
 """
-# Depends on timing.
 import re
 import shutil
 import time
