@@ -8,6 +8,6 @@ then failed while it was planned, before the fallback to the snapshot's catalog.
 **Fix.** Each forwarded statement carries the locks, and the leader's session adopts them. A `CALL` is preceded by an empty statement, so that the locks have no gap.
 A plain read that fails for a missing name is planned on the snapshot's catalog if DDL has passed one of its transaction's locks.
 
-**Remaining.** READ COMMITTED has no such catalog, so a transaction that DDL has passed sees the new definitions.
+**Remaining.** READ COMMITTED has no such catalog, so a transaction that DDL has passed sees the new definitions. DDL [no longer passes later readers](bug-ddl-passes-later-reader.md).
 
 **Cost.** The names in each request, which earlier releases ignore, and one round trip for a `CALL` after reads on a follower.

@@ -24,6 +24,24 @@ func NewObjectLock(kind catalog.ObjectKind, database, name string) TableLock {
 
 func (l TableLock) getKey() []byte { return appendTableLockKey(nil, l.Database, l.Name) }
 
+// findObject returns the view or stored function that l names in schema, or nil.
+func (l TableLock) findObject(schema *catalog.Catalog) *catalog.Object {
+	if functionName, isFunction := strings.CutSuffix(l.Name, functionLockSuffix); isFunction {
+		return schema.Object(catalog.ObjectFunction, l.Database, functionName)
+	}
+	return schema.Object(catalog.ObjectView, l.Database, l.Name)
+}
+
+// isRedefined reports whether l names something in earlier that current lacks or defines differently.
+func (l TableLock) isRedefined(earlier, current *catalog.Catalog) bool {
+	if table := earlier.Table(l.Database, l.Name); table != nil {
+		other := current.Table(l.Database, l.Name)
+		return other == nil || other.ID != table.ID || other.Version != table.Version
+	}
+	object := l.findObject(earlier)
+	return object != nil && !reflect.DeepEqual(object, l.findObject(current))
+}
+
 // LockObject excludes DDL on a view or stored function until the transaction ends. It returns ErrSchemaChanged if object is outdated.
 func (t *Transaction) LockObject(ctx context.Context, object *catalog.Object) error {
 	if t.dryRun != nil {

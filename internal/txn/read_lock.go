@@ -13,7 +13,7 @@ import (
 )
 
 // The metadata lock of a plain read is an entry on the node that executes the read, so it costs no message. DDL and LOCK TABLES ... WRITE
-// poll all nodes for these entries. The latter also marks its names on every node, and a read of a marked name waits on the leader.
+// poll all nodes for these entries. They also mark their names on every node, and a read of a marked name waits on the leader.
 // A snapshot is consistent without these locks: where a fault or a migration's stream bypasses one, checkView refuses the read.
 //
 // A reader adds its entry before it checks the marks, and ListReaders sets the marks before it lists the entries, so one sees the other.
@@ -131,7 +131,7 @@ func (s *Session) AdoptReadLocks(names []TableLock) {
 	}
 }
 
-// LockForRead precedes the reads of a statement, and waits while another session has one of names under LOCK TABLES ... WRITE. If
+// LockForRead precedes the reads of a statement, and waits while another session has one of names under LOCK TABLES ... WRITE or commits DDL on it. If
 // isRetained, that statement and DDL on names then wait for the end of the transaction. It modifies names, and requires Options.Session.
 func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isRetained bool) error {
 	session := t.options.Session
@@ -168,6 +168,11 @@ func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isReta
 		t.DiscardUnreadSnapshot()
 		_, err = t.Snapshot(ctx)
 		t.statement.hasUnreadSnapshot = err == nil
+	}
+	// The lock must protect the definitions of the plan, which preceded the wait.
+	if planned, current := t.statement.catalog, t.manager.pipeline.Machine().State().Catalog; err == nil && isRetained && planned != nil &&
+		slices.ContainsFunc(names, func(name TableLock) bool { return name.isRedefined(planned, current) }) {
+		return ErrSchemaChanged
 	}
 	return err
 }

@@ -15,13 +15,13 @@ import (
 )
 
 // This file is the leader's part of the locks that read_lock.go describes. LOCK TABLES ... WRITE also takes the read key of each table.
-// DDL does not, so no plain read waits for DDL.
+// DDL takes it only at its end; see reader_exclusion.go.
 
 const (
 	// writeMarkInterval is the period at which LOCK TABLES renews its marks, also on the nodes that have missed them.
 	writeMarkInterval     = time.Second
 	maxReaderPollInterval = 50 * time.Millisecond
-	// readerRoundCount bounds how often DDL waits for the current readers, because new ones may never cease.
+	// readerRoundCount bounds how often DDL waits for the current readers before it blocks reads, because new ones may never cease.
 	readerRoundCount = 2
 	// readChangeCount makes a read the victim of any deadlock, since it may be able to pass the lock.
 	readChangeCount = -1
@@ -141,24 +141,33 @@ func (s *Session) WaitForReaders(ctx context.Context, names []TableLock, timeout
 	if err != nil {
 		return ConvertError(err)
 	}
-	// DDL must queue behind LOCK TABLES at once, to precede the waiting writers. The cut-over of gh-ost depends on that.
-	if s.global != nil || slices.ContainsFunc(names, func(name TableLock) bool {
-		holder := scope.table.findExclusiveHolder(name.getKey())
-		return scope.table.findWriteLock(name) != nil || holder != nil && holder.session == s
-	}) {
+	if scope.ignoresReaders(names) {
 		return nil
 	}
 	scope.changeCount.Store(math.MaxInt32)
+	return ConvertError(scope.waitForReaderRounds(ctx, names, timeout))
+}
+
+// ignoresReaders reports whether DDL on names has a lock already, or must queue behind LOCK TABLES at once, to precede the waiting
+// writers. The cut-over of gh-ost depends on that.
+func (s *lockScope) ignoresReaders(names []TableLock) bool {
+	return s.session.global != nil || slices.ContainsFunc(names, func(name TableLock) bool {
+		holder := s.table.findExclusiveHolder(name.getKey())
+		return s.table.findWriteLock(name) != nil || holder != nil && holder.session == s.session
+	})
+}
+
+func (s *lockScope) waitForReaderRounds(ctx context.Context, names []TableLock, timeout time.Duration) error {
 	var awaited []Reader
 	roundCount := 0
-	return ConvertError(scope.pollReaders(ctx, ReaderQuery{Names: names}, timeout, func(readers []Reader) []Reader {
+	return s.pollReaders(ctx, ReaderQuery{Names: names}, timeout, func(readers []Reader) []Reader {
 		awaited = slices.DeleteFunc(awaited, func(reader Reader) bool { return !slices.Contains(readers, reader) })
 		if len(awaited) == 0 && roundCount < readerRoundCount {
 			awaited = readers
 			roundCount++
 		}
 		return awaited
-	}))
+	})
 }
 
 // excludeReaders takes the read key of name, keeps it marked, and waits until no transaction has read it. It precedes the table's own

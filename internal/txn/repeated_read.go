@@ -4,7 +4,6 @@ import (
 	"context"
 	"reflect"
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/commit"
@@ -58,16 +57,7 @@ func (t *Transaction) MayBePassedByDDL() bool {
 	}
 	session, earlier, current := t.options.Session, t.snapshot.Catalog, t.statement.catalog
 	return session.shared != nil || slices.ContainsFunc(session.readNames[:min(t.statement.readLockCount, len(session.readNames))], func(name TableLock) bool {
-		if table := earlier.Table(name.Database, name.Name); table != nil {
-			other := current.Table(name.Database, name.Name)
-			return other == nil || other.ID != table.ID || other.Version != table.Version
-		}
-		kind := catalog.ObjectView
-		if functionName, isFunction := strings.CutSuffix(name.Name, functionLockSuffix); isFunction {
-			kind, name.Name = catalog.ObjectFunction, functionName
-		}
-		object := earlier.Object(kind, name.Database, name.Name)
-		return object != nil && !reflect.DeepEqual(object, current.Object(kind, name.Database, name.Name))
+		return name.isRedefined(earlier, current)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"database/sql"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -49,7 +50,7 @@ func TestPlainReadsTakeMetadataLocks(t *testing.T) {
 		for name, check := range map[string]func(*testing.T, readLockFixture){
 			"ddl": checkDDLWaitsForReader, "release": checkReadLockRelease, "lock_tables": checkReaderWaitsForTableLock,
 			"deadlock": checkReadLockDeadlocks, "contention": checkReadsSeeNoPartialWork, "first_read": checkFirstReadAfterRename,
-			"replaced_object": checkReadOfReplacedObject,
+			"replaced_object": checkReadOfReplacedObject, "later_readers": checkDDLWaitsForLaterReaders,
 		} {
 			t.Run(placement.name+"/"+name, func(t *testing.T) {
 				endpoint := placement.endpoint
@@ -86,6 +87,26 @@ func checkDDLWaitsForReader(t *testing.T, f readLockFixture) {
 	result := f.startBlocked(f.other, "DROP TABLE t")
 	f.observer.execute("SELECT * FROM t", "INSERT INTO t VALUES (3, 30)")
 	f.reader.execute("COMMIT")
+	require.NoError(t, <-result)
+}
+
+// checkDDLWaitsForLaterReaders keeps one of two overlapping transactions open, for more rounds than DDL waits without blocking reads.
+func checkDDLWaitsForLaterReaders(t *testing.T, f readLockFixture) {
+	current, next := f.reader, f.observer
+	current.execute(f.beginStatements...)
+	current.execute("SELECT * FROM t")
+	result := f.startBlocked(f.other, "ALTER TABLE t DROP n")
+	for range 3 {
+		next.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED")
+		next.execute(f.beginStatements...)
+		next.requireRows("30", "SELECT SUM(n) FROM t")
+		current.execute("COMMIT")
+		time.Sleep(150 * time.Millisecond) // DDL polls the readers meanwhile.
+		next.requireRows("30", "SELECT SUM(n) FROM t")
+		require.Empty(t, result)
+		current, next = next, current
+	}
+	current.execute("COMMIT")
 	require.NoError(t, <-result)
 }
 

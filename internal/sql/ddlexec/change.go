@@ -35,16 +35,14 @@ func (e *Executor) changeSchema(ctx *expression.Context, statement schemachange.
 		statement.Session.CheckTimeZone = limits.CheckTimeZone
 	}
 	checkSourceSyntax := e.newSourceSyntaxCheck(ctx, epoch, statement.Session, classification)
+	locks := SchemaLocks{e.Locks, e.MetadataLockTimeout}
 	request := schemachange.Request{
-		Session: statement.Session, SQL: statement.SQL, InsertRows: statement.InsertRows, Evaluator: e.Evaluator, Locks: SchemaLocks{e.Locks, e.MetadataLockTimeout},
+		Session: statement.Session, SQL: statement.SQL, InsertRows: statement.InsertRows, Evaluator: e.Evaluator, Locks: locks, Readers: locks,
 		Base: logentry.Transaction{Origin: logentry.OriginClient, Records: records}, IsResumable: true, ConnectionID: e.ConnectionID,
 		Extend: func(transaction *logentry.Transaction, state *statemachine.State) error {
 			access, err := e.Host.GetAccess()
 			return cmp.Or(err, e.checkChangedObjects(classification, state.Catalog), checkRoutineGrants(transaction, state, limits, e.Account, access),
 				AddRoutineGrants(transaction, state, e.Account, access))
-		},
-		WaitForReaders: func(ctx context.Context, tables []ddl.Name) error {
-			return e.Locks.WaitForReaders(ctx, newExclusiveLocks(tables), e.MetadataLockTimeout)
 		},
 		Validate: func(result *ddl.Result) error {
 			if err := checkSourceSyntax(result); err != nil {

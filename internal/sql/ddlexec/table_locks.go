@@ -32,7 +32,7 @@ func NewReadLockError(name string) error {
 	return sqlerror.New(sqlerror.TableNotLockedForWrite, "Table '%s' was locked with a READ lock and can't be updated", name)
 }
 
-// SchemaLocks implements schemachange.Locks.
+// SchemaLocks implements schemachange.Locks and schemachange.Readers.
 type SchemaLocks struct {
 	Owner   *txn.Session
 	Timeout time.Duration
@@ -41,6 +41,21 @@ type SchemaLocks struct {
 // LockTables implements schemachange.Locks.
 func (l SchemaLocks) LockTables(ctx context.Context, tables []ddl.Name) (release func(), err error) {
 	return l.Owner.LockForSchemaChange(ctx, newExclusiveLocks(tables), l.Timeout)
+}
+
+// WaitForReaders implements schemachange.Readers.
+func (l SchemaLocks) WaitForReaders(ctx context.Context, tables []ddl.Name) error {
+	return l.Owner.WaitForReaders(ctx, newExclusiveLocks(tables), l.Timeout)
+}
+
+// LockWithoutReaders implements schemachange.Readers.
+func (l SchemaLocks) LockWithoutReaders(ctx context.Context, tables []ddl.Name) (release func(), err error) {
+	return l.Owner.LockWithoutReaders(ctx, newExclusiveLocks(tables), l.Timeout)
+}
+
+// ExcludeReaders implements schemachange.Readers.
+func (l SchemaLocks) ExcludeReaders(ctx context.Context, tables []ddl.Name) (release func(), err error) {
+	return l.Owner.ExcludeReaders(ctx, newExclusiveLocks(tables), l.Timeout)
 }
 
 func newExclusiveLocks(tables []ddl.Name) []txn.TableLock {
@@ -66,7 +81,7 @@ func (e *Executor) runUnderTableLocks(ctx *expression.Context, classification *d
 		if err := e.Locks.WaitForReaders(ctx, locks, e.MetadataLockTimeout); err != nil {
 			return err
 		}
-		release, err := e.Locks.LockForSchemaChange(ctx, locks, e.MetadataLockTimeout)
+		release, err := e.Locks.LockWithoutReaders(ctx, locks, e.MetadataLockTimeout)
 		if err != nil {
 			return err
 		}

@@ -125,7 +125,7 @@ func (r *changeLogReader) finishStatement(ctx context.Context, listCounters coun
 
 // tryPublish excludes the writers, and commits the statement unless the log has more than maxBatchCount batches.
 func (r *changeLogReader) tryPublish(ctx context.Context, maxBatchCount int, listCounters counterFunction) (result *ddl.Result, isComplete bool, err error) {
-	release, err := r.lockTables(ctx, r.plan)
+	release, err := r.lockWithoutReaders(ctx, r.plan)
 	if err != nil {
 		return nil, false, err
 	}

@@ -1,0 +1,104 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+)
+
+// DDL commits only while no transaction has read its names. Unlike MySQL's, it blocks new reads only for bounded attempts, between which
+// it holds no read key. An idle reader therefore does not stop the other reads of its table.
+
+// initialReadBlockTimeout bounds the first attempt. It doubles with each further one, because readers may overlap without end.
+const initialReadBlockTimeout = 250 * time.Millisecond
+
+// LockWithoutReaders follows WaitForReaders. It is LockForSchemaChange, and also excludes the plain reads of names until release.
+func (s *Session) LockWithoutReaders(ctx context.Context, names []TableLock, timeout time.Duration) (release func(), err error) {
+	scope, err := s.newScope()
+	if err != nil || scope.ignoresReaders(names) {
+		return s.LockForSchemaChange(ctx, names, timeout)
+	}
+	var unlockTables func()
+	lockTables := func(timeout time.Duration) (err error) {
+		if unlockTables, err = s.LockForSchemaChange(ctx, names, timeout); err == nil {
+			if err = scope.blockReads(ctx, names, 0); err != nil {
+				unlockTables()
+			}
+		}
+		return err
+	}
+	err = scope.retryReadBlock(ctx, names, timeout, func(remaining, blockTimeout time.Duration) error {
+		// A long writer must not block reads, so its wait comes first.
+		if err := lockTables(remaining); unlockTables == nil || !errors.Is(err, ErrLockWaitTimeout) {
+			return err
+		}
+		// The remaining readers may still write, so their wait is without the table locks.
+		if err := scope.blockReads(ctx, names, blockTimeout); err != nil {
+			return err
+		}
+		return lockTables(blockTimeout)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		scope.release() // The next holder of the table locks must find the read keys free.
+		unlockTables()
+	}, nil
+}
+
+// ExcludeReaders is LockWithoutReaders for a statement that must keep its locks of LockForSchemaChange. As in MySQL, a reader that waits for
+// those is the victim of a deadlock.
+func (s *Session) ExcludeReaders(ctx context.Context, names []TableLock, timeout time.Duration) (release func(), err error) {
+	scope, err := s.newScope()
+	if err != nil {
+		return nil, ConvertError(err)
+	}
+	return scope.release, scope.retryReadBlock(ctx, names, timeout, func(_, blockTimeout time.Duration) error {
+		return scope.blockReads(ctx, names, blockTimeout)
+	})
+}
+
+// retryReadBlock repeats attempt while it gives ErrLockWaitTimeout within timeout. After an error, s holds no lock.
+func (s *lockScope) retryReadBlock(ctx context.Context, names []TableLock, timeout time.Duration, attempt func(remaining, blockTimeout time.Duration) error) error {
+	s.changeCount.Store(math.MaxInt32)
+	deadline := time.Now().Add(timeout)
+	for blockTimeout := initialReadBlockTimeout; ; blockTimeout *= 2 {
+		err := attempt(time.Until(deadline), min(blockTimeout, time.Until(deadline)))
+		if err == nil {
+			s.scheduleMarkRenewal(s.newMarkQuery(names))
+			return nil
+		}
+		if s.release(); !errors.Is(err, ErrLockWaitTimeout) || !time.Now().Before(deadline) {
+			return ConvertError(err)
+		}
+		if err := s.waitForReaderRounds(ctx, names, time.Until(deadline)); err != nil {
+			return ConvertError(err)
+		}
+	}
+}
+
+// newMarkQuery omits the names that no read can have used, such as that of a new table.
+func (s *lockScope) newMarkQuery(names []TableLock) ReaderQuery {
+	schema := s.table.epoch.State().Catalog
+	return ReaderQuery{MarksNames: true, Names: slices.DeleteFunc(s.table.listReadConflicts(names), func(name TableLock) bool {
+		return schema.Table(name.Database, name.Name) == nil && name.findObject(schema) == nil
+	})}
+}
+
+// blockReads takes the read keys of names, and waits for timeout until no transaction has read them. It keeps the keys after an error.
+func (s *lockScope) blockReads(ctx context.Context, names []TableLock, timeout time.Duration) error {
+	query := s.newMarkQuery(names)
+	for _, name := range sortTableLocks(query.Names) {
+		// An exclusive holder blocks the reads already, and may be waiting for the table locks of this statement.
+		if s.table.findExclusiveHolder(name.getReadKey()) != nil {
+			continue
+		}
+		if _, err := s.acquire(ctx, name.getReadKey(), modeExclusive, max(timeout, time.Nanosecond)); err != nil {
+			return err
+		}
+	}
+	return s.pollReaders(ctx, query, timeout, func(readers []Reader) []Reader { return readers })
+}

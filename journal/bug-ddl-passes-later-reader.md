@@ -1,0 +1,19 @@
+# DDL passed the transactions that began to read while it waited (K33, K109)
+
+**Found by** an independent model's test. In READ COMMITTED, a second read had other columns, or the rows of a swapped table. In REPEATABLE READ, a reread after a write got error 1412.
+Six sessions beside 20 statements showed 61 such transactions.
+
+**Cause.** DDL waited for two rounds of readers and never blocked a read, so nothing excluded a later one.
+
+**Fix.** DDL now commits only under the read keys of its names, after a poll that found no reader (`txn/reader_exclusion.go`). If there is one, DDL releases its table locks, so that the reader can still write,
+and blocks new reads for 250 ms. If that is not enough, it releases everything, waits for two more rounds, and doubles the time. A read that has waited is planned again if its definitions have changed.
+DDL that has worked under its table lock must keep it, so a reader that writes gets error 1213 there, as in MySQL.
+
+**Rejected.** Blocking reads from the start, as MySQL does, lets one idle transaction stop a table. Waiting without ever blocking never ends under load.
+
+**Remaining.** DDL passes the readers of a silent node. It also passes those that it was queued with behind `LOCK TABLES ... WRITE`: it must keep its place before the writers, or gh-ost loses writes,
+and waiting under that lock would give each of these transactions error 1213.
+
+**Tests.** `ddl_passes_readers_under_load.py`, and `later_readers` in `TestPlainReadsTakeMetadataLocks`, which replaces the open script.
+
+**Cost.** One more round trip to all nodes for each statement, and one to the leader for each node's next read of the table. A plain read waits for DDL's commit, and under load for the end of the open readers.
