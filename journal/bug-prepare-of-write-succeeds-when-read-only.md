@@ -11,4 +11,6 @@
 **Tests.** The script, `prepare_in_read_only_mode.txt`, `TestPreparationOfAWriteFollowsTheAccessMode` and `proxy_changes_session_state.py`. **Cost.** None.
 
 **A regression** (an independent model's test). The tables inside a derived table or CTE of a joined `UPDATE` counted too, and so did `FOR UPDATE` under `EXPLAIN`. Only listed tables and views do now. Test: `prepare_read_only_join.txt`.
-Without `PREPARE`, the cluster still runs such an `UPDATE` of a temporary table, or `EXPLAIN` of a write, where MySQL gives error 1792 (`read_only_transaction_accepts_more.py`).
+
+**Without `PREPARE`** (an independent model's test), the cluster ran such an `UPDATE` of a temporary table, `EXPLAIN` of a write, and a query whose writing function was never called. Each plan now has the same check, and gives error 1792 (`read_only_without_stored_write.txt`).
+A session with temporary tables gets the last error only when the function writes, because the analysis cannot tell a stored table that such a write only joins.

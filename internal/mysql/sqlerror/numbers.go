@@ -512,6 +512,7 @@ const (
 	DependentByCheckConstraint                            = 3959
 	MissingJSONValue                                      = 3966
 	MultipleJSONValues                                    = 3967
+	InvalidJSONAttribute                                  = 3980
 	InvalidUserAttributeJSON                              = 3982
 	ImplicitComparisonForJSON                             = 3986
 	ImpossibleStringConversion                            = 3988

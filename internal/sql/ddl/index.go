@@ -75,7 +75,7 @@ func (b *tableBuilder) buildIndexes() {
 		index.Ordinal = ordinal
 	}
 	if b.indexes = indexes; len(indexes) > 0 && indexes[0].Invisible && b.canBePrimary(indexes[0]) {
-		b.failForClient(sqlerror.PrimaryKeyIndexCannotBeInvisible, "A primary key index cannot be invisible")
+		b.rejectInvisiblePrimaryKey()
 	}
 }
 
@@ -110,7 +110,7 @@ func (b *tableBuilder) retainIndexes() []*catalog.Index {
 	for _, visibility := range b.change.IndexVisibilities {
 		if i := b.findExistingIndex(remaining, visibility.Name); i >= 0 {
 			if b.requireParts(indexes[i]); remaining[i].Name == b.old.Primary.Name {
-				b.failForClient(sqlerror.PrimaryKeyIndexCannotBeInvisible, "A primary key index cannot be invisible")
+				b.rejectInvisiblePrimaryKey()
 			}
 			indexes[i].Invisible = visibility.Invisible
 		}
@@ -186,9 +186,7 @@ func (b *tableBuilder) resolveIndex(definition *syntax.Index) *catalog.Index {
 	}
 	for _, written := range definition.KeyParts {
 		part := catalog.IndexPart{Descending: written.Descending}
-		if written.HasOrder && (definition.Kind != catalog.IndexOrdered || definition.Method == "hash") {
-			b.failForClient(sqlerror.WrongUsage, "Incorrect usage of spatial/fulltext/hash index and explicit index order")
-		}
+		b.checkPartOrder(definition, written)
 		if written.PrefixLength != syntax.NoLength && definition.Kind == catalog.IndexSpatial {
 			b.failForClient(sqlerror.WrongSubKey, "Incorrect prefix key; a part of SPATIAL index '%s' cannot have a length", index.Name)
 		}

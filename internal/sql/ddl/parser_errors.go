@@ -23,19 +23,32 @@ var statementParserErrors = []uint16{
 	sqlerror.DefaultValueGeneratedNamedFunctionIsNotAllowed, sqlerror.DefaultValueGeneratedVariables, sqlerror.GeneratedColumnNamedFunctionIsNotAllowed, sqlerror.GeneratedColumnFunctionIsNotAllowed,
 }
 
+// expressionParserErrors are the errors in binding an expression that MySQL's parser raises.
+var expressionParserErrors = []uint16{
+	sqlerror.WrongArgumentCount, sqlerror.WrongParametersToNativeFunction, sqlerror.TooBigScale, sqlerror.TooBigPrecision, sqlerror.ScaleExceedsPrecision,
+	sqlerror.UnknownCharacterSet, sqlerror.WrongValue, sqlerror.GeneratedColumnNamedFunctionIsNotAllowed,
+}
+
 func hasErrorNumber(err error, numbers ...uint16) bool {
 	return slices.ContainsFunc(numbers, func(number uint16) bool { return sqlerror.HasNumber(err, number) })
 }
 
 // FindParserError returns the error of sql if MySQL raises it while parsing, and so before the implicit commit. It does not
-// look into a query or the body of a program.
-func FindParserError(current *catalog.Catalog, session Session, sql string) error {
+// look into a query or the body of a program. validate binds the expressions of a plan.
+func FindParserError(current *catalog.Catalog, session Session, sql string, validate func(*Result) error) error {
 	session.Evaluate = nil
 	statement, _, err := session.parse(sql)
 	if err != nil {
 		return err
 	}
-	if _, err = Plan(current, session, sql); err == nil || hasErrorNumber(err, columnParserErrors...) || hasErrorNumber(err, statementParserErrors...) {
+	result, err := Plan(current, session, sql)
+	if err == nil {
+		if err = validate(result); hasErrorNumber(err, expressionParserErrors...) {
+			return err
+		}
+		return nil
+	}
+	if hasErrorNumber(err, columnParserErrors...) || hasErrorNumber(err, statementParserErrors...) {
 		return err
 	}
 	// Plan stops at its first error, which may be one that MySQL finds later.
@@ -44,7 +57,25 @@ func FindParserError(current *catalog.Catalog, session Session, sql string) erro
 	for _, column := range statement.Table.Columns {
 		p.failWith(findColumnParserError(*p, *column))
 	}
+	for _, index := range statement.Table.Indexes {
+		for _, part := range index.KeyParts {
+			p.checkPartOrder(index, part)
+		}
+		if index.IsPrimary && index.Invisible {
+			p.rejectInvisiblePrimaryKey()
+		}
+	}
 	return p.err
+}
+
+func (p *planner) rejectInvisiblePrimaryKey() {
+	p.failForClient(sqlerror.PrimaryKeyIndexCannotBeInvisible, "A primary key index cannot be invisible")
+}
+
+func (p *planner) checkPartOrder(index *syntax.Index, part syntax.IndexPart) {
+	if part.HasOrder && (index.Kind != catalog.IndexOrdered || index.Method == "hash") {
+		p.failForClient(sqlerror.WrongUsage, "Incorrect usage of spatial/fulltext/hash index and explicit index order")
+	}
 }
 
 func (p *planner) checkParsedNames() {

@@ -102,6 +102,9 @@ func PlanWithIDs(current *catalog.Catalog, session Session, sql string, reserved
 	if err != nil {
 		return nil, err
 	}
+	if statement.NameLengthError != nil {
+		return nil, statement.NameLengthError
+	}
 	if session.Time.IsZero() {
 		session.Time = time.Now()
 	}

@@ -13,14 +13,15 @@ import (
 )
 
 // FindParserError is ddl.FindParserError on the applied catalog.
-func (e *Executor) FindParserError(session ddl.Session, text string) error {
-	return ddl.FindParserError(e.getAppliedCatalog(), session, text)
+func (e *Executor) FindParserError(ctx *expression.Context, session ddl.Session, text string) error {
+	current := e.getAppliedCatalog()
+	return ddl.FindParserError(current, session, text, func(result *ddl.Result) error { return e.Host.ValidateTables(ctx, current, result) })
 }
 
 // validateSyntax returns an error that must leave the open transaction uncommitted.
 func (e *Executor) validateSyntax(ctx *expression.Context, session ddl.Session, statement *ast.DDL, classification *ddl.Classification) error {
 	if e.Host.InTransaction() {
-		if err := e.FindParserError(session, statement.Text); err != nil {
+		if err := e.FindParserError(ctx, session, statement.Text); err != nil {
 			return err
 		}
 		if classification.Select != "" {

@@ -5,6 +5,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/txn"
 )
 
 const explainColumns = "id-,select_type,table,partitions,type,possible_keys,key,key_len,ref,rows-,filtered-,Extra"
@@ -25,7 +26,11 @@ func (s *Session) executeExplain(ctx *expression.Context, f *frame, command *ast
 	inner := *f
 	inner.reusesPlans, inner.isExplained = false, true
 	columns, rows := "EXPLAIN", []expression.Row(nil)
+	isReadOnly := s.isReadOnly()
 	explainPlan := func(planned *queryPlan) error {
+		if isReadOnly && (planned.listsWrittenTable || s.writesStoredTable(planned.programUses)) {
+			return txn.ErrReadOnly
+		}
 		if planned.hidesTrees {
 			return sqlerror.New(sqlerror.ViewNoExplain, "EXPLAIN/SHOW can not be issued; lacking privileges for underlying table")
 		}

@@ -53,6 +53,8 @@ type queryPlan struct {
 	lockedTables []*catalog.Table
 	// mayReadSnapshot is the result of mayReadSnapshot for a write.
 	mayReadSnapshot bool
+	// listsWrittenTable is the result of listsStoredTableForWrite for a write or EXPLAIN.
+	listsWrittenTable bool
 	// programUses is what the triggers and stored functions of the query may use.
 	programUses programUses
 
@@ -132,6 +134,7 @@ func (s *Session) buildPlan(ctx *expression.Context, f *frame, query *ast.Query,
 	}
 	built.isStored, built.size = markStoredParameters(tree, len(parameters)), planOverhead+len(query.Text)+estimatePlanSize(query, bound)
 	built.mayReadSnapshot = mayReadSnapshot(tree)
+	built.listsWrittenTable = (bound.Write != nil || f.isExplained) && listsStoredTableForWrite(tree, bound, f.isExplained)
 	if err = s.optimizePlan(ctx, built, bound); err == nil {
 		built.programUses = s.findProgramUses(built, tree)
 	}

@@ -74,7 +74,8 @@ func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, qu
 				statement.ParameterTypes = s.deriveParameterTypes(ctx, query, bound)
 			}
 		}
-		if _, isExplain := statement.command.(*ast.Explain); isReadOnly && s.opensStoredTableForWrite(described, bound, isExplain) {
+		if _, isExplain := statement.command.(*ast.Explain); isReadOnly && (listsStoredTableForWrite(query.GetTree(), bound, isExplain) ||
+			len(described.objects) > 0 && s.writesStoredTable(s.findProgramUses(described, query.GetTree()))) {
 			return cmp.Or(err, error(txn.ErrReadOnly))
 		}
 		return cmp.Or(err, bound.DeferredError)
@@ -82,16 +83,19 @@ func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, qu
 	return columns, err
 }
 
-// opensStoredTableForWrite follows MySQL, which opens each table and view that a joined UPDATE lists for writing. EXPLAIN ignores FOR UPDATE.
-func (s *Session) opensStoredTableForWrite(described *queryPlan, bound *binder.Statement, isExplain bool) bool {
-	tree := described.query.GetTree()
+// listsStoredTableForWrite follows MySQL, which opens each table and view that a joined UPDATE lists for writing. EXPLAIN ignores FOR UPDATE.
+func listsStoredTableForWrite(tree ast.Statement, bound *binder.Statement, isExplain bool) bool {
 	update, isUpdate := tree.(*ast.Update)
 	isJoinedUpdate := isUpdate && !mayReadSnapshot(update)
 	return slices.ContainsFunc(bound.References, func(reference *binder.Reference) bool {
 		isListed := isJoinedUpdate && reference.IsListedInChange
 		return reference.View != nil && isListed || reference.Table != nil && !reference.Table.IsTemporary() &&
 			(reference.IsTarget || reference.IsDestination || reference.IsLockedForUpdate && !isExplain || isListed)
-	}) || len(described.objects) > 0 && slices.ContainsFunc(s.findProgramUses(described, tree).writtenTables, func(table *catalog.Table) bool {
+	})
+}
+
+func (s *Session) writesStoredTable(uses programUses) bool {
+	return slices.ContainsFunc(uses.writtenTables, func(table *catalog.Table) bool {
 		return s.locks.FindTemporaryDefinition(table.Database, table.Name) == nil
 	})
 }
@@ -112,7 +116,7 @@ func (s *Session) prepareSet(ctx *expression.Context, statement *Statement, set 
 func (s *Session) prepareDDL(ctx *expression.Context, statement *ast.DDL) error {
 	classification, err := ddl.Classify(s.newDDLSession(ctx), statement.Text)
 	if err == nil && classification.Object == ddl.ObjectTable {
-		err = s.newDDLExecutor(&frame{}).FindParserError(s.newDDLSession(ctx), statement.Text)
+		err = s.newDDLExecutor(&frame{}).FindParserError(ctx, s.newDDLSession(ctx), statement.Text)
 	}
 	if err != nil || classification.Select == "" {
 		return err

@@ -82,7 +82,7 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		if locksSubqueries || query.Writes && (s.current.Isolation != txn.ReadCommitted || !planned.mayReadSnapshot) {
 			s.scans.DefaultLock = txn.LockShared
 		}
-		if s.current.ReadOnly && !f.isExplained && slices.ContainsFunc(planned.targets, func(table *catalog.Table) bool { return !table.IsTemporary() }) {
+		if s.current.ReadOnly && !f.isExplained && s.needsReadWrite(planned) {
 			return txn.ErrReadOnly
 		}
 		outerTables := s.usedTables
@@ -117,6 +117,13 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		}
 		return err
 	})
+}
+
+// needsReadWrite reports whether MySQL rejects planned in a READ ONLY transaction, even if it would write no stored row.
+func (s *Session) needsReadWrite(planned *queryPlan) bool {
+	// programUses also counts the stored tables that a write of a temporary one joins. A shared snapshot does not tell the access mode.
+	return planned.listsWrittenTable || planned.programUses.hasWrite && !s.HasTemporaryTables() && !s.locks.IsUsingSnapshot() ||
+		slices.ContainsFunc(planned.targets, func(table *catalog.Table) bool { return !table.IsTemporary() })
 }
 
 // locksSubqueries reports whether query is an expression of SET, DO, CALL or a stored program whose reads take shared locks, as they

@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"encoding/json"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -219,7 +220,9 @@ func (p *parser) acceptEngineAttribute() bool {
 	}
 	p.recordServerOption()
 	p.Accept("=")
-	p.parseText()
+	if text := p.parseText(); text != "" && !json.Valid([]byte(text)) && !p.options.IsTrusted {
+		p.Fail(sqlerror.New(sqlerror.InvalidJSONAttribute, "Invalid json attribute: '%.100s'", text))
+	}
 	return true
 }
 

@@ -10,7 +10,10 @@ import (
 
 func (p *parser) acceptConstraintName() string {
 	if p.Accept("constraint") && !p.IsAt("primary", "unique", "foreign", "check") {
-		name := p.parseIdentifier()
+		name := p.parseLateCheckedIdentifier()
+		if err := checkNameLength(name); err != nil && p.IsAt("foreign") {
+			p.Fail(err)
+		}
 		if name == "" && p.IsAt("foreign") && !p.options.IsTrusted {
 			p.statement.Unsupported = "a foreign key with an empty name"
 		}
@@ -137,7 +140,7 @@ func (p *parser) parseCreateIndex() {
 }
 
 func (p *parser) parseIndexName() string {
-	name := p.parseIdentifier()
+	name := p.parseLateCheckedIdentifier()
 	if name == "" {
 		p.Fail(sqlerror.New(sqlerror.WrongNameForIndex, "Incorrect index name ''"))
 	}

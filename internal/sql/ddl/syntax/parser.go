@@ -1,6 +1,7 @@
 package syntax
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -138,7 +139,7 @@ func (p *parser) parseDrop() {
 	case "DATABASE", "SCHEMA":
 		s.Object, s.Names = ObjectDatabase, []Name{{Database: p.parseDatabaseName()}}
 	case "INDEX":
-		s.Table.DropIndexes = []string{p.parseIdentifier()}
+		s.Table.DropIndexes = []string{p.parseLateCheckedIdentifier()}
 		p.Expect("on")
 		s.Names = []Name{p.parseName()}
 		for p.acceptAlgorithmOrLock() {
@@ -230,6 +231,28 @@ func (p *parser) isAtIdentifier() bool {
 }
 
 func (p *parser) parseIdentifier() string {
+	name := p.parseUnboundedIdentifier()
+	if err := checkNameLength(name); err != nil {
+		p.Fail(err)
+	}
+	return name
+}
+
+// parseLateCheckedIdentifier parses a name whose length MySQL checks only after the implicit commit.
+func (p *parser) parseLateCheckedIdentifier() string {
+	name := p.parseUnboundedIdentifier()
+	p.statement.NameLengthError = cmp.Or(p.statement.NameLengthError, checkNameLength(name))
+	return name
+}
+
+func checkNameLength(name string) error {
+	if utf8.RuneCountInString(name) > MaxNameLength {
+		return sqlerror.New(sqlerror.TooLongIdentifier, "Identifier name '%.100s' is too long", name)
+	}
+	return nil
+}
+
+func (p *parser) parseUnboundedIdentifier() string {
 	if (!p.isAtIdentifier() || p.isAtFunctionKeyword()) && !p.options.IsTrusted && !p.Previous.Is(".") && !p.Peek().Is(".") {
 		p.FailSyntax()
 	}
@@ -239,8 +262,6 @@ func (p *parser) parseIdentifier() string {
 	}
 	if !utf8.ValidString(name) || strings.ContainsFunc(name, func(character rune) bool { return character == 0 || character > 0xFFFF }) {
 		p.Fail(sqlerror.New(sqlerror.InvalidCharacterString, "Invalid utf8mb3 character string: %q", name))
-	} else if utf8.RuneCountInString(name) > MaxNameLength {
-		p.Fail(sqlerror.New(sqlerror.TooLongIdentifier, "Identifier name '%.100s' is too long", name))
 	}
 	return name
 }
@@ -260,7 +281,9 @@ func (p *parser) parseIdentifierList() []string {
 	return names
 }
 
-func (p *parser) parseDatabaseName() string { return p.options.NameCase.FoldName(p.parseIdentifier()) }
+func (p *parser) parseDatabaseName() string {
+	return p.options.NameCase.FoldName(p.parseLateCheckedIdentifier())
+}
 
 // parseOptionalName leaves Database empty if the name is not qualified, and does not fold it.
 func (p *parser) parseOptionalName() Name {

@@ -63,6 +63,8 @@ type Statement struct {
 	MethodValues []lexer.Token
 	// ServerOptions names the clauses whose validity depends on the files or plugins of a MySQL server. The other fields omit them.
 	ServerOptions []string
+	// NameLengthError is that of the first name whose length MySQL rejects only after the implicit commit, or nil.
+	NameLengthError error
 	// Unsupported describes a clause that is valid in MySQL and that the other fields omit.
 	Unsupported string
 }

@@ -62,7 +62,7 @@ var (
 	textTableOptions        = []string{"COMMENT", "COMPRESSION", "CONNECTION", "ENCRYPTION"}
 	// ignoredTableOptions concern the files of the MySQL server.
 	ignoredTableOptions = []string{
-		"PASSWORD", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE", "SECONDARY_ENGINE", "AUTOEXTEND_SIZE", "INSERT_METHOD", "STORAGE",
+		"PASSWORD", "SECONDARY_ENGINE", "AUTOEXTEND_SIZE", "INSERT_METHOD", "STORAGE",
 	}
 )
 
@@ -111,6 +111,8 @@ func (p *parser) acceptTableOption() bool {
 	case acceptName("UNION"):
 		p.statement.ServerOptions = append(p.statement.ServerOptions, option.Name)
 		p.skipParentheses()
+		return true
+	case p.acceptEngineAttribute():
 		return true
 	case p.Accept("data", "directory"), p.Accept("index", "directory"), acceptName(ignoredTableOptions...):
 		p.statement.ServerOptions = append(p.statement.ServerOptions, cmp.Or(option.Name, "DIRECTORY"))
@@ -232,7 +234,7 @@ func (p *parser) parseAlterClause() {
 
 func (p *parser) parseColumnPosition(column *Column) {
 	if column.First = p.Accept("first"); !column.First && p.Accept("after") {
-		column.After = p.parseIdentifier()
+		column.After = p.parseLateCheckedIdentifier()
 	}
 }
 
@@ -242,14 +244,14 @@ func (p *parser) parseDropClause() {
 	case p.Accept("primary", "key"):
 		table.DropIndexes = append(table.DropIndexes, catalog.PrimaryKeyName)
 	case p.AcceptAny("index", "key") != "":
-		table.DropIndexes = append(table.DropIndexes, p.parseIdentifier())
+		table.DropIndexes = append(table.DropIndexes, p.parseLateCheckedIdentifier())
 	case p.Accept("foreign", "key"):
-		table.DropConstraints = append(table.DropConstraints, ConstraintName{"foreign key", p.parseIdentifier()})
+		table.DropConstraints = append(table.DropConstraints, ConstraintName{"foreign key", p.parseLateCheckedIdentifier()})
 	case p.IsAt("check", "constraint"):
-		table.DropConstraints = append(table.DropConstraints, ConstraintName{p.AcceptAny("check", "constraint"), p.parseIdentifier()})
+		table.DropConstraints = append(table.DropConstraints, ConstraintName{p.AcceptAny("check", "constraint"), p.parseLateCheckedIdentifier()})
 	default:
 		p.Accept("column")
-		table.DropColumns = append(table.DropColumns, p.parseIdentifier())
+		table.DropColumns = append(table.DropColumns, p.parseLateCheckedIdentifier())
 		p.AcceptAny("restrict", "cascade")
 	}
 }
@@ -257,18 +259,18 @@ func (p *parser) parseDropClause() {
 func (p *parser) parseEditClause() {
 	table := &p.statement.Table
 	if p.Accept("index") {
-		name := p.parseIdentifier()
+		name := p.parseLateCheckedIdentifier()
 		table.IndexVisibilities = append(table.IndexVisibilities, IndexVisibility{name, p.ExpectAny("visible", "invisible") == "invisible"})
 		return
 	}
 	if keyword := p.AcceptAny("check", "constraint"); keyword != "" {
-		name := ConstraintName{keyword, p.parseIdentifier()}
+		name := ConstraintName{keyword, p.parseLateCheckedIdentifier()}
 		table.CheckEnforcements = append(table.CheckEnforcements, CheckEnforcement{name, !p.Accept("not")})
 		p.Expect("enforced")
 		return
 	}
 	p.Accept("column")
-	edit := ColumnEdit{Name: p.parseIdentifier()}
+	edit := ColumnEdit{Name: p.parseLateCheckedIdentifier()}
 	switch {
 	case p.Accept("drop", "default"):
 		edit.DropDefault = true
@@ -296,9 +298,9 @@ func (p *parser) parseRenameClause() {
 		table.RenameTo = new(p.parseName())
 		return
 	}
-	from := p.parseIdentifier()
+	from := p.parseLateCheckedIdentifier()
 	p.Expect("to")
-	to := p.parseIdentifier()
+	to := p.parseLateCheckedIdentifier()
 	switch {
 	case keyword != "column":
 		table.IndexRenames = append(table.IndexRenames, Rename{from, to})

@@ -8,7 +8,7 @@ import pymysql
 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, query, run_scenario
 
-STATEMENTS = ["CREATE TABLE x (a INT AS (ABS(1, 2)))", "CREATE TABLE x (a INT, FULLTEXT KEY (a DESC))", f"CREATE INDEX {'k' * 70} ON t (id)"]
+STATEMENTS = ["ALTER TABLE missing ADD a INT AS (ABS(1, 2))", "CREATE TABLE x (a INT) KEY_BLOCK_SIZE = 70000", "ALTER TABLE t ALTER id SET DEFAULT (@v)"]
 
 
 def count_committed_rows(server: Server, statement: str) -> int:
