@@ -27,6 +27,7 @@ import (
 // and a silent voter may hold a forgotten response and complete its quorum later.
 // Nor do all answers, if this node and the voters with empty disks are a quorum:
 // whatever only they had acknowledged is lost if this node's disk is old.
+// A corrupt log is not empty in that sense if its end is intact, and no newer than an intact log.
 //
 // The node then never votes in a term that was reached, follows no earlier leader,
 // and votes only for a log that is as new as the floor until its own is.
@@ -59,6 +60,7 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 	var reportedLeaderID uint64
 	responseCount := 0
 	var emptyAddresses []string
+	var salvagedEnds []logEnd
 	// A learner is a voter already if its promotion was committed without the knowledge of those who answer.
 	// Learners are promoted unaided, so those who answer may also be a minority in which every disk is old.
 	// The only voter would also send entries to a learner that has joined, and may follow another leader by now.
@@ -79,6 +81,9 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 		if described.Member.ID != member.ID || described.Role == RoleJoining {
 			if !member.Learner {
 				emptyAddresses = append(emptyAddresses, member.PeerAddress)
+				if described.Member.ID == member.ID && described.SalvagedEnd != nil {
+					salvagedEnds = append(salvagedEnds, *described.SalvagedEnd)
+				}
 			}
 			continue // If it has answered, its disk is one of the lost minority.
 		}
@@ -98,6 +103,15 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 			polled.learnerAddress = ""
 		}
 	}
+	coveredCount := 0
+	for _, end := range salvagedEnds {
+		if !polled.newestEntry.isOlderThan(end.LastEntry) || !result.asker.LastEntry.isOlderThan(end.LastEntry) {
+			coveredCount++
+		}
+		if end.Term > polled.highestTerm {
+			polled.highestTerm, reportedLeaderID = end.Term, 0
+		}
+	}
 	for _, member := range possibleVoters {
 		if !slices.ContainsFunc(polled.awaitedMembers, func(awaited AwaitedMember) bool { return awaited.PeerAddress == member.PeerAddress }) {
 			polled.awaitedMembers = append(polled.awaitedMembers, result.describeAwaitedMember(member))
@@ -115,7 +129,7 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 		return polled, fmt.Errorf("every other voter to answer (%d did not), or a leader that commits without this node", len(polled.awaitedMembers))
 	case responseCount < requiredCount:
 		return polled, fmt.Errorf("%d other voters to answer (%d did)", requiredCount, responseCount)
-	case len(emptyAddresses) > 0 && responseCount <= configuration.VoterCount()-configuration.Quorum() && !result.hasWaiver:
+	case len(emptyAddresses) > 0 && responseCount+coveredCount <= configuration.VoterCount()-configuration.Quorum() && !result.hasWaiver:
 		return polled, fmt.Errorf("%w (if no remaining directory is an old copy, run `transload member proceed-without %s`)", errEmptyQuorum, strings.Join(emptyAddresses, " "))
 	case reportedLeaderID != 0 && !polled.hasLeader:
 		return polled, fmt.Errorf("the leader of term %d to answer or be replaced", polled.highestTerm)

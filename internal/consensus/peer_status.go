@@ -32,6 +32,8 @@ type description struct {
 	LastEntry     entryID                   `json:"last_entry"`
 	// KnownCommitIndex is, from a node that is joining, an index that it knows to be committed.
 	KnownCommitIndex uint64 `json:"known_commit_index,omitempty"`
+	// SalvagedEnd is, from a node that is joining, the end of the corrupt log of Member.ID, or nil.
+	SalvagedEnd *logEnd `json:"salvaged_end,omitempty"`
 	// Acknowledged is, from a leader, the last entry that the asker acknowledged.
 	// Its term is zero if the leader has compacted it.
 	Acknowledged entryID `json:"acknowledged"`
@@ -72,7 +74,7 @@ func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, e
 		described.WaitingFor = current.waitingFor
 	}
 	if current.role == RoleJoining {
-		described.KnownCommitIndex = max(current.salvagedCommitIndex, n.log.State().Commit)
+		described.KnownCommitIndex, described.SalvagedEnd = max(current.salvagedCommitIndex, n.log.State().Commit), current.salvagedEnd
 	}
 	if current.configuration == nil {
 		return described, nil
@@ -93,7 +95,7 @@ type peerStatusSet struct {
 	descriptions map[string]description
 	// failures has the error of each address that did not respond.
 	failures map[string]error
-	// asker has this node's id, peer address, InitialPeers, Uptime and RestoreAge at the start of the query.
+	// asker has this node's id, peer address, InitialPeers, LastEntry, Uptime and RestoreAge at the start of the query.
 	asker description
 	// isDiscoveryComplete is true if the members that this node does not know had time to dial it before the query.
 	isDiscoveryComplete bool
@@ -120,7 +122,7 @@ func (n *Node) queryPeers(ctx context.Context, id uint64, configuration *members
 func (n *Node) queryAddresses(ctx context.Context, id uint64, addresses []string) peerStatusSet {
 	slices.Sort(addresses)
 	result := peerStatusSet{descriptions: map[string]description{}, failures: map[string]error{}}
-	result.asker = description{Member: Member{ID: id, PeerAddress: n.config.PeerAddress}, Uptime: time.Since(n.startTime), RestoreAge: n.getRestoreAge()}
+	result.asker = description{Member: Member{ID: id, PeerAddress: n.config.PeerAddress}, LastEntry: n.loadLastEntry(), Uptime: time.Since(n.startTime), RestoreAge: n.getRestoreAge()}
 	// On a single machine the external membership file names every voter, and an earlier release has recorded no removed address.
 	if known := n.views.load().configuration; n.mayHaveRemotePeers() || known == nil || len(known.RemovedIDs) == 0 {
 		result.asker.InitialPeers = n.config.InitialPeers

@@ -88,19 +88,28 @@ func (s *store) replaceLog(cause error) error {
 		return fmt.Errorf("%w; %w", cause, ErrNoRepairSource)
 	}
 	s.settings.Logger.Error("repairing the Raft log from the other members", "cause", cause)
-	commitIndex, err := s.salvageCommitIndex()
+	salvage, err := s.salvageLog()
 	if err != nil {
 		return err
 	}
-	s.identity.HasLostEntries, s.identity.SalvagedCommitIndex = true, max(commitIndex, s.identity.SalvagedCommitIndex)
+	if salvage.HasIntactEnd && !s.identity.HasLostEntries {
+		s.identity.SalvagedEnd = &logEnd{Term: salvage.Term, LastEntry: entryID{Index: salvage.LastIndex, Term: salvage.LastTerm}}
+	}
+	s.identity.HasLostEntries, s.identity.SalvagedCommitIndex = true, max(salvage.CommitIndex, s.identity.SalvagedCommitIndex)
 	if err := s.writeIdentity(); err != nil {
 		return err
 	}
 	return s.quarantineLog()
 }
 
-func (s *store) salvageCommitIndex() (uint64, error) {
-	return logstore.SalvageCommitIndex(s.settings.FS, s.formatPath(logDirectoryName))
+// logEnd bounds the votes and acknowledgements of a member whose log is corrupt only before its end.
+type logEnd struct {
+	Term      uint64  `json:"term"`
+	LastEntry entryID `json:"last_entry"`
+}
+
+func (s *store) salvageLog() (logstore.Salvage, error) {
+	return logstore.SalvageLog(s.settings.FS, s.formatPath(logDirectoryName))
 }
 
 func (s *store) quarantineLog() error {
@@ -133,7 +142,7 @@ func (s *store) replaceIdentity(machine StateMachine, cause, logErr error) error
 		return errors.Join(fmt.Errorf("%w; %w", cause, ErrNoRepairSource), err)
 	}
 	s.settings.Logger.Error("replacing the identity of this member", "cause", errors.Join(cause, logErr))
-	commitIndex, err := s.salvageCommitIndex()
+	salvage, err := s.salvageLog()
 	if err != nil {
 		return err
 	}
@@ -142,7 +151,7 @@ func (s *store) replaceIdentity(machine StateMachine, cause, logErr error) error
 			return err
 		}
 	}
-	s.identity = identity{ID: newMemberID(), PeerAddress: s.settings.PeerAddress, Configuration: configuration, HasLostEntries: !s.isNew, SalvagedCommitIndex: commitIndex}
+	s.identity = identity{ID: newMemberID(), PeerAddress: s.settings.PeerAddress, Configuration: configuration, HasLostEntries: !s.isNew, SalvagedCommitIndex: salvage.CommitIndex}
 	return s.writeIdentity()
 }
 

@@ -134,3 +134,28 @@ func corruptFirstBatch(t *testing.T, node *testNode) {
 	_, err = file.WriteAt([]byte("corrupt"), firstBatchOffset)
 	require.NoError(t, errors.Join(err, file.Close()))
 }
+
+func TestCorruptLogOfThreeNeedsNoOverrideIfAnotherLogIsAsNew(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	cluster.writeValues(5, 0)
+	cluster.requireConverged(cluster.nodes...)
+	leader, _ := cluster.waitForLeader(cluster.nodes...)
+	follower := cluster.listOthers(leader)[0]
+	follower.cutPower(nil)
+	cluster.writeValues(5, 0)
+	for _, node := range cluster.listOthers(follower) {
+		node.cutPower(nil)
+	}
+	corruptFirstBatch(t, follower)
+	cluster.startNodes(cluster.nodes...)
+	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestOldDiskBesideANewerCorruptLogElectsNobody(t *testing.T) {
+	cluster := startTestCluster(t, 3)
+	holder, restored := restoreOldMinority(cluster)
+	corruptFirstBatch(t, holder)
+	cluster.startNodes(cluster.nodes...)
+	restored[0].waitForReason("`transload member proceed-without " + holder.config.PeerAddress + "`")
+	cluster.requireNoLeader()
+}

@@ -51,6 +51,8 @@ type identity struct {
 	HasLostEntries bool `json:"has_lost_entries,omitempty"`
 	// SalvagedCommitIndex is the highest commit index of a log that was replaced because it was corrupt.
 	SalvagedCommitIndex uint64 `json:"salvaged_commit_index,omitempty"`
+	// SalvagedEnd is the end of that log, or nil if it is unknown.
+	SalvagedEnd *logEnd `json:"salvaged_end,omitempty"`
 	// IsRecoveryIncomplete is true from the start of ForceNewCluster to its end.
 	IsRecoveryIncomplete bool `json:"is_recovery_incomplete,omitempty"`
 	// IsRestoreUnchecked is true from the restore of a backup until confirmRestore accepts it.
@@ -236,7 +238,7 @@ func (s *store) adoptIdentity(id uint64, configuration *membership.Configuration
 	previous := s.watermark
 	if id != s.identity.ID {
 		s.identity.HasLostEntries, s.isCurrent = false, true // The id has acknowledged nothing.
-		s.identity.SalvagedCommitIndex = 0
+		s.identity.SalvagedCommitIndex, s.identity.SalvagedEnd = 0, nil
 	}
 	s.identity.ID, s.identity.Configuration = id, configuration
 	s.watermark = witness.New(s.settings.WatermarkDirectory, configuration.ClusterID, id)

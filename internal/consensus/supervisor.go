@@ -95,7 +95,7 @@ func (n *Node) publishIdentity() {
 	}
 	n.views.update(func(next *view) {
 		next.id, next.configuration, next.role = n.identity.ID, n.identity.Configuration, role
-		next.salvagedCommitIndex = n.identity.SalvagedCommitIndex
+		next.salvagedCommitIndex, next.salvagedEnd = n.identity.SalvagedCommitIndex, n.identity.SalvagedEnd
 	})
 }
 

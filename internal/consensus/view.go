@@ -13,6 +13,7 @@ import (
 // view is an immutable copy of the slowly changing state of a node.
 type view struct {
 	salvagedCommitIndex uint64
+	salvagedEnd         *logEnd
 	id                  uint64
 	// configuration is nil until the node has joined a cluster.
 	configuration  *membership.Configuration

@@ -1,4 +1,4 @@
-"""Three nodes lose power, and one comes back with a corrupt Raft log. The two intact nodes elect nobody until an operator steps in.
+"""Three nodes lose power, and one comes back with a corrupt Raft log. The two intact nodes elect a leader and repair it without an operator.
 
 P9 (corruption on a minority is repaired from the others), CORE-5. The script also requires that the status names the remedy, and that it works.
 Control: the log is intact.
