@@ -23,6 +23,9 @@ func TestRestoredClusterLeavesTheSourceAlone(t *testing.T) {
 		epoch := node.WaitForEpoch(t)
 		original := state.Record{Version: state.RecordVersion, Phase: phase, RunNumber: 1, AttemptNumber: 1, Attempt: &state.Attempt{}, Reverse: &state.ReverseStream{}}
 		var transaction logentry.Transaction
+		if original.HasRollbackFence() {
+			transaction.AccessPolicy = &logentry.AccessPolicy{Mode: logentry.AccessReadOnly}
+		}
 		var originalState statemachine.State
 		original.ServerUUID = gtid.FormatUUID([16]byte{1})
 		require.NoError(t, recordstore.AddRecordToTransaction(&original, &transaction, &originalState))
