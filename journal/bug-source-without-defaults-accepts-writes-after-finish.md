@@ -20,9 +20,8 @@ An independent model's test then found that one reader aborted every rollback to
 The leader now ends all direct sessions of such a source while `ALTER SCHEMA` waits.
 It also found that the cutover announced this fence although the account could not set it (`cutover_reports_read_only_databases_that_it_cannot_set.py`). The note now names the missing privileges.
 
-**Still open.** An account without them stores nothing. A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback. Before 8.0.22 nothing is stored until `finish` (`mysql57_without_its_option_accepts_writes_before_finish.py`).
-Locking the accounts then would end the reads that a fenced source must serve. A lock that is only written to `mysql.user` takes effect at any `FLUSH PRIVILEGES` of the reverse stream, and spares `root`. Neither was built.
-After `finish` and before 8.0.22, accounts with `SUPER` and a source that stays readable have no stored fence. Nor has a database with excluded tables.
-Triggers that reject writes would cover those. They were not built, because every dump of the old source would carry them.
+Earlier versions, and databases with excluded tables, get [triggers](bug-mysql57-accepts-writes-before-finish.md).
+
+**Still open.** An account without those privileges stores nothing; the preflight names them. A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback.
 
 **Tests.** The scripts, and `TestFinishTakesOnlyACompletelyMigratedSourceOffline`. **Cost.** One statement per database in `finish`. Dropping the old databases needs the printed statement first.

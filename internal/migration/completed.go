@@ -10,6 +10,9 @@ import (
 	"github.com/transload/transload/internal/migration/upkeep"
 )
 
+// maxFenceReportDelay bounds the time for which a cutover's result waits for the supplementary fence of a large schema.
+const maxFenceReportDelay = 15 * time.Second
+
 // runCompletedPhase ends the cutover's attempt with its result, and then watches the old source and
 // its reverse stream until Finish. It returns only with an error.
 func (c *leaderController) runCompletedPhase(ctx context.Context, current state.Record) error {
@@ -48,6 +51,10 @@ func (c *leaderController) runCompletedPhase(ctx context.Context, current state.
 		duties, err = c.reverse.Start(startContext, session, current)
 		duties = append(duties, listFenceDuties(session, &reserver, current)...)
 		duties = append(duties, upkeep.Duty{Name: "extend the supplementary fence", Run: extendSupplement})
+	}
+	// The cutover's result announces the supplementary fence.
+	for deadline := time.Now().Add(maxFenceReportDelay); err == nil && current.Attempt != nil && supplement.HasRemainingWork && time.Now().Before(deadline); {
+		err = extendSupplement(ctx)
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -34,7 +35,7 @@ func (s Session) CompleteEventFence(ctx context.Context, expected state.Record) 
 	if err != nil {
 		return false, err
 	}
-	if !mayExecuteUnderFence(access) {
+	if !preflight.MayExecuteUnderFence(access) {
 		s.warnAboutEnabledEvent(enabled[0], errors.New("the source account lacks REPLICATION_SLAVE_ADMIN or RELOAD"))
 		return true, nil
 	}

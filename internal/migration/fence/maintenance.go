@@ -10,7 +10,6 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/source"
-	"github.com/transload/transload/internal/sql/accounts"
 )
 
 // super_read_only also refuses the leader's own maintenance of the old source. It must stay on, because a privileged client
@@ -27,10 +26,6 @@ const MaintenanceBatchSize = 50
 
 // MaintenanceLockTimeout is the lock_wait_timeout of ExecuteUnderFence.
 const MaintenanceLockTimeout = time.Second
-
-func mayExecuteUnderFence(access *source.OwnAccess) bool {
-	return access.HasGlobal(accounts.Super, "REPLICATION_SLAVE_ADMIN") && access.HasGlobal(accounts.Reload)
-}
 
 // ExecuteUnderFence runs statements without a binlog event. The first that fails ends them, and MySQL does not report that.
 func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) error {

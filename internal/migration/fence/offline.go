@@ -60,7 +60,7 @@ func RetireSource(ctx context.Context, store *recordstore.Store, current state.R
 		offlineNote = "warning: the source stays readable, and its clients get stale rows: " + state.DescribeError(err) + "\n" + offlineNote
 	}
 	if cause := cmp.Or(fenceError, err); !isFenceStored && !current.Fence.IsExternal {
-		fenceNote = "warning: a restart with other options could make the source writable: " + state.DescribeError(cause)
+		fenceNote = "warning: a restart with other options could make the source writable: " + state.DescribeError(cause) + "\n" + fenceNote
 	}
 	return strings.TrimSpace(strings.TrimSpace(offlineNote) + "\n" + fenceNote)
 }

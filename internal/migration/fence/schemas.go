@@ -108,18 +108,11 @@ func (s Session) alterSchemaBatch(ctx context.Context, current state.Record, dat
 	if len(databases) == 0 {
 		return nil
 	}
-	if mayEndSessions {
-		stop, err := s.startUnblockingApplier(ctx, current, databases)
-		if err != nil {
-			return err
-		}
-		defer stop()
-	}
 	var statements []string
 	for _, database := range databases {
 		statements = append(statements, formatSchemaAlteration(database, isReadOnly))
 	}
-	if err := s.ExecuteUnderFence(ctx, statements...); err != nil {
+	if err := s.executeAlterations(ctx, current, databases, statements, mayEndSessions); err != nil {
 		return err
 	}
 	remaining, err := s.listDatabasesToAlter(ctx, current, isReadOnly)
@@ -128,6 +121,18 @@ func (s Session) alterSchemaBatch(ctx context.Context, current state.Record, dat
 		return err
 	}
 	return fmt.Errorf("%s has failed on the old source; end the backup or the sessions that hold metadata locks there: %w", statements[index], source.ErrRetry)
+}
+
+// executeAlterations is ExecuteUnderFence for statements that need exclusive metadata locks in databases.
+func (s Session) executeAlterations(ctx context.Context, current state.Record, databases, statements []string, mayEndSessions bool) error {
+	if mayEndSessions {
+		stop, err := s.startUnblockingApplier(ctx, current, databases)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	return s.ExecuteUnderFence(ctx, statements...)
 }
 
 // startUnblockingApplier ends the sessions for whose metadata locks an applier waits, until stop is called.
@@ -164,20 +169,28 @@ func (s Session) listDatabasesToAlter(ctx context.Context, current state.Record,
 	}), nil
 }
 
-// ListSchemaRestorations returns the statements with which an operator lifts the schema fence.
-func ListSchemaRestorations(ctx context.Context, conn *source.Conn, current state.Record) ([]string, error) {
-	if current.Fence.Schemas == nil {
-		return nil, nil
+// ListSchemaRestorations returns the statements with which an operator lifts the schema fence or the trigger fence.
+func ListSchemaRestorations(ctx context.Context, conn *source.Conn, current state.Record) (statements []string, err error) {
+	session := Session{Conn: conn}
+	var databases []string
+	if current.Fence.Schemas != nil {
+		databases, err = session.listDatabasesToAlter(ctx, current, false)
+		for _, database := range databases {
+			statements = append(statements, formatSchemaAlteration(database, false))
+		}
+	} else if usesTriggerFence(conn, current.Fence) {
+		var removals []tableAlteration
+		if databases, err = source.ListMigratedDatabases(ctx, conn, current.Selection); err == nil {
+			removals, err = session.listTriggerRemovals(ctx, databases)
+		}
+		for _, removal := range removals {
+			statements = append(statements, removal.statements...)
+		}
 	}
-	databases, err := Session{Conn: conn}.listDatabasesToAlter(ctx, current, false)
-	if err != nil || len(databases) == 0 {
+	if err != nil || len(statements) == 0 {
 		return nil, err
 	}
-	statements := []string{disableBinlog}
-	for _, database := range databases {
-		statements = append(statements, formatSchemaAlteration(database, false))
-	}
-	return append(statements, "SET sql_log_bin = 1"), nil
+	return slices.Concat([]string{disableBinlog}, statements, []string{"SET sql_log_bin = 1"}), nil
 }
 
 func formatSchemaAlteration(database string, isReadOnly bool) string {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 )
@@ -24,14 +23,25 @@ func (s Session) storeFence(ctx context.Context, current state.Record) (note str
 	switch {
 	case current.Fence.IsExternal || current.Fence.RequiresSchemaFence() || !s.Capabilities().HasReplication:
 		return "", nil
-	case s.VersionNumber() >= preflight.FirstVersionWithSchemaFence:
+	case hasReadOnlyDatabases(s.Conn):
 		return s.storeSchemaFence(ctx, current)
-	case current.Cleanup.SetsOfflineMode && s.validateCompleteMigration(ctx, current) == nil:
-		return s.lockApplicationAccounts(ctx, current)
-	default:
-		return "", errors.New("its version has no read-only databases, and it stays in use; keep super_read_only=ON in its option file")
 	}
+	if current.Cleanup.SetsOfflineMode && s.validateCompleteMigration(ctx, current) == nil {
+		if note, err = s.lockApplicationAccounts(ctx, current); err != nil {
+			return "", err
+		}
+	}
+	databases, err := source.ListMigratedDatabases(ctx, s.Conn, current.Selection)
+	if err == nil {
+		err = s.storeTriggerFence(ctx, current, databases)
+	}
+	if err != nil {
+		return note, err
+	}
+	return strings.TrimSpace(note + "\nThe source's migrated tables keep " + triggerFenceEffect), nil
 }
+
+func isUnfinished(err error) bool { return errors.Is(err, source.ErrRetry) }
 
 // findPartlyMigratedDatabases returns the selected databases that have tables which the cluster lacks.
 func (s Session) findPartlyMigratedDatabases(ctx context.Context, current state.Record) (map[string]bool, error) {
@@ -42,13 +52,14 @@ func (s Session) findPartlyMigratedDatabases(ctx context.Context, current state.
 	return databases, err
 }
 
-// storeSchemaFence spares the partly migrated databases.
+// storeSchemaFence gives the partly migrated databases a trigger fence instead.
 func (s Session) storeSchemaFence(ctx context.Context, current state.Record) (note string, err error) {
 	spared, err := s.findPartlyMigratedDatabases(ctx, current)
 	if err != nil {
 		return "", err
 	}
-	isUnfinished := func(err error) bool { return errors.Is(err, source.ErrRetry) }
+	// The triggers come first, so that a restart finds one of the two fences.
+	triggerError := s.storeTriggerFence(ctx, current, slices.Sorted(maps.Keys(spared)))
 	if current.Fence.HasSupplementarySchemaFence() {
 		if err := poll.Retry(ctx, isUnfinished, func(ctx context.Context) error {
 			readOnly, err := s.listDatabasesToAlter(ctx, current, false)
@@ -61,8 +72,12 @@ func (s Session) storeSchemaFence(ctx context.Context, current state.Record) (no
 	if err := poll.Retry(ctx, isUnfinished, func(ctx context.Context) error { return s.alterSchemasUnderFence(ctx, current) }); err != nil {
 		return "", err
 	}
-	return "The source's completely migrated databases stay read-only after any restart. To undo that, turn super_read_only off, " +
-		"and run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0.", nil
+	note = "The source's completely migrated databases stay read-only after any restart. To undo that, turn super_read_only off, " +
+		"and run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
+	if len(spared) > 0 && triggerError == nil {
+		note += "\nThe migrated tables of its other databases keep " + triggerFenceEffect
+	}
+	return note, triggerError
 }
 
 // formatApplicationAccountsQuery returns a query of mysql.user AS u for the unlocked accounts that offline_mode keeps out.

@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,21 +16,25 @@ import (
 // Any source can restart with options that lift super_read_only. One that needs no schema fence in the freeze therefore gets
 // a supplementary one. ALTER SCHEMA locks every table of its database, so that fence is set after the freeze of a cutover,
 // and lifted before that of a rollback, except in databases that are in use. super_read_only stays on in both steps.
+// A version without read-only databases gets the triggers of trigger_fence.go at the same times.
 
 const supplementaryFenceNote = "The source's migrated databases also become read-only, so that a restart with other options accepts no write. " + schemaFenceRemedy
 
-func supportsSupplementaryFence(conn *source.Conn) bool {
+func hasReadOnlyDatabases(conn *source.Conn) bool {
 	return conn.Dialect() == source.MySQL8 && conn.VersionNumber() >= preflight.FirstVersionWithSchemaFence
 }
 
-// ListSchemaFenceNotes describes the read-only databases that a cutover with method leaves on the source.
+// ListSchemaFenceNotes describes the stored fence that a cutover with method leaves on the source.
 func ListSchemaFenceNotes(ctx context.Context, conn *source.Conn, method state.Fence) []string {
-	if method.IsExternal || method.Schemas != nil || !supportsSupplementaryFence(conn) {
+	if method.IsExternal || method.Schemas != nil || !conn.Capabilities().HasReplication {
 		return nil
 	}
 	// A lost connection fails the next step.
-	if access, err := conn.ReadOwnAccess(ctx); err != nil || !mayExecuteUnderFence(access) {
+	if access, err := conn.ReadOwnAccess(ctx); err != nil || !preflight.MayExecuteUnderFence(access) {
 		return []string{"A restart with other options could make the source writable: its account needs REPLICATION_SLAVE_ADMIN and RELOAD to make the databases read-only."}
+	}
+	if usesTriggerFence(conn, method) {
+		return []string{"The source's migrated tables also get " + triggerFenceEffect}
 	}
 	return []string{supplementaryFenceNote}
 }
@@ -39,19 +44,29 @@ type SupplementaryFence struct {
 	// blockedSince is zero unless a database of the last call stayed writable.
 	blockedSince  time.Time
 	nextRetryTime time.Time
+	triggers      triggerFence
+	// HasRemainingWork means that the last call of Extend has ended early, although nothing has blocked it.
+	HasRemainingWork bool
 }
 
 // Extend makes the next writable databases read-only. It leaves the holders of their metadata locks alone for proxiedReadTimeout.
 // A statement that the source rejects is only logged, because the reverse stream must continue.
 func (f *SupplementaryFence) Extend(ctx context.Context, session Session, expected state.Record) error {
 	const retryDelay = 5 * time.Second
-	if expected.Fence.IsExternal || !supportsSupplementaryFence(session.Conn) || time.Now().Before(f.nextRetryTime) {
+	if f.HasRemainingWork = false; expected.Fence.IsExternal || !session.Capabilities().HasReplication || time.Now().Before(f.nextRetryTime) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, StepTimeout)
 	defer cancel()
-	err := f.extend(ctx, session, expected)
-	if errors.Is(err, source.ErrRetry) || source.GetErrorNumber(err) != 0 {
+	extend := f.extendSchemaFence
+	if usesTriggerFence(session.Conn, expected.Fence) {
+		extend = f.extendTriggerFence
+	}
+	err := extend(ctx, session, expected)
+	if f.HasRemainingWork = errors.Is(err, errAlterationsRemain); f.HasRemainingWork {
+		return nil
+	}
+	if errors.Is(err, source.ErrRetry) || errors.Is(err, errMissingTriggerPrivileges) || source.GetErrorNumber(err) != 0 {
 		session.store.Logger.Warn("a restart of the old source with other options could make it writable", "error", err)
 		f.nextRetryTime = time.Now().Add(retryDelay)
 		return nil
@@ -59,7 +74,21 @@ func (f *SupplementaryFence) Extend(ctx context.Context, session Session, expect
 	return err
 }
 
-func (f *SupplementaryFence) extend(ctx context.Context, session Session, expected state.Record) error {
+func (f *SupplementaryFence) extendTriggerFence(ctx context.Context, session Session, _ state.Record) error {
+	current, err := session.store.Read()
+	if err != nil || current.Phase != state.PhaseCompleted {
+		return err
+	}
+	err = f.triggers.extend(ctx, session, current, !f.blockedSince.IsZero() && time.Since(f.blockedSince) > proxiedReadTimeout)
+	if err == nil || errors.Is(err, errAlterationsRemain) {
+		f.blockedSince = time.Time{}
+	} else if f.blockedSince.IsZero() {
+		f.blockedSince = time.Now()
+	}
+	return err
+}
+
+func (f *SupplementaryFence) extendSchemaFence(ctx context.Context, session Session, expected state.Record) error {
 	current, err := session.planSupplementaryFence(ctx, expected)
 	if err != nil || current.Phase != state.PhaseCompleted || current.Fence.RequiresSchemaFence() {
 		return err
@@ -84,7 +113,11 @@ func (f *SupplementaryFence) extend(ctx context.Context, session Session, expect
 			return err
 		}
 	}
-	return session.alterSchemaBatch(ctx, current, databases[:min(len(databases), MaintenanceBatchSize)], true, mayEndSessions)
+	err = session.alterSchemaBatch(ctx, current, databases[:min(len(databases), MaintenanceBatchSize)], true, mayEndSessions)
+	if err == nil && len(databases) > MaintenanceBatchSize {
+		return errAlterationsRemain
+	}
+	return err
 }
 
 // planSupplementaryFence returns the present record, which has a schema fence.
@@ -123,6 +156,9 @@ func (s Session) listSupplementaryFence(ctx context.Context) (current state.Reco
 // LiftUnusedSupplementaryFence precedes the freeze of a rollback. It ends no session, and skips the databases that are in use.
 func (s Session) LiftUnusedSupplementaryFence(ctx context.Context) error {
 	current, databases, err := s.listSupplementaryFence(ctx)
+	if err == nil {
+		err = s.liftTriggerFence(ctx, current, false)
+	}
 	// A session can take a lock after the check of its batch. Each such failure costs a lock timeout.
 	const maxFailureCount = 4
 	for failureCount := 0; err == nil && len(databases) > 0; {
@@ -146,7 +182,7 @@ func (s Session) LiftSupplementaryFence(ctx context.Context) error {
 	for attemptCount := 1; ; attemptCount++ {
 		current, databases, err := s.listSupplementaryFence(ctx)
 		if err == nil {
-			err = s.alterSchemasInBatches(ctx, current, databases, false, true)
+			err = cmp.Or(s.alterSchemasInBatches(ctx, current, databases, false, true), s.liftTriggerFence(ctx, current, true))
 		}
 		if !errors.Is(err, source.ErrRetry) {
 			return err

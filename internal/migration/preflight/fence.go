@@ -62,7 +62,27 @@ func (c *checker) checkKillPrivileges(ctx context.Context) error {
 	return err
 }
 
+// MayExecuteUnderFence reports whether the account can change a source that has super_read_only.
+func MayExecuteUnderFence(access *source.OwnAccess) bool {
+	return access.HasGlobal(accounts.Super, "REPLICATION_SLAVE_ADMIN") && access.HasGlobal(accounts.Reload)
+}
+
+// checkStoredFencePrivileges names what the account lacks to store the fence in the source's data.
+func (c *checker) checkStoredFencePrivileges(ctx context.Context) error {
+	access, err := c.conn.ReadOwnAccess(ctx)
+	if err == nil && !MayExecuteUnderFence(access) {
+		c.addWarning("stored fence", "the cutover cannot store its fence in the source's data, so a restart with other options would make the source writable",
+			c.formatGrant("REPLICATION_SLAVE_ADMIN, RELOAD", "*.*"))
+	}
+	return err
+}
+
 func (c *checker) checkFence(ctx context.Context) error {
+	if c.conn.Capabilities().HasReplication {
+		if err := c.checkStoredFencePrivileges(ctx); err != nil {
+			return err
+		}
+	}
 	if c.conn.Dialect() == source.MySQL57 {
 		return nil // checkMySQL57 describes its fence.
 	}

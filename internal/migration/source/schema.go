@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -18,6 +19,12 @@ const (
 	KindDatabase = "DATABASE"
 	KindTable    = "TABLE"
 )
+
+// FenceTriggerPrefix starts the names of the triggers that keep an old source read-only. They are not part of its schema.
+const FenceTriggerPrefix = "transload_fence_"
+
+// IsFenceTrigger reports whether name has FenceTriggerPrefix.
+func IsFenceTrigger(name string) bool { return strings.HasPrefix(name, FenceTriggerPrefix) }
 
 // Definition is the CREATE statement of one schema object, with the session state that it needs.
 type Definition struct {
@@ -220,7 +227,7 @@ func (c *Conn) listObjects(ctx context.Context, schema *Schema) ([]Definition, e
 			}
 			for _, row := range rows {
 				// MySQL 5.7 compares the name without regard to case.
-				if row[3] == database {
+				if row[3] == database && (row[0] != string(catalog.ObjectTrigger) || !IsFenceTrigger(row[1])) {
 					definitions = append(definitions, Definition{Kind: row[0], Database: database, Name: row[1], Table: row[2]})
 				}
 			}

@@ -1,4 +1,4 @@
-"""K8: Before `migrate finish`, MySQL 5.7 restarts without the confirmed option while the cluster is down, and acknowledges a write.
+"""K8: Before `migrate finish`, MySQL 5.7 restarts without the confirmed option while the cluster is down. It must acknowledge no write.
 
 P8: the source and the cluster never both accept writes to the migrated databases.
 Control: the option file has super_read_only.
