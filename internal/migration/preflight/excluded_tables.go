@@ -27,8 +27,8 @@ func (c *checker) checkExcludedTables(ctx context.Context) error {
 		}
 		for _, row := range rows {
 			if c.options.IncludesTable(ddl.Name{Database: row[0], Name: row[1]}) {
-				c.addWarning(subject, fmt.Sprintf("it is excluded, so writes to %s on the cluster will neither check nor change its rows",
-					catalog.QuoteQualifiedName(row[0], row[1])), "look for orphaned rows in it after a rollback")
+				c.addWarning(subject, fmt.Sprintf("it is excluded, so between the cutover and `transload migrate finish` the rows of %s that it references can neither be deleted nor change their key",
+					catalog.QuoteQualifiedName(row[0], row[1])), "migrate it too, or drop that foreign key")
 			}
 		}
 	}

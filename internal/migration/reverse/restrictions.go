@@ -57,16 +57,8 @@ func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.S
 	if err == nil {
 		limits.ExternalObjects, err = readExternalObjects(ctx, conn, selection.ExcludedTables)
 	}
-	if err != nil || len(selection.Databases)+len(selection.ExcludedTables) == 0 {
-		return limits, err
-	}
-	rows, err := conn.Query(ctx, "SELECT DISTINCT TABLE_SCHEMA, TABLE_NAME, REFERENCED_TABLE_SCHEMA, REFERENCED_TABLE_NAME, REFERENCED_COLUMN_NAME "+
-		"FROM information_schema.KEY_COLUMN_USAGE WHERE REFERENCED_TABLE_NAME IS NOT NULL")
-	for _, row := range rows {
-		reference := ddl.ExternalReference{Parent: ddl.Name{Database: row[2], Name: row[3]}, Column: row[4]}
-		if !selection.IncludesTable(ddl.Name{Database: row[0], Name: row[1]}) && selection.IncludesTable(reference.Parent) && !slices.Contains(limits.ExternalReferences, reference) {
-			limits.ExternalReferences = append(limits.ExternalReferences, reference)
-		}
+	if err == nil {
+		limits.ExternalReferences, err = ReadExternalReferences(ctx, conn, selection)
 	}
 	return limits, err
 }

@@ -1,6 +1,10 @@
 package state
 
-import "time"
+import (
+	"time"
+
+	"github.com/transload/transload/internal/sql/ddl"
+)
 
 // Attempt is one try to move writes from one side to the other.
 type Attempt struct {
@@ -12,6 +16,8 @@ type Attempt struct {
 	Notes               []string `json:"notes,omitempty"`
 	// SourceStart is the result of ReadServerStart before the attempt, or empty.
 	SourceStart string `json:"source_start,omitempty"`
+	// ExternalReferences restrict the cluster's writes from the end of a cutover until the reverse stream has started.
+	ExternalReferences []ddl.ExternalReference `json:"external_references,omitempty"`
 	// ClusterWasReadOnly means that super_read_only was set on the cluster before a rollback, so an abort keeps it.
 	ClusterWasReadOnly bool        `json:"cluster_was_read_only,omitempty"`
 	UnfenceStep        UnfenceStep `json:"unfence_step,omitempty"`

@@ -9,6 +9,7 @@ import (
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -50,6 +51,7 @@ type CutoverBegan struct {
 	Exclusions, Notes                    []string
 	StartsReverseStream, SourceIsMySQL57 bool
 	ReverseAuthorityPath, SourceStart    string
+	ExternalReferences                   []ddl.ExternalReference
 }
 
 func (e CutoverBegan) apply(t *transition) error {
@@ -66,6 +68,7 @@ func (e CutoverBegan) apply(t *transition) error {
 	t.Fence, t.Exclusions, t.SourceIsMySQL57, t.ReverseAuthorityPath = e.Fence, e.Exclusions, e.SourceIsMySQL57, e.ReverseAuthorityPath
 	t.beginAttempt(PhaseCuttingOver, e.Time, e.Timeout)
 	t.Attempt.StartsReverseStream, t.Attempt.Notes, t.Attempt.SourceStart = e.StartsReverseStream, e.Notes, e.SourceStart
+	t.Attempt.ExternalReferences = e.ExternalReferences
 	t.restrictAccess(logentry.AccessFrozen)
 	return nil
 }
@@ -97,6 +100,7 @@ func (e CutoverCompleted) apply(t *transition) error {
 			Password: e.ReversePassword, Skipped: t.cluster.ExecutedGTIDSet.Subtract(e.FinalGTIDSet), CutoverSettings: e.Settings,
 			Tuning: &ReverseTuning{AccountsDigest: e.AccountsDigest}, ServerStart: e.SourceStart, HasExactLocalAccounts: true,
 		}
+		t.Reverse.Restrictions.ExternalReferences = t.Attempt.ExternalReferences
 	}
 	t.effects.RequiredSourceGTIDSet = &e.FinalGTIDSet
 	t.recordSupersededGTIDs(e.FinalGTIDSet)

@@ -41,10 +41,29 @@ type SourceLimits struct {
 	GrantsRoutinePrivileges *bool `json:"automatic_sp_privileges,omitempty"`
 }
 
-// ExternalReference is one referenced column of a foreign key.
+// ExternalReference is one referenced column of a foreign key. Those of a key are adjacent.
 type ExternalReference struct {
 	Parent Name   `json:"parent"`
 	Column string `json:"column"`
+	// The remaining fields are empty if an earlier release has read the reference.
+	Child       Name   `json:"child,omitzero"`
+	Constraint  string `json:"constraint,omitempty"`
+	ChildColumn string `json:"child_column,omitempty"`
+}
+
+// ListExternalForeignKeys returns the ExternalReferences to parent, grouped by their foreign key.
+func (l *SourceLimits) ListExternalForeignKeys(parent Name) (foreignKeys [][]ExternalReference) {
+	var previous ExternalReference
+	for _, reference := range l.ExternalReferences {
+		if reference.Parent != parent || reference.Constraint == "" {
+			continue
+		}
+		if reference.Child != previous.Child || reference.Constraint != previous.Constraint {
+			foreignKeys = append(foreignKeys, nil)
+		}
+		foreignKeys[len(foreignKeys)-1], previous = append(foreignKeys[len(foreignKeys)-1], reference), reference
+	}
+	return foreignKeys
 }
 
 // CheckWords refuses a logged statement that has an interval unit or one of ReservedWords as an identifier, or defines a table with one of MissingFunctions.

@@ -24,6 +24,8 @@ type Host interface {
 	// FireTrigger runs a trigger. before and after may be nil, and a BEFORE trigger may replace the cells of after, which it
 	// marks in isAssigned.
 	FireTrigger(ctx *expression.Context, trigger *catalog.Object, table *catalog.Table, before, after rowcodec.Row, isAssigned []bool) error
+	// CheckExternalChildren may refuse a change for the foreign keys of tables that only the old source has. after is nil for a delete.
+	CheckExternalChildren(ctx *expression.Context, table *catalog.Table, before, after rowcodec.Row) error
 	// ClearWarnings discards the warnings of the statement.
 	ClearWarnings()
 	// HasWarnings reports whether the statement has any.

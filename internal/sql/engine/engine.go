@@ -41,7 +41,9 @@ type Config struct {
 	HasMySQL57Source func(*statemachine.State) bool
 	// CheckSourceSyntax refuses DDL that the old source rejects. It may be nil.
 	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, trial ddl.Trial) error
-	BinlogRetention   time.Duration
+	// CheckExternalChildren may be nil.
+	CheckExternalChildren CheckChildrenFunc
+	BinlogRetention       time.Duration
 	// Port and MaxConnections are the values of the variables of those names.
 	Port, MaxConnections int
 	// SlowQueryThreshold, unless zero, is the default of long_query_time.
