@@ -14,6 +14,11 @@ The other eight are descending scans and duplicates. The tests are scenarios in 
 An independent model's test then found that a point blocked inserts into other partitions, so a partitioned table gets none (a scenario in test/isolation).
 The cost is InnoDB's waits and deadlocks, such as that of two transactions that each lock a missing key and insert it into the same gap. An insert also makes up to two seeks in each index in which another transaction has a point.
 
+**Descending scans, duplicates, MIN and MAX.** A descending scan now locks the gap below its last row, and at the end of its range the gap below the next entry, which costs one seek.
+A duplicate in a secondary index locks the gap below its entry at every isolation level. A locking `MIN` or `MAX` of a range of a small table had scanned and locked the whole range or table; it now stops at its first row.
+Of 64 statements, each followed by 23 probes, 21 blocked the same ones as in MySQL, and 55 do now. None blocks more. The others are `REPLACE`, a descending scan without rows, and the row below a descending scan of the primary key.
+The tests are three scenarios in test/isolation. `TestLockingScanBlocksInsertsOnlyUpToTheAdjacentRows` had asserted the missing gap. Concurrent upserts on a secondary key can now deadlock as in InnoDB.
+
 **Not built.**
 
 - MySQL's manual permits READ UNCOMMITTED to return an earlier version of a row. Uncommitted rows are private to their transaction on the leader, so READ UNCOMMITTED cannot show them. Error 1235 would fail ordinary reports whenever a writer is open.

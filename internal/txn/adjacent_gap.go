@@ -12,7 +12,7 @@ import (
 )
 
 // InnoDB's gap locks reach the entries beside the searched range. A search here only publishes its bounds as gap points, and an insert
-// waits for a point from which no entry separates it. So a search pays no seek, and a gap grows when its neighbor is deleted.
+// waits for a point from which no entry separates it. So an ascending search pays no seek, and a gap grows when its neighbor is deleted.
 // No isolation level depends on points, so the check is not atomic with the insert.
 
 // addGapPoint locks the gap between the last entry before key and the next one. InnoDB's gaps end at a partition, and all partitions
@@ -44,6 +44,37 @@ func (s *lockingScan) lockAdjacentGaps(key string) {
 	case key == "" && bytes.Compare(s.options.Lower, s.options.Upper) < 0:
 		s.transaction.scope.addGapPoint(s.state, string(s.options.Lower))
 	}
+}
+
+// lockGapBelowRange follows the end of the range. A descending scan of InnoDB ends at the next entry, and locks the gap below that.
+func (s *lockingScan) lockGapBelowRange() error {
+	if !s.locksLowerGaps() || bytes.Compare(s.options.Lower, s.options.Upper) >= 0 || bytes.Equal(rowcodec.AppendPrefixEnd(nil, s.options.Lower), s.options.Upper) {
+		return nil
+	}
+	indexStart, _ := rowcodec.IndexBounds(s.index.ID)
+	if bytes.Compare(indexStart, s.options.Lower) >= 0 {
+		return nil
+	}
+	iterator, err := storage.OpenIterator(s.current, indexStart, s.options.Lower, true)
+	if err != nil {
+		return err
+	}
+	if iterator.Next() {
+		s.transaction.scope.addGapPoint(s.state, string(iterator.Key()))
+	}
+	return iterator.Close()
+}
+
+// lockGapBelowLastRow follows a scan that its caller has stopped. InnoDB locks each entry together with the gap below it.
+func (s *lockingScan) lockGapBelowLastRow() {
+	if s.lastKey != "" && s.locksLowerGaps() && s.transaction.err == nil && !s.endsAtRow(false, s.lastKey) {
+		s.transaction.scope.addGapPoint(s.state, s.lastKey)
+	}
+	s.lastKey = ""
+}
+
+func (s *lockingScan) locksLowerGaps() bool {
+	return s.options.Reverse && s.gapOrigin != "" && s.options.Wait != SkipLocked
 }
 
 // lockGapAtBound locks the gap at a bound of the range. nearestKey is the entry of s.row, which is the row nearest to that bound.

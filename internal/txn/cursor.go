@@ -244,6 +244,9 @@ func (c *Cursor) Close() error {
 	if c.isStreamed && c.iterator != nil && c.transaction.err == nil {
 		c.recordStreamedSpan()
 	}
+	if c.locking != nil {
+		c.locking.lockGapBelowLastRow()
+	}
 	c.isDone = true
 	c.err = cmp.Or(c.err, c.closeIterator())
 	if c.changes != nil {

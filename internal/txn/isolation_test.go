@@ -73,17 +73,23 @@ func TestSerializableTurnsLostUpdateAndWriteSkewIntoDeadlocks(t *testing.T) {
 
 func TestLockingScanBlocksInsertsOnlyUpToTheAdjacentRows(t *testing.T) {
 	for _, reverse := range []bool{false, true} {
-		f := newFixture(t, append([]row{{id: 8, value: 40}, {id: 9, value: 160}}, twoRows...)...)
+		f := newFixture(t, append([]row{{id: 7, value: 30}, {id: 8, value: 40}, {id: 9, value: 160}}, twoRows...)...)
 		scanner, options := f.begin(repeatableRead), forUpdate
 		options.Reverse = reverse
 		require.Equal(t, twoRows[:1], scanner.mustScan(byValue, 50, 150, options))
-		require.NoError(t, f.begin(repeatableRead).insert(row{id: 1, value: 39}, row{id: 2, value: 161}))
+		require.NoError(t, f.begin(repeatableRead).insert(row{id: 1, value: 29}, row{id: 2, value: 161}))
 		blocked := []<-chan error{
 			f.startBlocked(func() error { return f.begin(repeatableRead).insert(row{id: 3, value: 50}) }),
 			f.startBlocked(func() error { return f.begin(readCommitted).insert(row{id: 4, value: 149}) }),
 			f.startBlocked(func() error { return f.begin(repeatableRead).add(20, -80) }),
 			f.startBlocked(func() error { return f.begin(repeatableRead).insert(row{id: 5, value: 41}) }),
 			f.startBlocked(func() error { return f.begin(repeatableRead).insert(row{id: 6, value: 159}) }),
+		}
+		// InnoDB's descending scan also locks the gap below the entry at which it ends.
+		if insertBelow := func() error { return f.begin(repeatableRead).insert(row{id: 11, value: 39}) }; reverse {
+			blocked = append(blocked, f.startBlocked(insertBelow))
+		} else {
+			require.NoError(t, insertBelow())
 		}
 		require.NoError(t, scanner.insert(row{id: 3, value: 60}), "a waiting insert must not hold its key")
 		scanner.Rollback()

@@ -165,7 +165,7 @@ func (s *lockingScan) lockNextRow(ctx context.Context) (found bool, err error) {
 		if key == "" {
 			s.recordDependency()
 			s.lockAdjacentGaps("")
-			return false, nil
+			return false, s.lockGapBelowRange()
 		}
 		s.passEntry(key)
 		row, isChanged := findChange(t.changes.store, heldKey)

@@ -431,6 +431,7 @@ func (w *rowWrite) findDuplicate(ctx context.Context, index *catalog.Index, pref
 			if err := cursor.locking.keepOnlyKeyLock(ctx); err != nil {
 				return err
 			}
+			t.scope.addGapPoint(w.state, cursor.locking.lastKey) // As in InnoDB, at every isolation level.
 			return &DuplicateKeyError{Table: table, Index: index, Row: w.after, PrimaryKey: cursor.primaryKey, ExistingRow: cursor.row}
 		}
 	}

@@ -79,6 +79,10 @@ func (r *restriction) estimateSampleGain(above request, c candidate, partCount i
 	}
 	safeCost := findMinimum(candidates, candidate.getScanCost).getScanCost()
 	cost, isRisky := above.weighRisk(groupCount*seekCost+c.getScanCost()*min(groupCount/matchCount, 1), c.getScanCost()*(1-matchCount/c.rowCount), safeCost)
+	// As in MySQL, a locking MIN or MAX stops at its first row, because a scan would lock all the others.
+	if cost >= safeCost && partCount == c.equalityCount && above.sampling.extremes != nil && c.rowCount <= matchCount && !r.builder.isPlainRead() {
+		return math.SmallestNonzeroFloat64, false
+	}
 	return safeCost - cost, isRisky
 }
 
