@@ -59,11 +59,14 @@ func (c *leaderController) markUnloggedAccountChange(ctx context.Context, server
 	if err := c.waitForSourceGTIDSet(ctx, executed); err != nil {
 		return err
 	}
-	records, err := server.ListAccountChangeRecords(beforeRead.Record(accounts.RecordName), c.machine.State())
+	applied := c.machine.State()
+	records, err := server.ListAccountChangeRecords(beforeRead.Record(accounts.RecordName), applied)
 	if err != nil || len(records) == 0 {
 		return err
 	}
-	return c.epoch.Commit(ctx, &logentry.Transaction{Records: records})
+	// A later statement of the stream has invalidated a digest, which must stay so.
+	unchanged := logentry.RecordWrite{Name: accounts.RecordName, Value: applied.Record(accounts.RecordName)}
+	return c.epoch.Commit(ctx, &logentry.Transaction{Records: records, Conditions: logentry.Conditions{Records: []logentry.RecordWrite{unchanged}}})
 }
 
 // readSourceAccounts also returns a GTID set that includes each logged change of the accounts that it has read. It closes conn.

@@ -10,26 +10,15 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-const (
-	// accountDigestsRecordName describes the source's accounts at their last read, so that any leader can tell a change of the source
-	// from a change that a client has made to the copy.
-	accountDigestsRecordName = "migration/account_digests"
-	// unloggedChangeMarker takes the place of a GTID in stream.StaleAccountsRecordName.
-	unloggedChangeMarker = "(not in the binlog)"
-)
-
-type accountDigestsRecord struct {
-	Version int `json:"version"`
-	// Digests maps a quoted name to Account.HashAccess.
-	Digests map[string][]byte `json:"digests"`
-}
+// unloggedChangeMarker takes the place of a GTID in stream.StaleAccountsRecordName.
+const unloggedChangeMarker = "(not in the binlog)"
 
 func (s *ServerState) encodeAccountDigests() logentry.RecordWrite {
 	digests := map[string][]byte{}
 	for _, account := range s.carried.List() {
 		digests[account.Quote()] = account.HashAccess()
 	}
-	return encodeRecord(accountDigestsRecordName, accountDigestsRecord{recordVersion, digests})
+	return encodeRecord(stream.AccountDigestsRecordName, stream.AccountDigests{Version: recordVersion, Digests: digests})
 }
 
 // ListAccountChangeRecords returns the writes that record s as the last read of the source's accounts, or nil if that read had the same ones.
@@ -51,8 +40,8 @@ func (s *ServerState) ListAccountChangeRecords(accountsBeforeRead []byte, state 
 	hasConcurrentChange := !bytes.Equal(accountsBeforeRead, state.Record(accounts.RecordName))
 	records := []logentry.RecordWrite{write}
 	// previous stays empty if an earlier release has copied the accounts.
-	var previous accountDigestsRecord
-	if err := decodeRecord(state, accountDigestsRecordName, &previous, &previous.Version); err != nil {
+	var previous stream.AccountDigests
+	if err := decodeRecord(state, stream.AccountDigestsRecordName, &previous, &previous.Version); err != nil {
 		return nil, err
 	}
 	for _, name := range slices.Concat(copied, s.AccountNames) {
@@ -61,11 +50,11 @@ func (s *ServerState) ListAccountChangeRecords(accountsBeforeRead []byte, state 
 		if carried != nil {
 			digest = carried.HashAccess()
 		}
-		differsFromCopy := (carried == nil) != (own == nil) || own != nil && !own.HasSameAccess(carried)
+		differsFromCopy := (carried == nil) != (own == nil) || own != nil && !isSameAccount(own, carried)
 		isChanged := previous.Digests == nil || !bytes.Equal(digest, previous.Digests[name.Quote()])
 		switch old := before.Lookup(name); {
 		case !differsFromCopy || !isChanged || own != nil && (own.IsLocal || own.IsReserved()):
-		case hasConcurrentChange && (own == nil || old == nil || !own.HasSameAccess(old)):
+		case hasConcurrentChange && (own == nil || old == nil || !isSameAccount(own, old)):
 			records = nil // The stream may have applied a statement that followed the read, so the next read decides.
 		default:
 			return []logentry.RecordWrite{write, {Name: stream.StaleAccountsRecordName, Value: []byte(unloggedChangeMarker)}}, nil
@@ -73,3 +62,5 @@ func (s *ServerState) ListAccountChangeRecords(accountsBeforeRead []byte, state 
 	}
 	return records, nil
 }
+
+func isSameAccount(a, b *accounts.Account) bool { return a.HasSameAccess(b) && a.HasSameLoginRules(b) }

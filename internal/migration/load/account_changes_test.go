@@ -44,4 +44,37 @@ func TestAccountChangeAfterTheReadIsNotUnlogged(t *testing.T) {
 	setPrivilege("DELETE")
 	require.False(t, marksStale("UPDATE", accountsBeforeRead), "the copy has changed during the read")
 	require.True(t, marksStale("UPDATE", epoch.State().Record(accounts.RecordName)), "the next read still differs")
+
+	// The source logs a change, and undoes it without a binlog event.
+	setPrivilege("UPDATE")
+	granted := buildServerState("DROP").carried
+	transaction = &logentry.Transaction{}
+	require.NoError(t, stream.InvalidateAccountDigests(transaction, epoch.State().Record(stream.AccountDigestsRecordName), buildServerState("UPDATE").carried.ListChangedNames(granted)))
+	require.NoError(t, epoch.Commit(t.Context(), transaction))
+	setPrivilege("DROP")
+	require.True(t, marksStale("UPDATE", epoch.State().Record(accounts.RecordName)), "the read equals the last one")
+}
+
+func TestUnloggedChangeOfALoginRuleMarksAccountsStale(t *testing.T) {
+	name := accounts.Name{User: "app", Host: "%"}
+	buildServerState := func(clause string, secondaryCredential []byte) *ServerState {
+		carried, failures := accounts.Import([]accounts.Definition{
+			{Name: accounts.Name{User: "reader", Host: "%"}, Statements: []string{"CREATE USER reader"}},
+			{Name: name, Statements: []string{"CREATE USER app " + clause, "GRANT reader TO app"}, PasswordState: accounts.PasswordState{SecondaryCredential: secondaryCredential}},
+		})
+		require.Empty(t, failures)
+		return &ServerState{AccountNames: []accounts.Name{name}, carried: carried}
+	}
+	epoch, transaction := committest.Start(t).WaitForEpoch(t), &logentry.Transaction{}
+	require.NoError(t, buildServerState("", nil).AddCopiedAccounts(transaction, epoch.State()))
+	require.NoError(t, epoch.Commit(t.Context(), transaction))
+	for index, changed := range []*ServerState{
+		buildServerState("", []byte("hash")), buildServerState("PASSWORD EXPIRE", nil), buildServerState("DEFAULT ROLE reader", nil),
+		buildServerState("WITH MAX_USER_CONNECTIONS 1", nil), buildServerState("FAILED_LOGIN_ATTEMPTS 3", nil), buildServerState("PASSWORD HISTORY 3", nil),
+	} {
+		records, err := changed.ListAccountChangeRecords(epoch.State().Record(accounts.RecordName), epoch.State())
+		require.NoError(t, err)
+		require.Len(t, records, 2, "case %d", index)
+		require.Equal(t, stream.StaleAccountsRecordName, records[1].Name)
+	}
 }

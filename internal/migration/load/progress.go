@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -65,7 +66,7 @@ type tableRecord struct {
 }
 
 type storedRecord interface {
-	stageRecord | tableRecord | carriedAccountsRecord | accountDigestsRecord
+	stageRecord | tableRecord | carriedAccountsRecord | stream.AccountDigests
 }
 
 // isLoaded reports whether the load owns a database. Clients may use the others meanwhile.

@@ -226,9 +226,11 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 		if err != nil {
 			return err
 		}
-		if set, err = set.ApplyReplicated(session, text); err != nil {
+		changed, err := set.ApplyReplicated(session, text)
+		if err != nil {
 			r.options.Logger.Warn("account statement is left to a new copy of the accounts", "gtid", transaction.GTID.String(), "error", err)
-		} else if err := set.AddToTransaction(committed, previous); err != nil {
+		} else if err := errors.Join(changed.AddToTransaction(committed, previous),
+			InvalidateAccountDigests(committed, r.epoch.State().Record(AccountDigestsRecordName), set.ListChangedNames(changed))); err != nil {
 			return err
 		}
 		if err != nil || r.epoch.State().Record(OmittedAccountsRecordName) != nil {

@@ -3,8 +3,11 @@ package accounts
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"maps"
+	"reflect"
+	"slices"
 )
 
 // MarkLocal returns s with IsLocal set to isLocal in the accounts that isSelected accepts.
@@ -42,14 +45,38 @@ func (s *Set) ListNames(session Session, text string) ([]Name, error) {
 	return e.names, nil
 }
 
-// HashAccess returns a digest of what HasSameAccess compares. It is equal for two reads of an unchanged account from one server.
+// ListChangedNames returns the accounts that only one of s and other has, or whose HashAccess differs.
+func (s *Set) ListChangedNames(other *Set) (names []Name) {
+	for _, account := range slices.Concat(s.List(), other.List()) {
+		before, after := s.Lookup(account.Name), other.Lookup(account.Name)
+		if before != after && (before == nil || after == nil || account == before && !bytes.Equal(before.HashAccess(), after.HashAccess())) {
+			names = append(names, account.Name)
+		}
+	}
+	return names
+}
+
+// HashAccess returns a digest of what HasSameAccess and HasSameLoginRules compare. It is equal for two reads of an unchanged account from one server.
 func (a *Account) HashAccess() []byte {
-	encoded, err := json.Marshal([]any{a.Credential, a.Locked, a.RequiresTLS, a.Grants, a.Roles, a.Dynamic, a.AllDynamic})
+	encoded, err := json.Marshal([]any{a.Credential, a.Locked, a.RequiresTLS, a.Grants, a.Roles, a.Dynamic, a.AllDynamic, a.DefaultRoles, a.listLoginRules()})
 	if err != nil {
 		panic(err) // The fields consist of numbers, strings and byte slices.
 	}
 	digest := sha256.Sum256(encoded)
 	return digest[:]
+}
+
+// listLoginRules omits the generations, which depend on the statements that a server has executed.
+func (a *Account) listLoginRules() []any {
+	return []any{
+		hex.EncodeToString(a.SecondaryCredential), a.PasswordExpired, a.Policy, a.Lockout.AttemptCount, a.Lockout.Days,
+		a.MaxConnections, a.HourlyLimits.Queries, a.HourlyLimits.Updates, a.HourlyLimits.Connections,
+	}
+}
+
+// HasSameLoginRules reports whether a and other have the same secondary password, expiry, policies, limits and default roles.
+func (a *Account) HasSameLoginRules(other *Account) bool {
+	return reflect.DeepEqual(a.listLoginRules(), other.listLoginRules()) && haveSameElements(a.DefaultRoles, other.DefaultRoles)
 }
 
 // HasSameAccess reports whether a and other have the same password, lock and grants.
