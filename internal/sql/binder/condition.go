@@ -26,7 +26,7 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 		}
 	}
 	for i, conjunct := range conjuncts {
-		conjuncts[i] = must(expression.NewCondition(s.ctx, s.convertJSONCondition(conjunct)))
+		conjuncts[i] = must(expression.NewCondition(s.ctx, s.convertJSONCondition(expression.Replace(conjunct, s.cacheConditionCalls))))
 	}
 	if position == clauseOn {
 		return conjuncts
@@ -41,6 +41,18 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 		conjuncts = s.addStorableTextConditions(conjuncts, s.visible.tables)
 	}
 	return s.addLookupConditions(conjuncts, s.visible.tables)
+}
+
+// cacheConditionCalls is an argument of expression.Replace. In UPDATE and DELETE, MySQL caches only the terms of AND and OR that have no column.
+func (s *scope) cacheConditionCalls(e plan.Expression) plan.Expression {
+	call, isCall := e.(*expression.Call)
+	switch {
+	case s.block.isQuery || len(expression.ListColumns(e)) == 0:
+		return expression.Replace(e, expression.CacheConditionCall)
+	case isCall && (call.Name == ast.OperatorAnd || call.Name == ast.OperatorOr):
+		return nil
+	}
+	return e
 }
 
 var logicalFunctions = []string{ast.OperatorAnd, ast.OperatorOr, ast.OperatorNot, "xor", "is true", "is false"}

@@ -103,6 +103,9 @@ func newSessionFunctions() map[string]*expression.FunctionDefinition {
 	for name := range strings.FieldsSeq("database schema connection_id version user session_user system_user") {
 		functions[name].IsStable = true
 	}
+	for name := range strings.FieldsSeq("get_lock release_lock release_all_locks is_used_lock is_free_lock") {
+		functions[name].IsConstantInCondition = true
+	}
 	return functions
 }
 

@@ -18,6 +18,8 @@ type FunctionDefinition struct {
 	IsStable bool
 	// IsStored marks a stored function. IsDeterministic is its declaration, which may be false.
 	IsStored, IsDeterministic bool
+	// IsConstantInCondition marks a function with a side effect that MySQL calls once in a condition, if its arguments are constant.
+	IsConstantInCondition bool
 	// Uses is set for a stored function.
 	Uses RoutineUses
 	// Evaluate must reach the session through ctx, because sessions share plans. It may return any type that NewValue accepts.
@@ -110,6 +112,20 @@ func NewCached(e Expression) Expression {
 		EvaluateLazily: func(ctx *Context, _ []Expression) (sqlvalue.Datum, error) {
 			return GetCached(ctx, &e, func() (sqlvalue.Datum, error) { return e.Eval(ctx) })
 		}}}
+}
+
+// CacheConditionCall is an argument of Replace for the calls of FunctionDefinition.IsConstantInCondition. The result stays volatile,
+// so that no plan evaluates it.
+func CacheConditionCall(e Expression) Expression {
+	function, isFunction := e.(*Function)
+	if !isFunction || !function.Definition.IsConstantInCondition || len(ListColumns(e)) > 0 || slices.ContainsFunc(e.Operands(), IsVolatile) {
+		return nil
+	}
+	definition := &FunctionDefinition{Name: "cache", Type: e.Type()}
+	definition.EvaluateLazily = func(ctx *Context, arguments []Expression) (sqlvalue.Datum, error) {
+		return GetCached(ctx, definition, func() (sqlvalue.Datum, error) { return arguments[0].Eval(ctx) })
+	}
+	return &Function{Definition: definition, operandList: operandList{e}}
 }
 
 // CacheDeterministicCall returns NewCached(e) if e calls a DETERMINISTIC function with constants, and otherwise nil.
