@@ -68,7 +68,9 @@ func (p *planner) putEvent() {
 func (p *planner) applyEventClauses(schedule *catalog.Schedule) (isKept bool) {
 	clauses, now := &p.statement.Program.Schedule, p.session.Time.Unix()
 	if clauses.HasSchedule() || schedule.Status != catalog.EventEnabled {
-		schedule.ActiveSince = now
+		if schedule.ActiveSince = now; !p.session.ClockTime.IsZero() {
+			schedule.ActiveSince = p.session.ClockTime.Unix()
+		}
 	}
 	schedule.Status, schedule.AlteredAt = cmp.Or(clauses.Status, schedule.Status), now
 	schedule.IsPreserved, schedule.Comment = *cmp.Or(clauses.IsPreserved, &schedule.IsPreserved), *cmp.Or(clauses.Comment, &schedule.Comment)

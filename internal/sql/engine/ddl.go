@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -20,6 +21,10 @@ import (
 
 func (s *Session) newDDLSession(ctx *expression.Context) ddl.Session {
 	serverCollation, _ := catalog.LookupCollation(s.variables.GetText("collation_server"))
+	var clockTime time.Time
+	if !s.settings.FixedTime.IsZero() {
+		clockTime = time.Now()
+	}
 	return ddl.Session{
 		Database: s.database, SQLMode: s.settings.SQLMode, NameCase: s.GetNameCase(),
 		StatementSettings: catalog.StatementSettings{
@@ -27,7 +32,7 @@ func (s *Session) newDDLSession(ctx *expression.Context) ddl.Session {
 			DisableForeignKeyChecks: !s.settings.Writes.ForeignKeyChecks, LegacyTimestampDefaults: s.variables.GetNumber("explicit_defaults_for_timestamp") == 0,
 			AutoIncrementIncrement: uint16(s.settings.Writes.AutoIncrementIncrement), AutoIncrementOffset: uint16(s.settings.Writes.AutoIncrementOffset),
 		},
-		TimeZone: s.values.TimeZone, TimeZoneName: s.variables.GetText("time_zone"), Time: ctx.Now, User: s.account.User, Host: s.account.Host,
+		TimeZone: s.values.TimeZone, TimeZoneName: s.variables.GetText("time_zone"), Time: ctx.Now, ClockTime: clockTime, User: s.account.User, Host: s.account.Host,
 		DivisionScaleIncrement: new(s.values.DivisionScaleIncrement), OverridesDivisionScale: s.overridesGlobal(ctx, "div_precision_increment"),
 		DefaultWeekFormat: s.values.DefaultWeekFormat, OverridesWeekFormat: s.overridesGlobal(ctx, "default_week_format"),
 		BlockEncryptionMode: s.values.BlockEncryptionMode, OverridesEncryptionMode: s.overridesGlobal(ctx, "block_encryption_mode"),

@@ -44,7 +44,7 @@ func (s *Session) RunEvent(ctx context.Context, event *catalog.Object, hook txn.
 		return sqlerror.NewUnsupported("an event in the time zone %s", event.Schedule.TimeZone)
 	}
 	s.locks.CommitHook, s.variables.Values["time_zone"] = hook, event.Schedule.TimeZone
-	s.runningSchedule = event.Schedule
+	s.runningSchedule, s.counters.RowCount = event.Schedule, -1
 	s.refreshSettings()
 	sqlContext := s.NewContext(ctx)
 	return s.runRecovering(func() error {
@@ -70,11 +70,16 @@ func (s *Session) RunEvent(ctx context.Context, event *catalog.Object, hook txn.
 			return err
 		}
 		err = s.runProgram(sqlContext, &program.Invocation{Program: body}, discardedResults{})
-		if endsWithCommit && ctx.Err() == nil && !bypassesHandlers(err) && !PromisesRollback(err) {
+		if endsWithCommit && ctx.Err() == nil && !bypassesHandlers(err) && !s.isEventRepeated(err) && !PromisesRollback(err) {
 			return cmp.Or(s.ImplicitCommit(ctx), err)
 		}
 		return err
 	})
+}
+
+// isEventRepeated reports whether err must end the running event, so that the scheduler can repeat it.
+func (s *Session) isEventRepeated(err error) bool {
+	return s.runningSchedule != nil && txn.IsTemporaryFileFailure(err)
 }
 
 func (s *Session) checkEventAccess(database string) error {

@@ -100,7 +100,7 @@ func (h *programHost) ConvertCatchableError(ctx *expression.Context, err error) 
 	s := h.session
 	_, isWriterError := errors.AsType[writerError](err)
 	// A trigger or function cannot continue once the transaction of its statement has been rolled back.
-	if isWriterError || ctx.Err() != nil || s.statement.hasBegun && !s.transaction.IsActive() || s.requiresStatementRetry(err) || bypassesHandlers(err) {
+	if isWriterError || ctx.Err() != nil || s.statement.hasBegun && !s.transaction.IsActive() || s.requiresStatementRetry(err) || bypassesHandlers(err) || s.isEventRepeated(err) {
 		return nil
 	}
 	// As in MySQL, a lock wait timeout ends the statement that has invoked a trigger or function.

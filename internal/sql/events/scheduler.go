@@ -89,7 +89,21 @@ func (s *scheduler) runTerm(ctx context.Context) {
 		if err := s.runTick(ctx, now); err != nil && ctx.Err() == nil && !isInterruption(err) {
 			s.logger.Error("events cannot be dispatched", "error", err)
 		}
-		_ = poll.Sleep(ctx, min(time.Until(time.Unix(now+1, 0)), time.Second))
+		s.waitForTick(ctx, min(time.Until(time.Unix(now+1, 0)), time.Second))
+	}
+}
+
+// waitForTick returns after timeout, or at a change of the catalog, whose new event may be due at once.
+func (s *scheduler) waitForTick(ctx context.Context, timeout time.Duration) {
+	const checkInterval = 10 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for machine := s.epoch.Machine(); poll.Sleep(ctx, checkInterval) == nil; {
+		if applied := machine.State(); applied.Catalog.Version > s.schema.Version {
+			return
+		} else if _, err := machine.WaitForChange(ctx, applied.AppliedIndex); err != nil {
+			return
+		}
 	}
 }
 
@@ -268,7 +282,7 @@ func (s *scheduler) executeRun(ctx context.Context, event *catalog.Object, curre
 		return errInterrupted
 	}
 	isTooLate := event.Schedule.IsRecurring() && current.Time < time.Now().Unix()-catchUpSeconds
-	if txn.IsStorageFailure(err) && !isTooLate && s.epoch.State().Record(name) != nil {
+	if (txn.IsStorageFailure(err) || txn.IsTemporaryFileFailure(err)) && !isTooLate && s.epoch.State().Record(name) != nil {
 		_ = poll.Sleep(ctx, min(storageRetryFactor*time.Since(startedAt), maxStorageRetryDelay))
 		return errInterrupted
 	}

@@ -2,6 +2,7 @@ package events
 
 import (
 	"context"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/base/tempfile"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/commit"
@@ -113,13 +115,25 @@ func TestOneTimeEventIsRepeatedAfterAStorageFailure(t *testing.T) {
 	}))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	results := make(chan error, 4)
-	for _, result := range []error{txn.ConvertError(commit.ErrDiskFull), txn.ConvertError(syscall.EIO), txn.ErrDeadlock, nil} {
+	results := make(chan error, 6)
+	for _, result := range []error{txn.ConvertError(commit.ErrDiskFull), txn.ConvertError(syscall.EIO), tempfile.QuotaError{}, &fs.PathError{Err: fs.ErrNotExist}, txn.ErrDeadlock, nil} {
 		results <- result
 	}
 	close(results)
 	Run(ctx, node.Pipeline, failingExecutor{fixedSetting{isOn: true}, results, cancel}, slog.New(slog.DiscardHandler))
 	require.Len(t, results, 1, "as in MySQL, the deadlock ends the event")
+}
+
+func TestChangeOfTheCatalogEndsTheWaitForATick(t *testing.T) {
+	epoch := committest.Start(t).WaitForEpoch(t)
+	s := scheduler{epoch: epoch, schema: epoch.State().Catalog}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var group sync.WaitGroup
+	group.Go(func() { s.waitForTick(ctx, time.Hour) })
+	require.NoError(t, epoch.Commit(ctx, &logentry.Transaction{Catalog: &catalog.Change{BaseVersion: s.schema.Version, PutDatabases: []*catalog.Database{{Name: "d"}}}}))
+	group.Wait()
+	require.NoError(t, ctx.Err())
 }
 
 // blockingExecutor sends the hook of each run to hooks, and ignores the cancellation of the run until released is closed.

@@ -3,6 +3,7 @@ package executor
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"path/filepath"
 
 	"github.com/transload/transload/internal/base/tempfile"
@@ -32,7 +33,8 @@ func (b *SpillBuffer) Write(data []byte) (int, error) {
 
 func convertQuotaError(err error) error {
 	if exhausted, isExhausted := errors.AsType[tempfile.QuotaError](err); isExhausted {
-		return sqlerror.New(sqlerror.TableFull, "The temporary table is full: cursors, sorting and grouping may use half of the free disk space, and %d bytes remain", exhausted.AvailableBytes)
+		return fmt.Errorf("%w: %w", sqlerror.New(sqlerror.TableFull,
+			"The temporary table is full: cursors, sorting and grouping may use half of the free disk space, and %d bytes remain", exhausted.AvailableBytes), err)
 	}
 	return err
 }
