@@ -13,6 +13,10 @@ If some remains, `transfer-leader` and an optional handover are refused. A stop 
 Each record names the applied sets before and after it, so it is used only where it continues the cluster's history. Replicating everything on receipt was rejected: it doubles the log, and applying takes no longer.
 That costs up to 32 MiB of memory on each node during a stall.
 
-**Still open.** No design saves a transaction between its receipt and its replication, here up to 500 ms. Nor is a backlog saved beyond 32 MiB, or behind a transaction that is read in parts. `promote` requires `--accept-data-loss` then.
+**Large and slow backlogs** (`leader_crash_discards_large_or_slow_backlog.py`). A transaction that the stream reads in parts ended the relay log, and a stream that advanced at all wrote none, however old its backlog was.
+The relay log now joins the parts, and is also written once the oldest transaction has waited for 2 s. A stream that stays that far behind its reader writes each transaction to the log twice.
+
+**Still open.** No design saves a transaction between its receipt and its replication: the source waits for no acknowledgement, so a leader that dies in that time is equal to one that has received nothing.
+That time is up to 500 ms in a stall, and about 2 s otherwise. Beyond 32 MiB the leader stops reading, but a larger transaction that it is applying is only on its own disk. `promote` requires `--accept-data-loss` then.
 
 **Tests.** The script, and `leader_stop_discards_received_transactions.py`. **Cost.** One login to the source before a planned change under load.

@@ -19,12 +19,14 @@ import (
 
 // A source that is lost cannot send a transaction again. So when received transactions wait, as behind a table lock or DDL,
 // the leader replicates them in records, the relay log. Any leader that cannot reach the source applies them from there.
-// A stream that advances writes no relay log: applying its backlog takes no longer than replicating it.
+// A stream that applies its backlog within maxUnrelayedAge writes no relay log: replicating would take about as long.
 
 const (
 	relayRecordPrefix = "migration/relay/"
 	// relayInterval is the time without an applied transaction after which the backlog is replicated.
 	relayInterval = 250 * time.Millisecond
+	// maxUnrelayedAge is the age of a received transaction at which the backlog of an advancing stream is replicated.
+	maxUnrelayedAge = 2 * time.Second
 	// maxRelayBytes bounds the backlog that is kept and replicated, because every member has the records in memory.
 	maxRelayBytes = 32 << 20
 	// maxSegmentBytes is exceeded only by a segment of one transaction.
@@ -159,6 +161,8 @@ type relayQueue struct {
 	size    int
 	// omittedCount is the number of entries without a transaction.
 	omittedCount int
+	// joiner has the start of a transaction that the stream applies in parts, because the relay log has only whole ones.
+	joiner partJoiner
 }
 
 // relayEntry has no transaction if it stands for those up to id that were too large to keep.
@@ -166,18 +170,26 @@ type relayEntry struct {
 	id          gtid.GTID
 	transaction *binlog.Transaction
 	size        int
+	receiveTime time.Time
 }
 
-func (q *relayQueue) add(transaction *binlog.Transaction) {
+func (q *relayQueue) add(part *binlog.Transaction) {
 	if q == nil {
 		return
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	q.joiner.maxSize = maxRelayBytes - q.size
+	for _, transaction := range q.joiner.addPart(part) {
+		q.addEntry(transaction)
+	}
+}
+
+func (q *relayQueue) addEntry(transaction *binlog.Transaction) {
 	size, lastIndex := source.EstimateTransactionMemory(transaction), len(q.entries)-1
 	switch {
-	case !transaction.HasMore && !transaction.IsContinuation && size <= maxPreparedSize && q.size+size <= maxRelayBytes:
-		q.entries, q.size = append(q.entries, relayEntry{transaction.GTID, transaction, size}), q.size+size
+	case !transaction.HasMore && !transaction.IsContinuation && q.size+size <= maxRelayBytes:
+		q.entries, q.size = append(q.entries, relayEntry{transaction.GTID, transaction, size, time.Now()}), q.size+size
 	case lastIndex >= 0 && q.entries[lastIndex].transaction == nil:
 		q.entries[lastIndex].id = transaction.GTID
 	default:
@@ -206,6 +218,13 @@ func (q *relayQueue) removeApplied(applied gtid.Set) (isEmpty bool) {
 		q.entries[0], q.entries = relayEntry{}, q.entries[1:]
 	}
 	return len(q.entries) == 0
+}
+
+// isOverdue reports whether the first transaction has waited for maxUnrelayedAge.
+func (q *relayQueue) isOverdue() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.entries) > 0 && q.entries[0].transaction != nil && time.Since(q.entries[0].receiveTime) >= maxUnrelayedAge
 }
 
 // listNextSegment returns the transactions that directly follow base.
@@ -261,7 +280,7 @@ func (w *relayWriter) run(ctx context.Context) {
 		applied := state.SourceGTIDSet()
 		isEmpty := w.queue.removeApplied(applied)
 		var err error
-		if !wasEmpty && applied.Equal(previous) {
+		if !wasEmpty && applied.Equal(previous) || w.queue.isOverdue() {
 			err = w.writeSegments(ctx, applied)
 		} else if deletions := ListRelayLogDeletions(state); len(deletions) > 0 && applied.ContainsSet(w.written) &&
 			(w.segmentCount > 0 || !HasRelayedTransactions(state, w.template.Address)) {
