@@ -13,5 +13,8 @@ So the leader follows that binlog with `SHOW BINLOG EVENTS`, which omits the row
 
 **Cost.** A manual restart of the applier, or a leader change while the leader restarts it, costs a comparison. So do an upgrade after a cutover, and an event above the source's `max_allowed_packet`. The source reads its binlog once more, and sends about 100 bytes for each event.
 
-**Still open.** Beside a running applier, a GTID that is added with `sql_log_bin=0` or through `gtid_purged` leaves no event.
+**Without an event** (`rollback_trusts_purged_gtid.py`). An assignment to `gtid_purged` adds a GTID silently. `performance_schema.variables_info` has the time of the last one, so a new time makes every table pending,
+unless that variable has no GTID of the reverse stream. Comparing the binlog's GTIDs with `gtid_executed` would not work without `log_replica_updates`.
+`sql_log_bin=0` turned out to hide nothing: MySQL 5.7 and 8.4 log the empty transaction of an assigned GTID nevertheless.
+
 An independent model's test showed that recurring large events put that comparison into the freeze (`large_row_event_makes_rollback_compare_all_tables.py`). The fix stays, because it closes a loss.

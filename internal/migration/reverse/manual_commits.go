@@ -18,6 +18,7 @@ import (
 // An administrator can commit a GTID of the cluster on the old source, and the applier then skips that transaction without an error.
 // Only the source's binlog shows it: such a commit has the source's own server_id, and is logged even without log_replica_updates.
 // So the leader reads the event headers of that binlog. Such a commit, or a part that it cannot read, makes every table pending.
+// So does an assignment to gtid_purged, which adds GTIDs without a binlog event.
 
 const (
 	errorUnreadableBinlog = 1220
@@ -41,6 +42,9 @@ type binlogScan struct{ recorded, reached state.BinlogPosition }
 func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, timeout time.Duration) error {
 	current, err := s.store.Read()
 	if err != nil || current.Reverse == nil || !conn.Capabilities().HasReplication {
+		return err
+	}
+	if err := s.detectPurgedGTIDs(ctx, conn, current); err != nil {
 		return err
 	}
 	fileEnds, err := listBinlogFileEnds(ctx, conn)
@@ -97,19 +101,53 @@ func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, tim
 	return err
 }
 
+// detectPurgedGTIDs records a new assignment to gtid_purged. MySQL 5.7 accepts none while it has a GTID.
+func (s *Stream) detectPurgedGTIDs(ctx context.Context, conn *source.Conn, current state.Record) error {
+	if conn.Dialect() == source.MySQL57 {
+		return nil
+	}
+	row, err := conn.QueryRow(ctx, "SELECT (SELECT SET_TIME FROM performance_schema.variables_info WHERE VARIABLE_NAME = 'gtid_purged')", 1)
+	if err != nil || row[0] == current.Reverse.PurgeAssignmentTime {
+		return err
+	}
+	text, err := conn.ReadVariable(ctx, "gtid_purged")
+	if err != nil {
+		return err
+	}
+	purged, err := gtid.Parse(text)
+	if err != nil {
+		return err
+	}
+	// The leader itself assigns only Skipped, and a restart resets the time.
+	unchecked, err := s.filterReverseGTIDs(purged, current)
+	event := state.PurgeAssignmentDetected{Time: row[0]}
+	if err != nil || !s.store.Machine.State().ExecutedGTIDSet().ContainsSet(unchecked) {
+		return err // As in detectManualCommits, a comparison would precede the skipped transaction.
+	} else if !unchecked.IsEmpty() && row[0] != "" {
+		event.ComparisonCause = "a session on the old source has set gtid_purged"
+	}
+	return s.store.CommitEvent(nil, event)
+}
+
+// filterReverseGTIDs returns the part of set that only the reverse stream of current may give the source.
+func (s *Stream) filterReverseGTIDs(set gtid.Set, current state.Record) (gtid.Set, error) {
+	set = set.FilterByUUID(s.store.Machine.State().ServerUUID).Subtract(current.Reverse.Skipped)
+	if current.Cutover == nil {
+		return set, nil
+	}
+	final, err := gtid.Parse(current.Cutover.FinalGTIDSet)
+	return set.Subtract(final), err
+}
+
 // recordFirstPosition starts the scan at end. What the source has of the cluster's later transactions by then is unchecked.
 func (s *Stream) recordFirstPosition(ctx context.Context, conn *source.Conn, current state.Record, end state.BinlogPosition) error {
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
 	if err != nil {
 		return err
 	}
-	unchecked := executed.FilterByUUID(s.store.Machine.State().ServerUUID).Subtract(current.Reverse.Skipped)
-	if current.Cutover != nil {
-		final, err := gtid.Parse(current.Cutover.FinalGTIDSet)
-		if err != nil {
-			return err
-		}
-		unchecked = unchecked.Subtract(final)
+	unchecked, err := s.filterReverseGTIDs(executed, current)
+	if err != nil {
+		return err
 	}
 	event := state.SourceBinlogChecked{Position: end}
 	if !unchecked.IsEmpty() {

@@ -29,6 +29,8 @@ type ReverseStream struct {
 	ApplierThreadID string `json:"applier_thread_id,omitempty"`
 	// CheckedPosition is where the search of the source's binlog for manual commits continues. Its File is empty before the first search.
 	CheckedPosition BinlogPosition `json:"checked_position,omitzero"`
+	// PurgeAssignmentTime is the source's time of the last checked assignment to gtid_purged, or empty.
+	PurgeAssignmentTime string `json:"purge_assignment_time,omitempty"`
 	// NeedsAccountComparison means that the source may have lost changes of accounts.
 	NeedsAccountComparison bool `json:"needs_account_comparison,omitempty"`
 	// NeedsResync means that a restart has emptied the source's MEMORY tables, and that its applier may be idempotent.

@@ -121,6 +121,17 @@ func (e SourceBinlogChecked) apply(t *transition) error {
 	return nil
 }
 
+// PurgeAssignmentDetected sets PurgeAssignmentTime. ComparisonCause is as in SourceBinlogChecked.
+type PurgeAssignmentDetected struct{ Time, ComparisonCause string }
+
+func (e PurgeAssignmentDetected) apply(t *transition) error {
+	if t.Reverse == nil {
+		return ErrNoChange
+	}
+	t.Reverse.PurgeAssignmentTime, t.effects.ComparisonCause = e.Time, e.ComparisonCause
+	return nil
+}
+
 // UnsyncedCommitsDetected identifies a process of the source whose own settings do not sync each commit.
 type UnsyncedCommitsDetected struct{ ServerStart string }
 
