@@ -26,7 +26,7 @@ Two queries in the freeze, and two more round trips if there are holders. Pools 
 
 ## Limits
 
-- The fenced source grants a new name for up to 500 ms. A source that hides its locks does so until the rollback or `finish`. MySQL's own replica grants any name; see `mysql_replica_diverges_like_the_cluster.py`.
+- The fenced source grants a new name for up to 500 ms. A source that [still hides](bug-fenced-mysql57-keeps-granting-named-locks.md) its locks does so until the rollback or `finish`. MySQL's own replica grants any name; see `mysql_replica_diverges_like_the_cluster.py`.
 - Before its first cutover, the cluster grants locks as such a replica does. Frameworks take one at startup, so an error there would break trials on the following cluster.
 - MySQL 8 does not show a lock that was taken while its instrument was disabled at run time.
 

@@ -40,4 +40,4 @@ Both were compared with MySQL's own replica, and no code changed.
 
 An immediate recopy was not built, because it would block a table after each such statement, also under the global settings.
 Neither was copying the source's present engine into the catalog: it may date from later DDL, and the engine decides whether cascades run.
-The tests are `streamed_ddl_lacks_session_settings.py` and `fenced_mysql57_grants_locks_like_a_replica.py`.
+The tests are `streamed_ddl_lacks_session_settings.py` and `fenced_mysql57_grants_locks_like_a_replica.py`, which a [later fix](bug-fenced-mysql57-keeps-granting-named-locks.md) has replaced.

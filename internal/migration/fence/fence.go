@@ -107,6 +107,11 @@ func Plan(ctx context.Context, conn *source.Conn, current state.Record, isExtern
 	if method.PersistedValue, err = readPersistedValue(ctx, conn); err == nil {
 		method.Schemas, err = planSchemaFence(ctx, conn, current)
 	}
+	if err == nil && conn.Dialect() == source.MySQL57 {
+		var value string
+		value, err = readLockInstrument(ctx, conn)
+		method.EnablesLockInstrument = value == "NO" || current.HasLeftoverFence && current.Fence.EnablesLockInstrument
+	}
 	// What an earlier attempt has left is not the operator's setting.
 	if leftover := current.Fence; current.HasLeftoverFence && !leftover.IsExternal {
 		method.WasReadOnly, method.WasSuperReadOnly = method.WasReadOnly && leftover.WasReadOnly, method.WasSuperReadOnly && leftover.WasSuperReadOnly
@@ -134,6 +139,11 @@ func (s Session) Lift(ctx context.Context, current state.Record, scope unfenceSc
 	}
 	if err := s.setSchemaFence(ctx, current, false); err != nil {
 		return err
+	}
+	if scope == Permanently {
+		if _, err := s.setLockInstrument(ctx, method, false); err != nil {
+			return err
+		}
 	}
 	if method.WasSuperReadOnly {
 		return s.keepOperatorFence(ctx, current, scope)

@@ -45,10 +45,6 @@ func queryNamedLocks(ctx context.Context, conn *source.Conn, query string) (requ
 }
 
 func (s mysqlServer) listNamedLocks(ctx context.Context) ([]namedLockRequest, error) {
-	// MySQL 5.7 starts with the instrument disabled, and never shows a lock that was acquired meanwhile.
-	if s.conn.Dialect() == source.MySQL57 {
-		return nil, errNamedLocksHidden
-	}
 	rows, err := s.conn.Query(ctx, `SELECT 1 FROM performance_schema.setup_instruments WHERE NAME = 'wait/lock/metadata/sql/mdl' AND ENABLED = 'YES'
 		AND (SELECT ENABLED FROM performance_schema.setup_consumers WHERE NAME = 'global_instrumentation') = 'YES'
 		AND @@performance_schema_max_metadata_locks < 0 AND @@performance_schema_max_thread_instances < 0`)
@@ -95,7 +91,12 @@ func findProxiedSessions(ctx context.Context, conn *source.Conn, ownUser string)
 // EndNamedLockHolders ends the direct sessions of the source that hold or wait for a named lock, and returns the names.
 // If the source does not show its locks, it ends all direct sessions.
 func (s Session) EndNamedLockHolders(ctx context.Context, current state.Record) (names []string, err error) {
-	if names, err = s.endVisibleNamedLockHolders(ctx, current); !errors.Is(err, errNamedLocksHidden) {
+	// MySQL 5.7 starts with the instrument disabled, and never shows a lock that was acquired meanwhile.
+	if s.Dialect() == source.MySQL57 {
+		if _, err := s.setLockInstrument(ctx, current.Fence, true); err != nil {
+			return nil, err
+		}
+	} else if names, err = s.endVisibleNamedLockHolders(ctx, current); !errors.Is(err, errNamedLocksHidden) {
 		return names, err
 	}
 	deniedIDs, err := s.endDirectSessions(ctx, current)
@@ -146,14 +147,25 @@ type LockReserver struct {
 	// ReleasedNames are the locks whose holders the freeze has ended.
 	ReleasedNames []string
 	// Denial names a holder that the last call of ReserveLocks could not end, or is nil.
-	Denial        error
-	reservedCount int
+	Denial               error
+	reservedCount        int
+	hasCheckedInstrument bool
 }
 
 // ReserveLocks ends the current holders, and acquires their locks and those that the freeze has released.
 func (r *LockReserver) ReserveLocks(ctx context.Context, session Session, current state.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, StepTimeout)
 	defer cancel()
+	if !r.hasCheckedInstrument { // A restart of the source disables it.
+		hasChanged, err := session.setLockInstrument(ctx, current.Fence, true)
+		if hasChanged {
+			_, err = session.endDirectSessions(ctx, current)
+		}
+		if err != nil {
+			return err
+		}
+		r.hasCheckedInstrument = true
+	}
 	names, err := session.endVisibleNamedLockHolders(ctx, current)
 	if r.Denial = nil; errors.Is(err, errKillDenied) {
 		r.Denial = err

@@ -132,15 +132,33 @@ func (s Session) executeAlterations(ctx context.Context, current state.Record, d
 		}
 		defer stop()
 	}
-	return s.ExecuteUnderFence(ctx, statements...)
+	restoreRetries, err := s.enableApplierRetries(ctx)
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.ExecuteUnderFence(ctx, statements...), restoreRetries())
+}
+
+// enableApplierRetries keeps the reverse stream running if ALTER SCHEMA, which locks many tables, deadlocks its applier.
+// If the session ends before restore, the source keeps MySQL's default until it restarts.
+func (s Session) enableApplierRetries(ctx context.Context) (restore func() error, err error) {
+	const variable = "slave_transaction_retries" // MySQL has replica_transaction_retries only from 8.0.26.
+	if value, err := s.ReadVariable(ctx, variable); err != nil || value != "0" {
+		return func() error { return nil }, err
+	}
+	return func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), StepTimeout)
+		defer cancel()
+		return s.Execute(ctx, "SET GLOBAL "+variable+" = 0")
+	}, s.Execute(ctx, "SET GLOBAL "+variable+" = DEFAULT")
 }
 
 // startUnblockingApplier ends the sessions for whose metadata locks an applier waits, until stop is called.
 // On a source that hides its locks, those are all direct sessions.
 func (s Session) startUnblockingApplier(ctx context.Context, current state.Record, databases []string) (stop func(), err error) {
-	if _, err := (mysqlServer{s.Conn}).listNamedLocks(ctx); err == nil {
+	if _, err := (mysqlServer{s.Conn}).listNamedLocks(ctx); err == nil && s.Dialect() != source.MySQL57 {
 		return s.startEndingLockHolders(ctx, current.Source, databases, "t.NAME RLIKE '^thread/sql/(slave|replica)_sql'")
-	} else if !errors.Is(err, errNamedLocksHidden) {
+	} else if err != nil && !errors.Is(err, errNamedLocksHidden) {
 		return nil, err
 	}
 	wasWaiting := false

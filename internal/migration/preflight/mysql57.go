@@ -42,6 +42,13 @@ func (c *checker) checkMySQL57(ctx context.Context) error {
 	} else if finding != nil {
 		c.report.Findings = append(c.report.Findings, *finding)
 	}
+	// The statement changes no row.
+	if err := c.conn.Execute(ctx, "UPDATE performance_schema.setup_instruments SET ENABLED = ENABLED WHERE FALSE"); source.IsAccessDenied(err) {
+		c.addWarning("MySQL 5.7: named locks", "after the cutover, the leader cannot find the source's sessions that hold a named lock of the cluster",
+			c.formatGrant("UPDATE", "performance_schema.setup_instruments"))
+	} else if source.IsTransient(err) && !source.IsRejection(err) {
+		return err
+	}
 	return c.checkOldTemporalColumns(ctx)
 }
 

@@ -19,6 +19,8 @@ type Fence struct {
 	PersistedValue PersistedValue `json:"persisted_value,omitempty"`
 	// StopsEventScheduler means that event_scheduler was ON, and is OFF for as long as the source is fenced.
 	StopsEventScheduler bool `json:"stops_event_scheduler,omitempty"`
+	// EnablesLockInstrument means that the source's instrument for metadata locks was off, and is on for as long as the source is fenced.
+	EnablesLockInstrument bool `json:"enables_lock_instrument,omitempty"`
 	// DisabledEvents has, by qualified name, the earlier source.EventState.AlteredAt of each event that the attempt may have disabled.
 	DisabledEvents map[string]int64 `json:"disabled_events,omitempty"`
 	// DisabledCreationTimes identify those events after a rename. They omit the times of events that had that status before.
