@@ -80,7 +80,9 @@ func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, tim
 		case err != nil:
 			return err
 		case !s.store.Machine.State().ExecutedGTIDSet().ContainsSet(manual):
-			// A comparison would precede the skipped transaction. detectSourceWrites reports these GTIDs until the cluster has them.
+			if err := s.postponeCheck(current, manual); err != nil {
+				return err
+			}
 			end = position
 		case !manual.IsEmpty():
 			position.Offset, cause = nextOffset, "a session on the old source has committed the cluster's GTIDs "+manual.String()
@@ -121,12 +123,25 @@ func (s *Stream) detectPurgedGTIDs(ctx context.Context, conn *source.Conn, curre
 	// The leader itself assigns only Skipped, and a restart resets the time.
 	unchecked, err := s.filterReverseGTIDs(purged, current)
 	event := state.PurgeAssignmentDetected{Time: row[0]}
-	if err != nil || !s.store.Machine.State().ExecutedGTIDSet().ContainsSet(unchecked) {
-		return err // As in detectManualCommits, a comparison would precede the skipped transaction.
+	if err != nil {
+		return err
+	} else if !s.store.Machine.State().ExecutedGTIDSet().ContainsSet(unchecked) {
+		return s.postponeCheck(current, unchecked)
 	} else if !unchecked.IsEmpty() && row[0] != "" {
 		event.ComparisonCause = "a session on the old source has set gtid_purged"
 	}
 	return s.store.CommitEvent(nil, event)
+}
+
+// postponeCheck is called while the cluster lacks a GTID of added, because a comparison would precede that skipped transaction.
+// detectSourceWrites reports it meanwhile. In the freeze of a rollback the cluster commits no more, so all tables are compared then.
+func (s *Stream) postponeCheck(current state.Record, added gtid.Set) error {
+	if current.Phase != state.PhaseRollingBack {
+		return nil
+	}
+	return s.store.CommitEvent(&current, state.SourceBinlogChecked{
+		Position: current.Reverse.CheckedPosition, ComparisonCause: "the old source has GTIDs that the cluster has not reached, in " + added.String(),
+	})
 }
 
 // filterReverseGTIDs returns the part of set that only the reverse stream of current may give the source.
