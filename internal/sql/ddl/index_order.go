@@ -48,7 +48,7 @@ func getIndexRank(table *catalog.Table, index *catalog.Index) int {
 // hasNullableExpression reports whether the hidden column of a part of index is nullable in MySQL. That is settled when the index is
 // created, and depends on sql_mode. For an index with isRetained, the old order shows it if the table has a nullable unique index.
 func (b *tableBuilder) hasNullableExpression(index *catalog.Index, isRetained bool) bool {
-	table, isStrict := b.table, b.session.isStrict()
+	table, isStrict := b.table, b.session.isStrict() || b.session.replayContext.IsStrict
 	if isRetained {
 		table, isStrict = b.old, true
 		for _, other := range table.ListUserIndexes() {
@@ -57,9 +57,18 @@ func (b *tableBuilder) hasNullableExpression(index *catalog.Index, isRetained bo
 			}
 		}
 	}
-	return slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
-		return part.Expression != "" && !rowcodec.IsKeyNotNull(table, part.Expression, isStrict)
-	})
+	isNullable := func(isStrict bool) bool {
+		return slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
+			return part.Expression != "" && !rowcodec.IsKeyNotNull(table, part.Expression, isStrict)
+		})
+	}
+	if !isNullable(isStrict) {
+		return !b.selectCurrentSemantics()
+	}
+	if !isRetained && !isNullable(false) {
+		b.result.replayContext.IsStrict = true
+	}
+	return true
 }
 
 // restoreOrderOfUnchangedIndexes handles a statement that only drops indexes and adds them again as they were. MySQL then keeps its

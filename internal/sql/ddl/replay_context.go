@@ -20,6 +20,8 @@ type replayContext struct {
 	MaxPacketSize int    `json:"max_allowed_packet,omitempty"`
 	// AddsDataAccess tells that the client did not write the addedDataAccess after the function's characteristics.
 	AddsDataAccess bool `json:"adds_data_access,omitempty"`
+	// IsStrict tells that a new unique index is nullable only because of the client's strict mode, which the Query event may lack.
+	IsStrict bool `json:"is_strict,omitempty"`
 	// ImplicitIndexes and Defaults, which is by column name, complete a generated definition.
 	ImplicitIndexes []string                 `json:"implicit_indexes,omitempty"`
 	Defaults        map[string]loggedDefault `json:"defaults,omitempty"`
@@ -112,6 +114,9 @@ func (s *Session) cutReplayComment(sql string) string {
 	s.replayContext, s.MaxPacketSize = logged, logged.MaxPacketSize
 	return remainder
 }
+
+// HasModeDependentIndexOrder reports whether a session without strict mode would order the unique indexes of r differently.
+func (r *Result) HasModeDependentIndexOrder() bool { return r.replayContext.IsStrict }
 
 // GetLoggedTimeZone returns the name of the zone that CutSettingsComment has found, or "".
 func (s *Session) GetLoggedTimeZone() string { return s.replayContext.TimeZone }
