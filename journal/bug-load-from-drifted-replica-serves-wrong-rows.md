@@ -15,6 +15,7 @@ A dump with `--skip-generated-invisible-primary-key` gave a table without its ke
 - `verify` always reads the source. `--from-source` is still accepted.
 - A dumped table is copied from the source if that has other columns, or a hidden default.
 
-**Limit.** A table outside InnoDB stays readable, because only the freeze can compare it.
+**Tables outside InnoDB (K25).** They stayed readable at first, because only the freeze compared them. They are now marked too, and compared once from a locked copy, as in `migrate verify`.
+That result only sets the mark: if the source refuses the lock, a concurrent write looks like a difference. The source's writers wait up to 0.9 s once. The test is `drifted_myisam_table_is_readable.py`.
 
 **Cost.** Reads start one scan of the source later, and a verification can no longer be moved to a replica. **Tests.** The three scripts.

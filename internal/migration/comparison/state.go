@@ -293,7 +293,7 @@ func GetStatus(applied *statemachine.State, current *state.Record) (status Check
 	}
 	for _, check := range summary.pending {
 		status.UncheckedTables = append(status.UncheckedTables, check.table.QualifiedName())
-		if (txn.IsUncomparedTable(applied, check.table) || txn.IsUnconfirmedTable(applied, check.table)) && !check.needsFreeze() {
+		if txn.IsUncomparedTable(applied, check.table) || txn.IsUnconfirmedTable(applied, check.table) && !check.needsFreeze() {
 			status.UnreadableTableCount++
 		}
 	}

@@ -4,11 +4,16 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/txn"
 )
 
 // OpenMemoryTables makes a source that has restarted log the loss of their rows, which the stream then applies.
@@ -38,6 +43,67 @@ func (c *Comparer) RequestUnversionedChecks(ctx context.Context, conn *source.Co
 			request := checkRecord{Revision: readTableCheck(applied, table, &current).revision, IsUnversioned: true}
 			if applied.Record(getCheckRecordName(table)) != nil {
 				transaction.Records = append(transaction.Records, request.encode(getCheckRecordName(table)))
+			}
+		}
+		if len(transaction.Records) == 0 {
+			return state.ErrNoChange
+		}
+		return nil
+	})
+}
+
+// startFirstUnversionedCheck runs checkUncomparedUnversionedTables until stop is called. It delays no other comparison, since its lock may keep timing out.
+func (c *Comparer) startFirstUnversionedCheck(ctx context.Context, current state.Record) (stop func()) {
+	const maxRetryDelay = 30 * time.Second
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for backoff := (poll.Backoff{Minimum: checkInterval, Maximum: maxRetryDelay}); ; {
+			if err := c.checkUncomparedUnversionedTables(ctx, current); err == nil {
+				backoff.Reset()
+			} else if ctx.Err() == nil {
+				c.store.Logger.Warn("the MyISAM and MEMORY tables from a replica have not been compared; retrying", "error", err)
+			}
+			if backoff.Wait(ctx) != nil {
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+// checkUncomparedUnversionedTables makes the equal tables from a replica readable, for which other rounds wait for the freeze.
+// It records no result, because a source that refuses the lock can change them during the read.
+func (c *Comparer) checkUncomparedUnversionedTables(ctx context.Context, current state.Record) error {
+	applied, tableIDs := c.store.Machine.State(), map[uint32]bool{}
+	if current.Reverse != nil || current.SourceIsCluster {
+		return nil
+	}
+	for _, table := range applied.Catalog.AllTables() {
+		if !table.HasTransactionalEngine() && table.Recopy == nil && txn.IsUncomparedTable(applied, table) {
+			tableIDs[table.ID] = true
+		}
+	}
+	if len(tableIDs) == 0 {
+		return nil
+	}
+	options := c.newVerifyOptions(current)
+	options.TableIDs, options.LocksUnversionedTables = tableIDs, true
+	report, err := verify.Run(ctx, options)
+	if err != nil {
+		return err
+	}
+	return c.store.CommitWrites(nil, func(_ state.Record, transaction *logentry.Transaction) error {
+		applied := c.store.Machine.State()
+		for _, result := range report.Tables {
+			if table := applied.Catalog.TableByID(result.ID); table != nil && txn.IsUncomparedTable(applied, table) {
+				isDiffering := len(result.ListDifferences()) > 0
+				if transaction.Records = append(transaction.Records, txn.MarkDifferingTable(table, isDiffering)); isDiffering {
+					c.store.Logger.Error("table differs from the source; run `transload migrate verify`", "table", table.QualifiedName())
+				}
 			}
 		}
 		if len(transaction.Records) == 0 {

@@ -255,14 +255,13 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 	return l.commitSchema(ctx, transaction)
 }
 
-// markUncomparedTables keeps clients from reading rows that may never have been the source's. It omits the
-// tables outside InnoDB, which only a freeze can compare.
+// markUncomparedTables keeps clients from reading rows that may never have been the source's. No dump supplies a table outside InnoDB.
 func (l *loader) markUncomparedTables(transaction *logentry.Transaction, tables []*catalog.Table) {
 	if l.options.Replica == nil && l.options.DumpPath == "" || l.epoch.State().AccessPolicy.Mode != logentry.AccessLoading {
 		return
 	}
 	for _, table := range tables {
-		if table.HasTransactionalEngine() {
+		if table.HasTransactionalEngine() || l.options.Replica != nil {
 			transaction.Records = append(transaction.Records, txn.MarkUncomparedTable(table))
 		}
 	}
