@@ -11,8 +11,9 @@ Otherwise it leaves the store as it is, so that the lost writes stay restorable.
 
 **Rejected.** Comparing only GTID numbers or the applied index: clients can commit past them before the check, above all while the store is down. The record stays as it is until a check has passed.
 
-**Limit.** If the cluster stopped within its first upload after the snapshot, no head shows that. Only the numbers of its segments are then compared.
+**An upload without a head.** If the cluster stopped within its first upload after the snapshot, no head showed that, and clients could commit past the numbers of its segments.
+Each upload of segments, changes or a manifest now first stores its index in `heads/upload.json`. Earlier releases ignore that name.
 
-**Test.** `archive_mixes_histories_after_disk_snapshot.py`.
+**Tests.** `archive_mixes_histories_after_disk_snapshot.py` and `archive_mixes_histories_after_interrupted_upload.py`.
 
-**Cost.** One more small commit for each upload, and two listings for each term. Such a cluster needs a new location.
+**Cost.** One more small commit and one more request for each upload, and two listings for each term. Such a cluster needs a new location.

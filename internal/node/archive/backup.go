@@ -92,6 +92,12 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 	if err != nil {
 		return errors.Join(err, w.abandonIfOutdated(ctx, destination))
 	}
+	if err := w.updateProgress(ctx, func(*progressRecord) {}); err != nil { // It advances UpdateIndex beyond the checkpoint.
+		return err
+	}
+	if err := w.announceUpload(ctx); err != nil {
+		return err
+	}
 	stored := manifest{Backup: copied, ChangeCount: getChangeCount(state), UnobservedTime: progress.UnobservedTime}
 	if err := destination.putManifest(ctx, id, stored, w.epoch.ConfirmLeadership); err != nil {
 		return err

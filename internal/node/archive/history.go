@@ -13,6 +13,15 @@ import (
 // Each head therefore has the UpdateIndex of a committed progress that follows its transactions. Only a writer that has passed
 // checkHistory updates the progress, so no commit of a client can hide that the store is ahead.
 
+// uploadIndexName has the UpdateIndex of the last upload that has begun. It covers the objects whose head is not written yet.
+// A late request of a deposed leader can only lower it.
+const uploadIndexName = headDirectory + "/upload.json"
+
+// announceUpload must follow an update of the progress, and precede each object with a state from before that update.
+func (w *writer) announceUpload(ctx context.Context) error {
+	return putDocument(ctx, w.store, uploadIndexName, w.getHeadIndex())
+}
+
 // getHeadIndex returns head.UpdateIndex. A leader of an earlier release would reset that of the progress.
 func (w *writer) getHeadIndex() uint64 {
 	if !w.epoch.SupportsFeature(logentry.FeatureArchivedSettings) {
@@ -30,7 +39,11 @@ func (w *writer) checkHistory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var lastTerm, lastIndex, lastNumber uint64
+	lastIndex, err := readDocument[uint64](ctx, w.store, uploadIndexName)
+	if err != nil && !errors.Is(err, backup.ErrDamaged) {
+		return err
+	}
+	var lastTerm, lastNumber uint64
 	for _, id := range headIDs {
 		end, err := readDocument[head](ctx, w.store, id.formatName())
 		if err != nil && !errors.Is(err, backup.ErrDamaged) {
@@ -38,7 +51,7 @@ func (w *writer) checkHistory(ctx context.Context) error {
 		}
 		lastTerm, lastIndex = max(lastTerm, id.term), max(lastIndex, end.UpdateIndex)
 	}
-	// The last segments may lack their head.
+	// The last segments of an earlier release may lack their head and their announcement.
 	timeline := decodeRecord[progressRecord](w.GetState(), progressRecordName).Timeline
 	segments, err := listIDs(ctx, w.store, formatTimelineDirectory(timeline), parseSegmentName)
 	if err != nil {

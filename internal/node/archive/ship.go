@@ -47,6 +47,9 @@ func (w *writer) shipChanges(ctx context.Context) (hasBacklog bool, err error) {
 		if err := w.updateProgress(ctx, func(*progressRecord) {}); err != nil { // It advances UpdateIndex beyond them.
 			return false, err
 		}
+		if err := w.announceUpload(ctx); err != nil {
+			return false, err
+		}
 	}
 	end.UpdateIndex = w.getHeadIndex()
 	// The changes are first, because a restore also replays the segments beyond the head.
