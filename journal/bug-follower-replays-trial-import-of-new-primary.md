@@ -10,6 +10,9 @@
 | Its account lacked `SUPER`, and the refused query counted as an empty set. | `REPLICATION SLAVE` permits that one admin operation. It shows only UUIDs and GTID sets. |
 | A partial migration recorded no set, because clients write to other databases meanwhile. | `migrate start` records the cluster's own transactions. It has no table then, so all are superseded. |
 
-**Limit.** A cluster whose cutover ran on an earlier release has no set, and neither has a partial migration that such a release has started.
+**After a cutover with `96ea947`.** That cluster has no set, and neither has a partial migration that it has started. It reports the start of its migration instead, at which it had no table. A follower without any of its transactions reads its binlog up to that time, and skips those.
+This relies on the leaders' clocks differing by less than the duration of the migration. The comparison that follows each change of the source would find a skipped write.
 
-**Test.** `follower_replays_trial_import_of_new_primary.py`. **Cost.** None.
+**Limit.** Both clusters must be upgraded.
+
+**Tests.** `follower_replays_trial_import_of_new_primary.py` and `follower_replays_trial_import_before_upgrade.py`. **Cost.** One more read of that part of the binlog.

@@ -74,7 +74,7 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current state.Reco
 		MemoryBudget: c.manager.config.MemoryBudget, Progress: &c.streamProgress, Logger: c.logger, Received: &source.TransactionCache{},
 		UnmigratedPrograms: &stream.UnmigratedPrograms{}, Feed: &c.comparer.Feed,
 		PrepareConnection: func(ctx context.Context, conn *source.Conn) error {
-			return c.prepareStream(ctx, conn, current.Source.Address)
+			return c.prepareStream(ctx, conn, current.Source)
 		},
 		Locks: c.manager.config.Engine.GetTransactionManager(),
 	}

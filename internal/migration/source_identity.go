@@ -73,8 +73,8 @@ func validateSuccessor(ctx context.Context, conn *source.Conn, server state.Sour
 }
 
 // prepareStream is stream.Options.PrepareConnection.
-func (c *leaderController) prepareStream(ctx context.Context, conn *source.Conn, address string) error {
-	if err := c.identifySource(ctx, conn, address); err != nil || conn.Dialect() != source.Transload {
+func (c *leaderController) prepareStream(ctx context.Context, conn *source.Conn, config source.Config) error {
+	if err := c.identifySource(ctx, conn, config.Address); err != nil || conn.Dialect() != source.Transload {
 		return err
 	}
 	primary, err := readPrimaryRelation(ctx, conn)
@@ -86,15 +86,21 @@ func (c *leaderController) prepareStream(ctx context.Context, conn *source.Conn,
 	position := c.machine.State().SourceGTIDSet()
 	// A copy of that cluster's own rows has a transaction of it. Any other would execute them on the rows of their common source.
 	if primary.WillSupersede && !position.IsEmpty() && !strings.Contains(position.String(), primary.ServerUUID) {
-		return fmt.Errorf("%s still follows its own source, and is followed once it is promoted or cut over to: %w", address, source.ErrRetry)
+		return fmt.Errorf("%s still follows its own source, and is followed once it is promoted or cut over to: %w", config.Address, source.ErrRetry)
 	}
 	skipped := primary.listSkippedGTIDs(position)
-	if skipped.IsEmpty() {
+	if skipped.IsEmpty() && primary.SupersededBefore.IsZero() {
 		return nil
 	}
 	// The stream stops at a source that lacks an applied transaction, and must remain able to follow another one.
-	if executed, err := conn.ReadExecutedGTIDSet(ctx); err != nil || !executed.ContainsSet(position) {
+	executed, err := conn.ReadExecutedGTIDSet(ctx)
+	if err != nil || !executed.ContainsSet(position) {
 		return err
+	}
+	if skipped.IsEmpty() {
+		if skipped, err = primary.findSupersededGTIDs(ctx, config, position, executed); err != nil || skipped.IsEmpty() {
+			return err
+		}
 	}
 	c.logger.Info("transactions from before the primary's cutover are skipped", "gtid_set", skipped.String())
 	return c.epoch.Commit(ctx, &logentry.Transaction{Origin: logentry.OriginSource, GTIDs: skipped, Conditions: logentry.Conditions{SourceGTIDs: &position}})

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -14,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/store/logentry"
@@ -37,18 +39,53 @@ type StandbyRelation struct {
 	// FinalGTIDSet is the set of its source with which the cluster began to accept writes. SupersededGTIDSet is that of state.Record.
 	FinalGTIDSet      string   `json:"final_gtid_set,omitempty"`
 	SupersededGTIDSet gtid.Set `json:"superseded_gtid_set,omitzero"`
+	// SupersededBefore replaces SupersededGTIDSet if release 96ea947 may have omitted that set. It is the start of the migration.
+	SupersededBefore time.Time `json:"superseded_before,omitzero"`
 	// IsCopy means that another cluster made that cutover or promotion, and this one was restored from it.
 	IsCopy bool `json:"is_copy,omitempty"`
 	// WillSupersede means that the cluster follows a source, and has transactions that its cutover or promotion will supersede.
 	WillSupersede bool `json:"will_supersede,omitempty"`
 }
 
+// hasSourceData reports whether a follower with position has the data with which the cluster began to accept writes.
+func (r StandbyRelation) hasSourceData(position gtid.Set) bool {
+	finalSet, err := gtid.Parse(r.FinalGTIDSet)
+	return err == nil && !finalSet.IsEmpty() && position.ContainsSet(finalSet)
+}
+
 // listSkippedGTIDs returns the transactions of the cluster that a follower with position must never apply.
 func (r StandbyRelation) listSkippedGTIDs(position gtid.Set) gtid.Set {
-	if finalSet, err := gtid.Parse(r.FinalGTIDSet); err != nil || finalSet.IsEmpty() || !position.ContainsSet(finalSet) {
+	if !r.hasSourceData(position) {
 		return gtid.Set{}
 	}
 	return r.SupersededGTIDSet.Subtract(position)
+}
+
+// findSupersededGTIDs returns the transactions from before r.SupersededBefore with which the binlog of primary continues position.
+// A migration starts without tables, so their effects are gone.
+func (r StandbyRelation) findSupersededGTIDs(ctx context.Context, primary source.Config, position, executed gtid.Set) (superseded gtid.Set, _ error) {
+	remaining := executed.Subtract(position)
+	// A follower with a transaction of that cluster has passed them, or is a copy of it.
+	if r.SupersededBefore.IsZero() || remaining.IsEmpty() || !r.hasSourceData(position) || strings.Contains(position.String(), r.ServerUUID) {
+		return superseded, nil
+	}
+	transactions, err := source.OpenBinlogStream(ctx, primary, position)
+	if err != nil {
+		return superseded, err
+	}
+	defer transactions.Close()
+	for count := remaining.Count(); superseded.Count() < count; {
+		if next, err := transactions.Next(); err != nil {
+			return gtid.Set{}, err
+		} else if next.Kind == binlog.KindHeartbeat {
+			continue
+		} else if !next.CommitTime.Before(r.SupersededBefore) {
+			break
+		} else {
+			superseded.Add(next.GTID)
+		}
+	}
+	return superseded, nil
 }
 
 // PartialRestoreRecordName exists in a cluster from which a restore has omitted tables.
@@ -81,6 +118,9 @@ func ReadStandbyRelation(applied *statemachine.State) (StandbyRelation, error) {
 	if current.Phase == PhaseCompleted && current.Cutover != nil {
 		relation.FinalGTIDSet, relation.SupersededGTIDSet = current.Cutover.FinalGTIDSet, current.SupersededGTIDSet
 		relation.IsCopy = current.TakeoverUUID != "" && current.TakeoverUUID != relation.ServerUUID
+		if current.SupersededGTIDSet.IsEmpty() && (current.TakeoverUUID == "" || current.IsPartial()) {
+			relation.SupersededBefore = current.StartedAt
+		}
 	}
 	return relation, err
 }
