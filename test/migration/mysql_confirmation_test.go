@@ -267,3 +267,44 @@ func TestStreamedDDLLeavesTheClustersOwnTables(t *testing.T) {
 	}
 	k.RunCLI("migrate", "verify")
 }
+
+// Each cascade is the first of its foreign key and has too many keys for lookups, so it marks the table for a comparison.
+func TestComparisonKeepsALaterMark(t *testing.T) {
+	const roundFailpoint = "check-before-definitions"
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE orders (id INT PRIMARY KEY)", "CREATE TABLE products LIKE orders", "INSERT INTO orders VALUES (0), (1)", "INSERT INTO products VALUES (0), (1)",
+		"CREATE TABLE items (id VARBINARY(3000) PRIMARY KEY, order_id INT, product_id INT, "+
+			"FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE, FOREIGN KEY (product_id) REFERENCES products (id) ON DELETE CASCADE)",
+		"SET cte_max_recursion_depth = 4000",
+		"INSERT INTO items WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 3200) SELECT RPAD(n, 3000, 'x'), n % 2, n % 2 FROM s")
+	k.createReader()
+	k.follow()
+	k.waitForStatus(func(status migration.Status) bool { return len(status.UncheckedTables) == 0 })
+	k.armFailpoint("skip-background-scans", "")
+	deleteParent := func(statement string) {
+		k.execute(statement)
+		k.waitUntilApplied()
+		k.waitForStatus(func(status migration.Status) bool { return status.Unconfirmed == nil })
+	}
+	deleteParent("DELETE FROM orders WHERE id = 0")
+	k.armFailpoint(roundFailpoint, failpoint.WaitAction)
+	result := make(chan error, 1)
+	go func() {
+		_, err := k.TryCLI("migrate", "cutover")
+		result <- err
+	}()
+	k.waitForFailpoint(roundFailpoint)
+
+	deleteParent("DELETE FROM products WHERE id = 1")
+	k.armFailpoint("check-after-definitions", failpoint.WaitAction)
+	k.disarmFailpoint(roundFailpoint + failpoint.WaitingSuffix)
+	k.waitForFailpoint("check-after-definitions")
+	k.armFailpoint(roundFailpoint, failpoint.WaitAction)
+	k.disarmFailpoint("check-after-definitions" + failpoint.WaitingSuffix)
+	k.waitForFailpoint(roundFailpoint)
+	requireRejected(t, k.connectReader(), "SELECT COUNT(*) FROM items")
+
+	k.disarmFailpoint(roundFailpoint + failpoint.WaitingSuffix)
+	require.NoError(t, <-result)
+	require.Equal(t, "0", queryValue(t, k.connectReader(), "SELECT COUNT(*) FROM items"))
+}
