@@ -12,7 +12,7 @@ Otherwise it leaves the store as it is, so that the lost writes stay restorable.
 **Rejected.** Comparing only GTID numbers or the applied index: clients can commit past them before the check, above all while the store is down. The record stays as it is until a check has passed.
 
 **An upload without a head.** If the cluster stopped within its first upload after the snapshot, no head showed that, and clients could commit past the numbers of its segments.
-Each upload of segments, changes or a manifest now first stores its index in `heads/upload.json`. Earlier releases ignore that name.
+Each upload of segments, changes or a manifest now first stores its index in `fences/upload.json`. Earlier releases ignore that name.
 
 **Tests.** `archive_mixes_histories_after_disk_snapshot.py` and `archive_mixes_histories_after_interrupted_upload.py`.
 

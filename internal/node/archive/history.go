@@ -15,7 +15,7 @@ import (
 
 // uploadIndexName has the UpdateIndex of the last upload that has begun. It covers the objects whose head is not written yet.
 // A late request of a deposed leader can only lower it.
-const uploadIndexName = headDirectory + "/upload.json"
+const uploadIndexName = fenceDirectory + "/upload.json"
 
 // announceUpload must follow an update of the progress, and precede each object with a state from before that update.
 func (w *writer) announceUpload(ctx context.Context) error {

@@ -7,7 +7,7 @@
 //	binlog/TIMELINE/FIRST-LAST.zst         a segment: a binlog file with these GTID numbers
 //	changes/TIMELINE-NUMBER.json           the settings that the binlog lacks, after one change of them
 //	heads/TIMELINE-TERM.json               the end of a timeline, written after its segments
-//	heads/upload.json                      the log index of the last upload, written before its objects
+//	fences/upload.json                     the log index of the last upload, written before its objects
 //	fences/TERM-GENERATION                 an empty object: no earlier term has committed this generation or a later one
 //
 // A timeline is a period in which the binlog has every change of the rows. Each backup can be replayed to the end of its timeline.
