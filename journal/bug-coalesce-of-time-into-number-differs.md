@@ -1,11 +1,14 @@
-# `COALESCE()` of a time is stored as another number than in MySQL (open)
+# `COALESCE()` of a time was stored as another number than in MySQL
 
 **Found by** generated DDL after a cutover, in an independent model's test.
 
-**Symptom.** `seconds FLOAT(7,2) AS (COALESCE(b, a)) STORED`, over `TIME(2)` columns, is 1 in the cluster and 0 on the source after a successful rollback.
+**Symptom.** `seconds FLOAT(7,2) AS (COALESCE(b, a)) STORED`, over `TIME(2)` columns, was 1 in the cluster and 0 on the source after a successful rollback.
 
-**Cause.** Inferred: MySQL converts the text of that result, where a strict `UPDATE` gets error 1265. The cluster converts it as a number. `rejectTextConversion` (internal/sql/binder/copy.go) refuses that conversion in assignments, but is not called for the expression of a generated column.
+**Cause.** MySQL stores the text of a function that returns one of its arguments. A strict write gets error 1265. The cluster converted the value by its type.
 
-**Fix.** Not attempted.
+**Fix.** `expression.ConvertForColumn` stores the text in generated columns and defaults, also in DDL. A replay of a statement of `96ea947` keeps the old value, and an upgrade rebuilds an indexed virtual column.
+Assignments still get error 1235, now also for `BIT`, `YEAR`, and a `DATE` in a `TIME` column.
 
-**Test.** `coalesce_of_time_into_number_differs_on_old_source.py`, an expected failure.
+**Siblings.** 180 tables of five functions, four operand types and nine column types. Twelve still differ: without strict mode, a JSON string for a date, time or year is NULL or 0 in MySQL.
+
+**Tests.** `temporal_operands.txt`, and `coalesce_of_time_into_number_differs_on_old_source.py`, whose insert is now not strict because MySQL rejects it otherwise. **Cost.** Such a strict insert fails, as in MySQL.

@@ -16,3 +16,6 @@ About 40 of the 3,000, which had matched MySQL's own choice, now match another o
 
 **A regression** (an independent model's test, `joined_delete_removes_restricted_parent_first.py`). The candidate without cascades could be a parent that another target restricts, which gave error 1451.
 Such a candidate no longer counts. Counts can still be those of a plan that MySQL's costs do not select.
+
+**Success where MySQL gives error 1451** was suspected as a regression of that fix. In 3,000 further generated statements with restricting keys, 23 succeeded only in the cluster, 6 of them unlike `96ea947`, and 33 failed only there.
+MySQL gave the cluster's rows and count for each of them, and for all 110 other differences, under some `JOIN_ORDER` hint. Its costs decide whether the parent is deleted first. Nothing was changed.

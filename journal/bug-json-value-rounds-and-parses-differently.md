@@ -15,4 +15,10 @@ An upgrade rebuilds the affected indexes.
 **Cost.** Each search of an index on such a decimal also reads the rows with hidden digits, and no query uses a unique one.
 
 **Tried and undone.** MySQL also keeps a fraction, and the time of a `DATE`, in comparisons, casts and arithmetic, but truncates in stores, groups and indexes. Carrying those fields in the value made the comparisons right,
-but over 30 statements of about 110 then differed, among them every `GROUP BY`. The value stays truncated; `open/answers/json_value_truncates_hidden_fraction.py` shows the rest.
+but over 30 statements of about 110 then differed, among them every `GROUP BY`.
+
+**The second attempt** leaves the value truncated, and replaces the call only where it is written as an operand of a comparison, a cast, arithmetic or a few date functions (`binder/temporal_operand.go`). Aliases and groups are not affected.
+A condition keeps the truncated value if an index has the expression, as MySQL does under the default collation. Of 194 statements, 133 differed before, and about 50 do now.
+The tests are `temporal_operands.txt` and `json_value_truncates_hidden_fraction.py`.
+
+**Remaining** (`open/answers/json_value_loses_fraction_in_functions.py`). The results of `COALESCE`, `IF`, `MAX`, `NULLIF`, `TIMEDIFF`, `ADDTIME` and intervals, rows, merged views, `ROLLUP`, and the keys of functional indexes.

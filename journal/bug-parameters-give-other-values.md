@@ -21,7 +21,10 @@ MySQL truncates such a quotient only until it prepares the statement again, so n
 **What failed.** A comparison of 961 statements with the earlier binary, at the versions 80400 and 80021, showed three regressions of the first version. It refused `EXTRACT(DAY_HOUR FROM ?)`,
 padded `IF(c, ?, n)` of negative text with zeros, and made `? BETWEEN` of an invalid date NULL for 8.0.21. They are fixed.
 
-**Remaining, not attempted.** Text that is no number in `? / 7`, `CAST(? * ? AS UNSIGNED)` or `NULLIF(?, number)`; an invalid date in `HOUR(COALESCE(?))`; `SUBTIME(?, ...)` of a date with an offset;
+**Later fixes** (`invalid_operand_parameters.txt`, `temporal_operands.txt`, `invalid_values_convert_unlike_mysql.py`). Text that is no number keeps its fraction in `? / 7`, and is truncated in `CAST(? * ? AS UNSIGNED)`. `NULLIF(?, number)` returns a number.
+`NULLIF(?, time)` of an empty text stored 00:00:00, a regression of the row above; it is NULL or an error again. A zero date from `GREATEST` is compared as NULL also within `COALESCE` or `IF`. A `UNION` ends utf8mb3 text at a malformed byte.
+
+**Remaining, not attempted.** An invalid date in `HOUR(COALESCE(?))`; `SUBTIME(?, ...)` of a date with an offset;
 and the trailing zeros of `ABS(?)`, `-?` and of numbers beyond 65 digits.
 
 **Tests.** The script, `converted_parameters.txt`, and the rule `converted parameter` of the differential grammar. **Cost.** That refusal.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -93,10 +94,14 @@ func (s scope) bindSelect(query *ast.Select, use queryUse) *block {
 			s.checkDistinctOrder(query.OrderBy)
 		}
 	}
+	if s.ctx.SortsGroups() && len(query.OrderBy) == 0 && !use.isPredicate {
+		b.sortByGroupKeys()
+	}
 	b.checkRecursion(query)
 	b.checkVariableAccess(query, use)
 	if use.isResult {
 		b.rejectBitBranches()
+		b.repeatStatefulItems()
 	}
 	if use.extendBlock != nil {
 		use.extendBlock(&s)
@@ -125,6 +130,29 @@ func (b *block) dropRedundantClauses(query *ast.Select, use queryUse) {
 		if use.isExistenceTest && selected.computed == nil && !b.isGrouped() && query.Limit == nil && expression.IsVolatile(selected.value) {
 			selected.value = newInteger(1)
 		}
+	}
+}
+
+// repeatStatefulItems makes HAVING evaluate an item with RAND(seed) or side effects for each use of its alias, and the select list once more.
+// MySQL does so unless it reads the item from a temporary table.
+func (b *block) repeatStatefulItems() {
+	if b.isGrouped() || b.isDistinct || len(b.windowCalls) > 0 || slices.ContainsFunc(b.having, expression.HasSubquery) ||
+		slices.ContainsFunc(b.order, func(key expression.SortKey) bool { _, isColumn := key.Value.(*plan.Column); return !isColumn }) ||
+		slices.ContainsFunc(b.items, func(selected *item) bool {
+			return selected.computed != nil && expression.ListColumns(expression.ListSortValues(b.order)...).Contains(selected.computed.ID)
+		}) {
+		return
+	}
+	for _, selected := range b.items {
+		if selected.computed == nil || selected.stage != beforeHaving || !expression.HasStatefulCall(selected.value) || expression.HasSubquery(selected.value) {
+			continue
+		}
+		for i, condition := range b.having {
+			b.having[i] = expression.Replace(condition, func(e plan.Expression) plan.Expression {
+				return generic.IfElse(e == selected.computed, selected.value, nil)
+			})
+		}
+		selected.computed = nil
 	}
 }
 

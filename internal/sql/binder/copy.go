@@ -10,9 +10,6 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// choosingFunctions return one of their arguments.
-var choosingFunctions = []string{"any_value", "case", "case of", "coalesce", "greatest", "if", "ifnull", "least"}
-
 // rejectTextConversion refuses a value that MySQL may store through its text, if that gives another result than its type does.
 func rejectTextConversion(value plan.Expression, target *catalog.Column) {
 	from, to := value.Type().Kind, target.Type.Kind
@@ -25,11 +22,11 @@ func rejectTextConversion(value plan.Expression, target *catalog.Column) {
 	case *expression.Subquery:
 		rejectIf(from == catalog.KindDate && to == catalog.KindTime, "storing the DATE of a subquery in a TIME column without CAST")
 	case *expression.Call:
-		if !slices.Contains(choosingFunctions, value.Name) {
+		if !expression.ReturnsOperand(value) {
 			return
 		}
 	}
-	if from.IsTemporal() && to.IsNumeric() || to.IsTemporal() && from != to && (from == catalog.KindJSON || from == catalog.KindTime) {
+	if expression.IsStoredAsText(value, &target.Type) || from.IsTemporal() && to.IsNumeric() || to.IsTemporal() && from != to && (from == catalog.KindJSON || from == catalog.KindTime) {
 		reject(fmt.Sprintf("storing this computed %s in the %s column '%s' without CAST", from, to, target.Name))
 	}
 }

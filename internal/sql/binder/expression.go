@@ -119,7 +119,7 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 	if isRowInList(e) {
 		return s.bindRowInList(e.Operands[0], e.Operands[1:])
 	}
-	switch operands := s.bindExpressions(e.Operands); e.Name {
+	switch operands := s.bindOperands(e.Name, e.Operands); e.Name {
 	case ast.OperatorEqual, ast.OperatorNotEqual, ast.OperatorNullSafeEqual, ast.OperatorLess, ast.OperatorLessOrEqual, ast.OperatorGreater,
 		ast.OperatorGreaterOrEqual:
 		s.inlineFoldedSubquery(e, operands)
@@ -214,7 +214,7 @@ func (s *scope) bindCall(call *ast.Call) plan.Expression {
 	case call.Name == "if" && len(call.Arguments) == 3:
 		return s.newCall(call.Name, s.bindTruthTest(call.Arguments[0]), s.bindExpression(call.Arguments[1]), s.bindExpression(call.Arguments[2]))
 	case builtin.IsFunction(call.Name):
-		return s.newCall(call.Name, s.bindExpressions(call.Arguments)...)
+		return s.newVersionedCall(call.Name, s.bindOperands(call.Name, call.Arguments))
 	}
 	return must(s.environment.BindFunction(ast.Name{Database: call.Database, Name: call.Name}, s.bindExpressions(call.Arguments), s.views))
 }

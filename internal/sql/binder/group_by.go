@@ -45,6 +45,16 @@ func (s *scope) defineGroupKey(selected *item, use queryUse) plan.Definition {
 	return plan.Definition{Column: s.Allocator.NewColumn("", selected.value.Type()), Value: selected.value}
 }
 
+// sortByGroupKeys adds the implicit order of MySQL 5.7. ROLLUP has that order anyway, and MySQL 5.7 has no windows.
+func (b *block) sortByGroupKeys() {
+	if b.hasRollup || len(b.windowCalls) > 0 {
+		return
+	}
+	for _, key := range b.keys {
+		b.order = append(b.order, expression.SortKey{Value: key.Column})
+	}
+}
+
 func (b *block) addGrouping(statement *binder, input plan.Node) plan.Node {
 	if !b.hasGroupBy {
 		b.skipSubqueriesWithoutRows(statement)

@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -18,7 +19,40 @@ func (s scope) bindSetOperation(operation *ast.SetOperation, use queryUse) relat
 	nameCount := len(s.operandTableNames)
 	left := s.bindQuery(operation.Left, operandUse)
 	right := s.rejectCommonTables(s.operandTableNames[nameCount:]).bindQuery(operation.Right, operandUse)
+	if !use.isPredicate && s.ctx.Collation.CharsetName() == "utf8mb3" && len(left.columns) == len(right.columns) {
+		left.node, right.node = s.truncateMalformedText(left, right), s.truncateMalformedText(right, left)
+	}
 	return s.combineRelations(setOperators[operation.Operator], !operation.All, left, right)
+}
+
+// truncateMalformedText returns the node of operand with each computed utf8mb3 text ended at its first malformed byte, as in MySQL's temporary
+// table. A literal or parameter of a utf8mb3 connection can have such bytes.
+func (b *binder) truncateMalformedText(operand, other relation) plan.Node {
+	isUTF8MB3 := func(t *sqlvalue.Type) bool { return t.Kind.IsText() && t.Collation.CharsetName() == "utf8mb3" }
+	originals := expression.ToExpressions(operand.node.Columns())
+	values := slices.Clone(originals)
+	for i, selected := range operand.columns {
+		if t, otherType := selected.Type, other.columns[i].Type; operand.block != nil && isUTF8MB3(t) && !t.IsColumn && !t.IsASCII &&
+			(isUTF8MB3(otherType) || otherType.Kind == sqlvalue.KindNull) {
+			values[i] = must(expression.NewFunction(&expression.FunctionDefinition{
+				Name: "well_formed_prefix", MaximumCount: 1, Type: t, IsStable: true, Evaluate: getWellFormedPrefix,
+			}, values[i]))
+		}
+	}
+	if slices.Equal(values, originals) {
+		return operand.node
+	}
+	return b.Allocator.NewProject(operand.node, values)
+}
+
+func getWellFormedPrefix(ctx *expression.Context, arguments []sqlvalue.Value) (sqlvalue.Datum, error) {
+	text, _ := arguments[0].Datum.(string)
+	length := sqlvalue.GetValidLength(text, arguments[0].Type.Collation)
+	if length == len(text) {
+		return arguments[0].Datum, nil
+	}
+	ctx.Warn(sqlerror.IncorrectColumnValue, "Incorrect string value: 0x%.6X", text[length:])
+	return text[:length], ctx.TakeError()
 }
 
 func requireColumnCount(operand relation, expectedCount int) {

@@ -17,12 +17,16 @@ var castDefinitions = map[string]definition{
 	"cast as signed":   {1, 1, func(*binder) *Function { return bindIntegerCast(sqlvalue.TypeSigned) }},
 	"cast as unsigned": {1, 1, func(*binder) *Function { return bindIntegerCast(sqlvalue.TypeUnsigned) }},
 	"cast as decimal":  {3, 3, bindDecimalCast},
-	"cast as double":   {1, 1, func(*binder) *Function { return bindFloatCast(false) }},
-	"cast as float":    {1, 1, func(*binder) *Function { return bindFloatCast(true) }},
-	"cast as real":     {1, 1, func(b *binder) *Function { return bindFloatCast(b.Mode.RealAsFloat) }},
-	"cast as char":     {3, 3, func(b *binder) *Function { return bindStringCast(b, b.getKnownLength(1, -1), b.getCharacterSet(2)) }},
-	"char as text":     {2, 2, bindCharactersAsText},
-	"convert using":    {2, 2, func(b *binder) *Function { return bindStringCast(b, -1, b.getCharacterSet(1)) }},
+	// "fixed double" only gives the text of a DOUBLE a number of fractional digits.
+	"fixed double": {2, 2, func(b *binder) *Function {
+		return newCast(sqlvalue.NewDouble(b.getKnownLength(1, 0)), func(c *Call) datum { return c.get(0).Datum })
+	}},
+	"cast as double": {1, 1, func(*binder) *Function { return bindFloatCast(false) }},
+	"cast as float":  {1, 1, func(*binder) *Function { return bindFloatCast(true) }},
+	"cast as real":   {1, 1, func(b *binder) *Function { return bindFloatCast(b.Mode.RealAsFloat) }},
+	"cast as char":   {3, 3, func(b *binder) *Function { return bindStringCast(b, b.getKnownLength(1, -1), b.getCharacterSet(2)) }},
+	"char as text":   {2, 2, bindCharactersAsText},
+	"convert using":  {2, 2, func(b *binder) *Function { return bindStringCast(b, -1, b.getCharacterSet(1)) }},
 	"cast as char binary": {3, 3, func(b *binder) *Function {
 		collation, _ := catalog.LookupCollation(b.getCharacterSet(2).CharsetName() + "_bin")
 		return bindStringCast(b, b.getKnownLength(1, -1), cmp.Or(collation, catalog.CollationBinary))

@@ -3,6 +3,7 @@ package builtin
 import (
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -21,6 +22,10 @@ var controlDefinitions = map[string]definition{
 	// "truth" turns any value into 1, 0 or NULL, for the SQL engine's own conditions.
 	"truth": {1, 1, func(*binder) *Function {
 		return newStrict(sqlvalue.TypeBoolean, func(c *Call) datum { return sqlvalue.NewBoolean(c.isTrue(0)) })
+	}},
+	// "valid date" is NULL for the result of GREATEST or LEAST if sql_mode rejects that date.
+	"valid date": {1, 1, func(b *binder) *Function {
+		return newStrict(b.types[0], func(c *Call) datum { return generic.IfElse(c.isInvalidExtremeDate(0), nil, c.get(0).Datum) })
 	}},
 	"isnull":    {1, 1, bindIsNull},
 	"is true":   defineTest(func(c *Call) bool { return c.isTrue(0) }),
@@ -132,8 +137,13 @@ func bindNullIf(b *binder) *Function {
 		resultType.RoundsWithoutCarry = resultType.HasRoundedDate && !b.types[0].IsColumn
 	}
 	comparesTimeOfDay := b.arguments[0].IsParameter && b.types[0].Kind == catalog.KindDateTime && b.types[1].Kind == catalog.KindTime
+	comparesTextAsTime := b.DerivesParameterTypes() && b.arguments[0].isTextParameter() && b.types[1].Kind == catalog.KindTime
 	function := newLazy(resultType, func(c *Call) datum {
-		if date, isDate := c.get(0).Datum.(sqlvalue.DateTime); isDate && comparesTimeOfDay {
+		if comparesTextAsTime && !c.get(0).IsNull() {
+			if duration, hasValue := c.ToTime(c.get(0)); hasValue && c.get(1).Datum == duration {
+				return nil
+			}
+		} else if date, isDate := c.get(0).Datum.(sqlvalue.DateTime); isDate && comparesTimeOfDay {
 			if c.get(1).Datum == sqlvalue.GetTimeOfDay(date.Fields()) {
 				return nil
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/binaryjson"
@@ -31,6 +32,16 @@ func (b *binder) getJSONValueType() *sqlvalue.Type {
 	}
 	return sqlvalue.NewString(t.Collation, sqlvalue.CoercibilityLiteral, cmp.Or(t.Length, sqlvalue.TypeJSON.Length))
 }
+
+// bindUntruncatedJSONValue binds a JSON_VALUE of a temporal type that keeps the time and all fractional digits of its text.
+func bindUntruncatedJSONValue(b *binder) *Function {
+	function := bindJSONValue(b)
+	function.Type = sqlvalue.NewTemporal(generic.IfElse(function.Type.Kind == catalog.KindTime, catalog.KindTime, catalog.KindDateTime), sqlvalue.MaxTemporalScale)
+	return function
+}
+
+// getReturnedKind returns the kind in RETURNING, which decides the texts that a temporal JSON_VALUE accepts.
+func (c *Call) getReturnedKind() catalog.Kind { return c.function.arguments[returningIndex].Type.Kind }
 
 func bindJSONValue(b *binder) *Function {
 	resultType := b.getJSONValueType()
@@ -101,7 +112,7 @@ func (c *Call) convertJSONMatch(match *node) (result datum, isValid bool) {
 	case match.Kind == binaryjson.KindString && t.Kind.IsTemporal():
 		text := value{Type: typeParsedText, Datum: scalar.Datum}
 		// Reads ignore the offset, so that rows of an earlier release stay readable.
-		if _, hasOffset, isValid := c.ParseJSONTemporal(c.ToUTF8(text), t.Kind); c.IsStrict && isValid && hasOffset && t.Kind == catalog.KindDateTime {
+		if _, hasOffset, isValid := c.ParseJSONTemporal(c.ToUTF8(text), c.getReturnedKind()); c.IsStrict && isValid && hasOffset && c.getReturnedKind() == catalog.KindDateTime {
 			return c.Reject("JSON_VALUE ... RETURNING DATETIME of a text with a time zone offset; use CAST(document->>'path' AS DATETIME)"), true
 		}
 		return c.convertJSONValue(text)
@@ -140,18 +151,18 @@ func (c *Call) convertJSONValue(v value) (result datum, isValid bool) {
 			}
 			result, isValid = number, !math.IsInf(number, 0)
 		case sqlvalue.ClassTime, sqlvalue.ClassDateTime:
-			result, isValid = convertJSONTemporal(dryRun, v, t)
+			result, isValid = convertJSONTemporal(dryRun, v, c.getReturnedKind(), t)
 		default:
 		}
 	})
 	return result, isValid && isClean
 }
 
-// convertJSONTemporal truncates v to the type t.
-func convertJSONTemporal(c *sqlvalue.Context, v value, t *sqlvalue.Type) (result datum, isValid bool) {
+// convertJSONTemporal parses v as a value of returnedKind, and truncates it to the type t.
+func convertJSONTemporal(c *sqlvalue.Context, v value, returnedKind catalog.Kind, t *sqlvalue.Type) (result datum, isValid bool) {
 	var parsed sqlvalue.Temporal
 	if v.Type.Class() == sqlvalue.ClassString {
-		parsed, _, isValid = c.ParseJSONTemporal(c.ToUTF8(v), t.Kind)
+		parsed, _, isValid = c.ParseJSONTemporal(c.ToUTF8(v), returnedKind)
 	} else {
 		parsed, isValid = c.ParseTemporal(v, t.Kind == catalog.KindTime, c.GetDateRules())
 	}

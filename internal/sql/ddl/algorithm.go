@@ -134,7 +134,8 @@ func (b *tableBuilder) requiresCopy(columnIndex int) bool {
 	}
 	old := &b.old.Columns[b.sources[columnIndex]]
 	return b.requiresCopyForType(columnIndex) ||
-		column.Generated != nil && (old.Generated == nil || *old.Generated != *column.Generated || old.Nullable != column.Nullable)
+		column.Generated != nil && (old.Generated == nil || *old.Generated != *column.Generated ||
+			old.Nullable != column.Nullable && (column.IsVirtual() || IsMySQL57(b.session.ServerVersion) || !b.selectCurrentSemantics()))
 }
 
 // requiresCopyForType is requiresCopy for a retained column, apart from its generation.

@@ -18,6 +18,9 @@ import (
 // under its collation_connection and div_precision_increment, and keeps it. Only CONVERT TO CHARACTER SET changes the collation.
 // SHOW CREATE TABLE omits the type. It affects results only in a unique index, whose catalog.ComputedKey has it.
 
+// DefaultDivisionScaleIncrement is the div_precision_increment under which rowcodec.DescribeKey derives a type.
+const DefaultDivisionScaleIncrement = 4
+
 // TypeResolver returns the type of tree, which reads a row of table, under the settings of session, or nil if tree does not bind.
 type TypeResolver func(table *catalog.Table, tree ast.Expression, session *Session) *sqlvalue.Type
 
@@ -137,7 +140,11 @@ func (b *tableBuilder) applyKeyTypes(index *catalog.Index, types []KeyType) (has
 		if index.Parts[partIndex].Key == nil && !b.resolveComputedKeys(index) {
 			return false
 		}
-		if t := &index.Parts[partIndex].Key.Type; expected.IsDecimal {
+		part := &index.Parts[partIndex]
+		if t := &part.Key.Type; expected.IsDecimal {
+			if increment := DefaultDivisionScaleIncrement + expected.Scale - t.Scale; increment >= 0 && hasTokens(part.Expression, "/") {
+				part.Key.DivisionScaleIncrement = &increment
+			}
 			t.Precision, t.Scale = min(t.Precision-t.Scale+expected.Scale, sqlvalue.MaxPrecision), expected.Scale
 		} else {
 			t.Collation = expected.Collation

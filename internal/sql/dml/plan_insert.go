@@ -40,14 +40,14 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 	return insert
 }
 
-// recordSelectedTexts calls Facts.RecordStoredText for the select list of INSERT ... SELECT.
+// recordSelectedTexts calls Properties.RecordStoredValue for the select list of INSERT ... SELECT.
 func (p *writePlanner) recordSelectedTexts(bound *plan.Insert) {
 	columns := bound.Query.Columns()[:len(bound.ColumnIndexes)]
 	plan.VisitNodes(bound.Query, func(node plan.Node) {
 		if project, isProject := node.(*plan.Project); isProject {
 			for _, item := range project.Items {
 				if index := slices.Index(columns, item.Column); index >= 0 {
-					p.builder.Properties.RecordStoredText(item.Value, &bound.Table.Columns[bound.ColumnIndexes[index]].Type)
+					p.builder.Properties.RecordStoredValue(item.Value, &bound.Table.Columns[bound.ColumnIndexes[index]].Type)
 				}
 			}
 		}

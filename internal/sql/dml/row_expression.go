@@ -54,6 +54,13 @@ func NewRowExpression(table *catalog.Table, bound plan.RowExpression) *RowExpres
 	return created
 }
 
+// ConvertForColumn applies expression.ConvertForColumn to a generated or default value of column.
+func (e *RowExpression) ConvertForColumn(column *catalog.Column) *RowExpression {
+	converted := *e
+	converted.value = expression.ConvertForColumn(e.value, &column.Type)
+	return &converted
+}
+
 // CheckConstants is expression.CheckDefinition.
 func (e *RowExpression) CheckConstants(ctx *expression.Context) error {
 	defer ctx.EndExecution(ctx.BeginExecution())

@@ -33,6 +33,9 @@ func NewRules(table *catalog.Table, compile func(text string) (*RowExpression, e
 		} else if column.Default != nil && column.Default.Expression != "" {
 			rules.columns[i], err = compile(column.Default.Expression)
 		}
+		if rules.columns[i] != nil {
+			rules.columns[i] = rules.columns[i].ConvertForColumn(&table.Columns[i])
+		}
 	}
 	for i := 0; i < len(table.Checks) && err == nil; i++ {
 		if table.Checks[i].Enforced {

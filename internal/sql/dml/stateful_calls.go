@@ -71,23 +71,6 @@ func validateStatefulCalls(query plan.Node, values []plan.Expression) (err error
 	return err
 }
 
-func isSeededRandom(e plan.Expression) bool {
-	call, isCall := e.(*expression.Call)
-	return isCall && call.Name == "rand" && len(call.Operands()) == 1 && len(expression.ListColumns(call)) == 0
-}
-
-func isCallWithEffects(e plan.Expression) bool {
-	if !isVolatileStoredCall(e) {
-		return false
-	}
-	uses := &e.(*expression.Function).Definition.Uses
-	return uses.AssignsUserVariable || len(uses.WrittenTables) > 0
-}
-
-func hasStatefulCall(e plan.Expression) bool {
-	return expression.Contains(e, isSeededRandom) || expression.Contains(e, isCallWithEffects)
-}
-
 // isHavingWithStatefulAlias reports whether node is a HAVING that reads an item which MySQL evaluates again for the select list.
 func isHavingWithStatefulAlias(node plan.Node) bool {
 	filter, isFilter := node.(*plan.Filter)
@@ -95,7 +78,7 @@ func isHavingWithStatefulAlias(node plan.Node) bool {
 		return false
 	}
 	_, computesItems := filter.Input.(*plan.Project)
-	return computesItems && slices.ContainsFunc(plan.ListExpressions(filter.Input), hasStatefulCall)
+	return computesItems && slices.ContainsFunc(plan.ListExpressions(filter.Input), expression.HasStatefulCall)
 }
 
 // sortsGroupsByEffects reports whether node sorts groups by a call with side effects, which MySQL evaluates for each row of a group.
@@ -116,7 +99,7 @@ func sortsGroupsByEffects(node plan.Node) (hasEffects bool) {
 }
 
 func hasCallWithEffects(node plan.Node) bool {
-	return slices.ContainsFunc(plan.ListExpressions(node), func(e plan.Expression) bool { return expression.Contains(e, isCallWithEffects) })
+	return slices.ContainsFunc(plan.ListExpressions(node), func(e plan.Expression) bool { return expression.Contains(e, expression.IsCallWithEffects) })
 }
 
 // limitsFilteredEffects reports whether node is a LIMIT that would skip side effects of a filtered or joined table which MySQL
@@ -150,7 +133,7 @@ func materializeStatefulTables(node plan.Node) {
 	case *plan.Derived:
 		if table := node.Shared; table != nil && !table.IsMerged {
 			plan.VisitNodes(node.Input, func(inner plan.Node) {
-				table.IsEvaluatedOnce = table.IsEvaluatedOnce || slices.ContainsFunc(plan.ListExpressions(inner), hasStatefulCall)
+				table.IsEvaluatedOnce = table.IsEvaluatedOnce || slices.ContainsFunc(plan.ListExpressions(inner), expression.HasStatefulCall)
 			})
 		}
 	default:
@@ -213,7 +196,7 @@ func addMergedStatefulColumns(values map[expression.ColumnID]plan.Expression, no
 	}
 	if project, isProject := derived.Input.(*plan.Project); isProject {
 		for _, item := range project.Items {
-			if hasStatefulCall(item.Value) {
+			if expression.HasStatefulCall(item.Value) {
 				values[item.Column.ID] = item.Value
 			}
 		}
@@ -241,8 +224,8 @@ func (s *subqueryShape) addNode(node plan.Node) {
 		}
 	}
 	for _, e := range plan.ListExpressions(node) {
-		s.hasSeededRandom = s.hasSeededRandom || expression.Contains(e, isSeededRandom)
-		s.hasCallWithEffects = s.hasCallWithEffects || expression.Contains(e, isCallWithEffects)
+		s.hasSeededRandom = s.hasSeededRandom || expression.Contains(e, expression.IsSeededRandom)
+		s.hasCallWithEffects = s.hasCallWithEffects || expression.Contains(e, expression.IsCallWithEffects)
 	}
 	for _, input := range plan.ListInputs(node) {
 		s.addNode(input)

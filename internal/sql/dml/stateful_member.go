@@ -31,7 +31,7 @@ func getConstantCallUses(e plan.Expression) *expression.RoutineUses {
 }
 
 func isConstantCallWithEffects(e plan.Expression) bool {
-	return isCallWithEffects(e) && len(expression.ListColumns(e)) == 0
+	return expression.IsCallWithEffects(e) && len(expression.ListColumns(e)) == 0
 }
 
 // comparesColumnWithStatefulCall reports whether e compares a column with a stored function of constants that has side effects. MySQL calls a

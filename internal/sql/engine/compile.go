@@ -173,6 +173,9 @@ func (e evaluator) Compile(ctx context.Context, settings ddl.Session, table *cat
 	if err != nil {
 		return nil, toSQLError(err)
 	}
+	if target != nil && !settings.IsFromEarlierRelease() {
+		compiled = compiled.ConvertForColumn(target)
+	}
 	destination := expression.Destination{Column: target, Strict: session.values.Mode.Strict}
 	return func(row rowcodec.Row) (cell rowcodec.Value, err error) {
 		destination.RowNumber++

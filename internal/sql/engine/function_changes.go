@@ -54,8 +54,9 @@ var functionChanges = []functionChange{
 	// A date from GREATEST or LEAST that sql_mode rejects is compared as NULL.
 	{3, []string{"=", "<>", "<=>", "<", "<=", ">", ">=", "between", "in", "case of", "nullif", "row =", "row <", "row <=", "row >", "row >="},
 		func(operands []expression.Expression) bool { return slices.ContainsFunc(operands, isExtremeDate) }},
+	{3, []string{"valid date"}, func([]expression.Expression) bool { return true }},
 	// JSON_VALUE keeps the digits that its type does not show, and accepts other texts as dates and times.
-	{3, []string{"json_value"}, matchAnyOperand(func(t *sqlvalue.Type) bool { return t.Kind == catalog.KindDecimal || t.Kind.IsTemporal() })},
+	{3, []string{"json_value", "untruncated json_value"}, matchAnyOperand(func(t *sqlvalue.Type) bool { return t.Kind == catalog.KindDecimal || t.Kind.IsTemporal() })},
 	// A pattern with that many % matched nothing.
 	{3, []string{"like"}, func(operands []expression.Expression) bool {
 		return mayHaveText(func(pattern string) bool { return strings.Count(pattern, "%") >= 32 })(operands[1])
@@ -137,6 +138,16 @@ func (b definitionBinder) readsUCA400Weights(table *catalog.Table, text string) 
 	return isFound
 }
 
+// isStoredAsText is expression.IsStoredAsText for a generated column. Release 96ea947 stored the value by its type.
+func (b definitionBinder) isStoredAsText(table *catalog.Table, column *catalog.Column) (isText bool) {
+	_ = b.run(func() error { // As in hasChangedSince.
+		bound, err := b.session.bindRowExpression(b.ctx, table, column.Generated.Expression)
+		isText = err == nil && expression.IsStoredAsText(bound.Value, &column.Type)
+		return err
+	})
+	return isText
+}
+
 // adaptToEarlierRelease returns the definition in which text has the value that release 96ea947 computed for target, which may be nil.
 // rowError is set if target stores a value that this release may be unable to compute.
 func (b definitionBinder) adaptToEarlierRelease(table *catalog.Table, text string, target *catalog.Column) (adapted *catalog.Table, rowError error) {
@@ -194,7 +205,7 @@ func (e *Engine) findKeysToCheck(state *statemachine.State, table *catalog.Table
 		return e.findStaleKeys(state, table)
 	}
 	b := e.newDefinitionBinder(context.Background(), state.Catalog)
-	return listKeysOfExpressions(version, table, func(text string) bool {
+	return b.listKeysOfExpressions(version, table, func(text string) bool {
 		return b.hasChangedSince(version, table, text) || b.readsUCA400Weights(table, text)
 	})
 }
@@ -207,17 +218,18 @@ func hasReplacedIndex(table, newest *catalog.Table) bool {
 }
 
 func (b definitionBinder) listStaleKeys(version int, table *catalog.Table) staleKeys {
-	return listKeysOfExpressions(version, table, func(text string) bool { return b.hasChangedSince(version, table, text) })
+	return b.listKeysOfExpressions(version, table, func(text string) bool { return b.hasChangedSince(version, table, text) })
 }
 
 // listKeysOfExpressions returns the keys of table that depend on an expression that satisfies isChanged, or on a store that differs from that of version.
-func listKeysOfExpressions(version int, table *catalog.Table, isChanged func(text string) bool) (stale staleKeys) {
+func (b definitionBinder) listKeysOfExpressions(version int, table *catalog.Table, isChanged func(text string) bool) (stale staleKeys) {
 	var changedColumns []int
 	hasChanged := func(text string) bool {
 		return slices.ContainsFunc(changedColumns, func(input int) bool { return table.Columns[input].MayBeReadBy(text) }) || isChanged(text)
 	}
 	for columnIndex, column := range table.Columns {
-		if column.IsVirtual() && (hasChanged(column.Generated.Expression) || version < 2 && column.Type.Collation.IsSwe7() || version < 3 && isSJIS(column.Type.Collation)) {
+		if column.IsVirtual() && (hasChanged(column.Generated.Expression) || version < 2 && column.Type.Collation.IsSwe7() ||
+			version < 3 && (isSJIS(column.Type.Collation) || b.isStoredAsText(table, &column))) {
 			changedColumns = append(changedColumns, columnIndex)
 		}
 	}

@@ -85,6 +85,19 @@ func TestOperandsFollowMySQL57(t *testing.T) {
 	client.RequireRows("CALL count_rows('2024-01-01 00:00:00.4')", "0")
 }
 
+// The expected values are those of MySQL 5.7.20.
+func TestGroupsAndNumbersFollowMySQL57(t *testing.T) {
+	t.Parallel()
+	engine := enginetest.Start(t)
+	engine.Connect(t).MustExecute("SET GLOBAL transload_mysql_version = 50720")
+	client := engine.Connect(t)
+	client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, n INT, price DECIMAL(9,2)); INSERT INTO t VALUES (1, 3, 1.5), (2, 1, 2), (3, 2, 0)")
+	client.RequireRows("SELECT n, COUNT(*) FROM t GROUP BY n", "1,1; 2,1; 3,1")
+	client.RequireRows("SELECT (SELECT n + 1 AS next FROM t GROUP BY next LIMIT 1)", "2")
+	client.RequireRows("SELECT n FROM t GROUP BY n ORDER BY n DESC", "3; 2; 1")
+	client.RequireRows("SELECT GREATEST(n, '10'), ROUND(price, 4), TRUNCATE(price, 3), ROUND(n * 1e0, 2) FROM t WHERE id = 1", "10,1.5000,1.500,3.00")
+}
+
 func TestMalformedParameterFailsOnlyIfStored(t *testing.T) {
 	t.Parallel()
 	client := enginetest.Start(t).Connect(t)

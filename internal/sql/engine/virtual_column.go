@@ -11,9 +11,11 @@ import (
 func (s *Session) ComputeVirtualColumn(ctx *expression.Context, table *catalog.Table, columnIndex int, row rowcodec.Row) (_ rowcodec.Value, err error) {
 	column, compiled := &table.Columns[columnIndex], s.getCompiledTable(table)
 	if compiled.virtualColumns[columnIndex] == nil {
-		if compiled.virtualColumns[columnIndex], err = s.compileRowExpression(ctx, table, column.Generated.Expression); err != nil {
+		generated, err := s.compileRowExpression(ctx, table, column.Generated.Expression)
+		if err != nil {
 			return nil, err
 		}
+		compiled.virtualColumns[columnIndex] = generated.ConvertForColumn(column)
 	}
 	value, t, err := compiled.virtualColumns[columnIndex].Evaluate(ctx, row)
 	if value == nil || err != nil {

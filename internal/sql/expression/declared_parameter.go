@@ -19,12 +19,14 @@ func (f *Properties) RecordPlaceholders(root Expression) {
 // HasIntegerOperand reports whether the type of an integer placeholder affects that of an expression.
 func (p ParameterContexts) HasIntegerOperand() bool {
 	for _, context := range p {
-		if context == contextInteger || context == contextUnsigned || context == contextUnsignedQuotient {
+		if context.isInteger() || context == contextUnsigned || context == contextUnsignedQuotient {
 			return true
 		}
 	}
 	return false
 }
+
+func (c parameterContext) isInteger() bool { return c == contextInteger || c == contextDividedInteger }
 
 // ListDeclaredTypes returns the types that a client is told. A driver whose language has only doubles sends an
 // integer only for a placeholder that is declared as one.
@@ -33,7 +35,8 @@ func (p ParameterContexts) ListDeclaredTypes(parameterCount int) []wire.Type {
 	for index := range types {
 		if context := p[index]; context == contextUnsigned || context.isUnsignedQuotient() {
 			types[index] = wire.TypeUint64
-		} else if context == contextInteger || context == contextComparedInteger || context == contextIntegerOperand || quotientOperandTypes[context] != nil {
+		} else if context.isInteger() || context == contextComparedInteger || context == contextIntegerOperand || context == contextDerivedUnsigned ||
+			quotientOperandTypes[context] != nil {
 			types[index] = wire.TypeInt64
 		}
 	}

@@ -125,6 +125,27 @@ func MayHaveEffects(root Expression) bool {
 	})
 }
 
+// IsSeededRandom reports whether e is RAND with a seed that starts one sequence for all rows.
+func IsSeededRandom(e Expression) bool {
+	call, isCall := e.(*Call)
+	return isCall && call.Name == "rand" && len(call.Operands()) == 1 && len(ListColumns(call)) == 0
+}
+
+// IsCallWithEffects reports whether e is a stored function that writes a table or a user variable.
+func IsCallWithEffects(e Expression) bool {
+	function, isFunction := e.(*Function)
+	if !isFunction || !function.Definition.IsStored || function.Definition.IsStable {
+		return false
+	}
+	uses := &function.Definition.Uses
+	return uses.AssignsUserVariable || len(uses.WrittenTables) > 0
+}
+
+// HasStatefulCall reports whether the value of e depends on the number of its earlier evaluations.
+func HasStatefulCall(e Expression) bool {
+	return Contains(e, IsSeededRandom) || Contains(e, IsCallWithEffects)
+}
+
 // HasSubquery reports whether e contains a subquery.
 func HasSubquery(e Expression) bool {
 	return Contains(e, func(e Expression) bool { _, isSubquery := e.(*Subquery); return isSubquery })

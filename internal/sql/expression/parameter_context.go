@@ -69,6 +69,18 @@ const (
 	contextStoredUnsignedQuotient
 	// contextUnconverted keeps the operands of a quotient in the classes that the client sent.
 	contextUnconverted
+	// These are contextComparedDate and contextListedDate beside a DATE; see hasZeroBesideDate.
+	contextComparedDay
+	contextListedDay
+	// contextDividedInteger is contextInteger for an operand of a division by or of a typed integer. An invalid string keeps its fraction.
+	contextDividedInteger
+	// These are contextInteger and contextUnsigned where the versions that derive no types keep the string.
+	contextDerivedInteger
+	contextDerivedUnsigned
+	// contextValidDecimal is contextDecimal that keeps an invalid string.
+	contextValidDecimal
+	// contextStoredTime is contextTime for the result of NULLIF in a TIME column. No other context replaces it.
+	contextStoredTime
 )
 
 var numericContexts = map[sqlvalue.Class]parameterContext{
@@ -237,7 +249,8 @@ func (f *Properties) recordParameterContexts(c *Call) {
 			f.recordListedDates(c.operandList)
 		}
 		if slices.ContainsFunc(c.operandList, func(e Expression) bool { return e.Type().IsColumn && e.Type().Class() == sqlvalue.ClassDateTime }) {
-			f.setContext(generic.IfElse(c.Name == "<=>", contextNullSafeDate, contextComparedDate), c.operandList)
+			context := generic.IfElse(getTemporalContext(c.operandList) == contextDate, contextComparedDay, contextComparedDate)
+			f.setContext(generic.IfElse(c.Name == "<=>", contextNullSafeDate, context), c.operandList)
 		}
 	case "between":
 		f.recordListedDates(c.operandList)
@@ -252,15 +265,13 @@ func (f *Properties) recordParameterContexts(c *Call) {
 		}
 	case "nullif":
 		f.recordComparedTimes(c.operandList)
-		if context := getTemporalContext(c.operandList); context != contextNone {
-			f.setContext(generic.IfElse(context == contextTime, contextValidTime, contextValidDate), listBarePlaceholders(c.operandList[:1]))
-		}
+		f.setContext(getNullIfContext(c.operandList), listBarePlaceholders(c.operandList[:1]))
 	case "bin", "oct", "conv":
 		f.setContext(contextValidInteger, listBarePlaceholders(c.operandList[:1]))
 	case "char":
 		f.recordIntegerOperands(contextIntegerOperand, c.operandList)
 	case "cast as unsigned":
-		f.setContext(contextIntegerOperand, c.operandList[:1])
+		f.setContext(generic.IfElse(len(c.operandList[0].Operands()) > 0, contextDerivedUnsigned, contextIntegerOperand), c.operandList[:1])
 		f.markQuotients(contextStoredQuotient, c.operandList[:1])
 	case "&", "|", "^":
 		f.recordBitOperands(c.operandList)
@@ -300,12 +311,30 @@ func (f *Properties) recordParameterContexts(c *Call) {
 	f.recordIntegerParts(c)
 	context, peers := deriveParameterContext(c)
 	if f.setContext(context, peers); context == contextInteger && c.Name != "div" && !hasUnsignedOperand(peers) {
+		if c.Name == "/" {
+			f.setContext(contextDividedInteger, listBarePlaceholders(peers))
+		}
 		f.markQuotients(contextQuotient, peers)
 	}
 	f.recordQuotientContexts(c)
 	if c.Name != "div" {
 		f.recordRoundedQuotients(ListPeerOperands(c.Name, c.operandList))
 	}
+}
+
+// getNullIfContext returns the context of a placeholder that is the first of the operands of NULLIF.
+func getNullIfContext(operands []Expression) parameterContext {
+	switch temporal, kind := getTemporalContext(operands), operands[1].Type().Kind; {
+	case temporal != contextNone:
+		return generic.IfElse(temporal == contextTime, contextValidTime, contextValidDate)
+	case listUntypedPlaceholders(operands[1]) != nil:
+		return contextNone
+	case kind.IsInteger():
+		return generic.IfElse(hasUnsignedOperand(operands), contextDerivedUnsigned, contextDerivedInteger)
+	case kind == catalog.KindDecimal:
+		return contextValidDecimal
+	}
+	return contextNone
 }
 
 // recordIntegerOperands is for operands that a function rounds to integers.
@@ -388,7 +417,7 @@ func (f *Properties) recordListedDates(operands []Expression) {
 	firstTyped := slices.IndexFunc(operands, func(e Expression) bool { return listUntypedPlaceholders(e) == nil })
 	if context := getTemporalContext(operands); context == contextDate || context == contextDateTime ||
 		firstTyped >= 0 && operands[firstTyped].Type().Class() == sqlvalue.ClassDateTime {
-		f.setContext(contextListedDate, slices.DeleteFunc(slices.Clone(operands), func(e Expression) bool { return len(e.Operands()) > 0 }))
+		f.setContext(generic.IfElse(context != contextDateTime && operands[firstTyped].Type().Kind == catalog.KindDate, contextListedDay, contextListedDate), slices.DeleteFunc(slices.Clone(operands), func(e Expression) bool { return len(e.Operands()) > 0 }))
 	}
 }
 
@@ -408,9 +437,17 @@ func (f *Properties) recordComparedOperands(operands []Expression) {
 	}
 }
 
+// RecordStoredValue is the part of RecordAssignment that also applies to the select list of INSERT ... SELECT.
+func (f *Properties) RecordStoredValue(value Expression, t *catalog.Type) {
+	f.RecordStoredText(value, t)
+	if call, isCall := value.(*Call); isCall && call.Name == "nullif" && t.Kind == catalog.KindTime && getTemporalContext(call.operandList) == contextTime {
+		f.setContext(contextStoredTime, listBarePlaceholders(call.operandList[:1]))
+	}
+}
+
 // RecordAssignment notes that value is stored in a column of type t. A bare placeholder is converted by the store itself.
 func (f *Properties) RecordAssignment(value Expression, t *catalog.Type) {
-	f.RecordStoredText(value, t)
+	f.RecordStoredValue(value, t)
 	if _, isCall := value.(*Call); isCall && t.Kind.IsInteger() {
 		f.setContext(contextComparedInteger, []Expression{value})
 		f.markQuotients(generic.IfElse(t.Unsigned, contextStoredUnsignedQuotient, contextStoredQuotient), []Expression{value})
@@ -428,7 +465,9 @@ func (f *Properties) setContext(context parameterContext, operands []Expression)
 			if f.Contexts == nil {
 				f.Contexts = ParameterContexts{}
 			}
-			f.Contexts[placeholder.Index] = context
+			if f.Contexts[placeholder.Index] != contextStoredTime {
+				f.Contexts[placeholder.Index] = context
+			}
 		}
 	}
 }

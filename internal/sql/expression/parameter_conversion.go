@@ -15,7 +15,7 @@ var invalidParameterTypes = func() map[*sqlvalue.Type]*sqlvalue.Type {
 	marked := map[*sqlvalue.Type]*sqlvalue.Type{}
 	for _, t := range []*sqlvalue.Type{
 		sqlvalue.TypeSigned, decimalParameterTypes[sqlvalue.MaxScale], sqlvalue.TypeDouble, sqlvalue.TypeDate, dateTimeParameterTypes[1], timeParameterTypes[1],
-		quotientOperandType, storedQuotientOperandType, flooredQuotientOperandType, ceiledQuotientOperandType,
+		quotientOperandType, storedQuotientOperandType, flooredQuotientOperandType, ceiledQuotientOperandType, decimalParameterTypes[0],
 	} {
 		marked[t] = new(*t)
 	}
@@ -51,6 +51,9 @@ func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (c
 			continue
 		}
 		value, isValid := context.convertValue(state, parameters[index])
+		if context.isBesideDate() && parameters[index].Type.IsNumber() && (!isValid || isZero(state, parameters[index])) && p.hasZeroBesideDate(state, parameters) {
+			value, isValid = parameters[index], true
+		}
 		if !isValid {
 			value.Type = invalidParameterTypes[value.Type]
 		}
@@ -65,16 +68,41 @@ func (p ParameterContexts) Convert(state *State, parameters []sqlvalue.Value) (c
 	return converted, isChanged
 }
 
+func (c parameterContext) isBesideDate() bool {
+	return c == contextComparedDay || c == contextListedDay
+}
+
+func isZero(state *State, v sqlvalue.Value) bool {
+	return v.Type.IsNumber() && !v.IsNull() && state.ToDouble(v) == 0
+}
+
+// hasZeroBesideDate reports whether a placeholder that is compared with a DATE has the number 0. MySQL converts that to a DATETIME, and so
+// prepares the statement again. A number that is no date, such as the bound 99999999, is then compared as a number.
+func (p ParameterContexts) hasZeroBesideDate(state *State, parameters []sqlvalue.Value) bool {
+	for index, context := range p {
+		if context.isBesideDate() && index < len(parameters) && isZero(state, parameters[index]) {
+			return true
+		}
+	}
+	return false
+}
+
 // versionDependentContexts change the value or its text, and so convert nothing unless sqlvalue.Settings.DerivesParameterTypes.
 var versionDependentContexts = []parameterContext{
 	contextTruncatedInteger, contextIntegerOperand, contextSignedOperand, contextDecimalOperand, contextDoubleOperand, contextSeconds,
 	contextQuotient, contextStoredQuotient, contextFlooredQuotient, contextCeiledQuotient, contextDecimalQuotient, contextDoubleQuotient, contextUnconverted,
-	contextValidDate, contextValidInteger,
+	contextValidDate, contextValidInteger, contextDerivedInteger, contextDerivedUnsigned, contextValidDecimal,
 }
 
 func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
 	switch {
 	case !state.DerivesParameterTypes() && slices.Contains(versionDependentContexts, c):
+	case c == contextStoredTime:
+		return contextTime.convertValue(state, v)
+	case c == contextComparedDay:
+		return contextComparedDate.convertValue(state, v)
+	case c == contextListedDay:
+		return contextListedDate.convertValue(state, v)
 	case v.Type.Class() == sqlvalue.ClassDecimal && state.DerivesParameterTypes() &&
 		(c == contextUnconverted || quotientOperandTypes[c] != nil):
 		return contextDecimalQuotient.convertQuotientOperand(state, v)
@@ -119,6 +147,21 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return v, true
 	case c == contextInteger && state.DerivesParameterTypes() && strings.HasPrefix(v.Datum.(string), "-"):
 		return contextUnsigned.convertToNumber(state, v) // MySQL converts no text with a minus sign to an integer.
+	case c == contextDerivedInteger:
+		return contextInteger.convertString(state, v)
+	case c == contextDerivedUnsigned:
+		return contextUnsigned.convertString(state, v)
+	case c == contextDividedInteger:
+		if number, isValid := contextInteger.convertString(state, v); isValid || !state.DerivesParameterTypes() {
+			return number, isValid
+		}
+		number, _ := contextDecimal.convertToNumber(state, v)
+		return sqlvalue.Value{Type: decimalParameterTypes[0], Datum: number.Datum}, false
+	case c == contextValidDecimal:
+		if number, isValid := contextDecimal.convertToNumber(state, v); isValid {
+			return number, true
+		}
+		return v, true
 	case c == contextSignedOperand:
 		return contextInteger.convertToNumber(state, v)
 	case c == contextInteger, c == contextUnsigned, c == contextDecimal, c == contextDecimalOperand, c == contextDouble:

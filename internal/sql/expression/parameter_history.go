@@ -158,7 +158,7 @@ func (h *ParameterHistory) Convert(state *State, properties *Properties, paramet
 		v, class := parameters[index], h.classes[index]
 		switch {
 		case v.IsNull() || class <= getNumericClass(parameters[index]):
-		case use == useNumber && (class == sqlvalue.ClassDouble || class == sqlvalue.ClassDecimal && properties.Contexts[index] == contextInteger) &&
+		case use == useNumber && (class == sqlvalue.ClassDouble || class == sqlvalue.ClassDecimal && properties.Contexts[index].isInteger()) &&
 			v.Type.Kind.IsText() && isInvalidNumber(state, v):
 			if state.DerivesParameterTypes() {
 				number, _ := ParameterContexts{0: numericContexts[class]}.Convert(state, []sqlvalue.Value{v})

@@ -27,7 +27,8 @@ const maxKeyLength = 3072
 var (
 	// defaultSettings give the value of a key.
 	defaultSettings = sqlvalue.Settings{
-		Mode: sqlvalue.ParseMode(sqlvalue.DefaultSQLMode), TimeZone: time.UTC, Collation: catalog.CollationDefault, DivisionScaleIncrement: 4, MaxPacketSize: 64 << 20,
+		Mode: sqlvalue.ParseMode(sqlvalue.DefaultSQLMode), TimeZone: time.UTC, Collation: catalog.CollationDefault,
+		DivisionScaleIncrement: ddl.DefaultDivisionScaleIncrement, MaxPacketSize: 64 << 20,
 	}
 	// lenientMode accepts the most values. A key is unknown if this mode gives another.
 	lenientMode = sqlvalue.Mode{AllowInvalidDates: true}

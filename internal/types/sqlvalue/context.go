@@ -93,7 +93,18 @@ func (s *Settings) LimitsFloatText() bool { return s.MySQLVersion == 0 || s.MySQ
 
 // ComparesDatesAsText reports whether MySQLVersion compares the text of a date or time in CASE, and that of a date with a constant that is no date.
 // It is false for 0, under which index keys are computed.
-func (s *Settings) ComparesDatesAsText() bool { return s.MySQLVersion != 0 && s.MySQLVersion < 80000 }
+func (s *Settings) ComparesDatesAsText() bool { return s.isBefore(80000) }
+
+// SortsGroups reports whether MySQLVersion sorts a grouped query without ORDER BY by its keys.
+func (s *Settings) SortsGroups() bool { return s.isBefore(80000) }
+
+// ComparesMixedExtremesAsNumbers reports whether GREATEST and LEAST of MySQLVersion compare a string with a number as numbers.
+func (s *Settings) ComparesMixedExtremesAsNumbers() bool { return s.isBefore(80000) }
+
+// PadsRoundedNumbers reports whether ROUND and TRUNCATE of MySQLVersion add trailing zeros up to the requested scale.
+func (s *Settings) PadsRoundedNumbers() bool { return s.isBefore(80022) }
+
+func (s *Settings) isBefore(version int) bool { return s.MySQLVersion != 0 && s.MySQLVersion < version }
 
 // UnderestimatesReplace reports whether MySQLVersion gives an index on REPLACE a length that some results exceed.
 func (s *Settings) UnderestimatesReplace() bool { return s.MySQLVersion >= 80400 }

@@ -1,4 +1,4 @@
-"""A stored FLOAT column of COALESCE() of a TIME(2) is 1 in the cluster and 0 on the source, so the rollback is refused.
+"""A stored FLOAT column of COALESCE() of a TIME(2) was 1 in the cluster and 0 on the source after a successful rollback.
 MySQL converts the text of that result, and in strict mode gives a client error 1265.
 
 A rollback returns the rows that clients have read.
@@ -14,7 +14,7 @@ def check_scenario() -> None:
     cluster.run("migrate", "cutover")
     expression, read = "TIME_TO_SEC(a)" if IS_CONTROL else "COALESCE(b, a)", "SELECT seconds FROM d.t"
     actual = cluster.nodes[0].query(f"CREATE TABLE d.t (id INT PRIMARY KEY, a TIME(2), b TIME(2), seconds FLOAT(7,2) AS ({expression}) STORED)",
-                                    "INSERT INTO d.t (id, a) VALUES (1, 1)", read)
+                                    "INSERT IGNORE INTO d.t (id, a) VALUES (1, 1)", read)
     result = cluster.run("migrate", "rollback", check=False)
     expect(result.returncode == 0, result.stderr)
     expected = source.query(read)

@@ -1,0 +1,55 @@
+package binder
+
+import (
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// newVersionedCall is newCall with the result that the version of MySQL has. A table's definition follows MySQL 8.4, because an index may hold its value.
+func (b *binder) newVersionedCall(name string, operands []plan.Expression) plan.Expression {
+	if b.isTableDefinition {
+		return b.newCall(name, operands...)
+	}
+	if (name == "greatest" || name == "least") && b.ctx.ComparesMixedExtremesAsNumbers() {
+		b.convertTextBesideNumbers(operands)
+	}
+	call := b.newCall(name, operands...)
+	if (name == "round" || name == "truncate") && len(operands) == 2 && b.ctx.PadsRoundedNumbers() {
+		return b.padRoundedNumber(call)
+	}
+	return call
+}
+
+// convertTextBesideNumbers casts the strings among operands to DOUBLE if another operand is a number, and none is a date or time.
+func (b *binder) convertTextBesideNumbers(operands []plan.Expression) {
+	if !slices.ContainsFunc(operands, func(e plan.Expression) bool { return e.Type().IsNumber() }) ||
+		slices.ContainsFunc(operands, func(e plan.Expression) bool { return e.Type().Kind.IsTemporal() }) {
+		return
+	}
+	for i, operand := range operands {
+		// A placeholder gets the type of the other operands.
+		if operand.Type().Kind.IsText() && !expression.HasPlaceholder(operand) {
+			operands[i] = b.newCall("cast as double", operand)
+		}
+	}
+}
+
+// padRoundedNumber gives a DECIMAL or DOUBLE from ROUND or TRUNCATE the requested number of fractional digits, also if its operand has fewer.
+func (b *binder) padRoundedNumber(rounded plan.Expression) plan.Expression {
+	t, digits := rounded.Type(), rounded.(*expression.Call).Function.Arguments()[1].Known
+	if t.Class() == sqlvalue.ClassInteger || digits == nil {
+		return rounded
+	}
+	scale, _ := digits.Datum.(int64)
+	if t.Kind == catalog.KindDouble && scale > 0 && scale <= sqlvalue.MaxScale {
+		return b.newCall("fixed double", rounded, newInteger(scale))
+	}
+	if scale = min(scale, sqlvalue.MaxScale); scale <= int64(t.Scale) || int64(t.GetIntegerDigits())+scale > sqlvalue.MaxPrecision {
+		return rounded
+	}
+	return b.newCall("cast as decimal", rounded, newInteger(int64(t.GetIntegerDigits())+scale), newInteger(scale))
+}

@@ -1,0 +1,166 @@
+package binder
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/ast"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// A few temporal functions of MySQL give an enclosing function another value than they send or store. JSON_VALUE keeps the time and the
+// fraction that its type lacks, and GREATEST and LEAST fail for a date that sql_mode rejects. This file replaces such a call where it is
+// written as an operand. An alias or a column of a derived table keeps the stored value, so that grouping is not affected.
+
+// temporalRead says how a function reads a temporal operand.
+type temporalRead uint8
+
+const (
+	readStored temporalRead = iota
+	readCompared
+	// readDateAndTime takes all fields.
+	readDateAndTime
+	// readRoundedDateTime rounds to a DATETIME with the scale of the operand.
+	readRoundedDateTime
+	// readFraction takes all fields but the time of a DATE.
+	readFraction
+	// readRounded rounds the fraction to the scale of the operand.
+	readRounded
+)
+
+func getTemporalRead(name string, operandIndex int) temporalRead {
+	switch name {
+	case "=", "<>", "<=>", "<", "<=", ">", ">=", ast.OperatorIn, ast.OperatorBetween:
+		return readCompared
+	case "case of":
+		if operandIndex == 0 {
+			return readCompared
+		}
+	case "cast as datetime", "date_format", "timestampdiff":
+		return readDateAndTime
+	case "cast as time", "cast as signed", "cast as unsigned", "cast as decimal", "cast as json", "microsecond", "extract", "json_array", "json_object":
+		return readFraction
+	case "+", "-", "*", "/", "unary -", "cast as double", "time":
+		return readRounded
+	case "timestamp":
+		if operandIndex == 0 {
+			return readRoundedDateTime
+		}
+	}
+	return readStored
+}
+
+// bindOperands binds the operands of the named operation or built-in function.
+func (s *scope) bindOperands(name string, trees []ast.Expression) []plan.Expression {
+	operands := s.bindExpressions(trees)
+	// The keys of existing index entries must not change. ROLLUP finds its keys within other expressions.
+	if s.ctx.IsIndexKey || s.block != nil && s.block.hasRollup {
+		return operands
+	}
+	for i, tree := range trees {
+		read := getTemporalRead(name, i)
+		if read == readCompared && operands[i].Type().Kind.IsTemporal() {
+			read = s.getComparedRead(name, operands, operands[i])
+		}
+		if read != readStored {
+			operands[i] = s.convertTemporalOperand(tree, operands[i], read)
+		}
+	}
+	return operands
+}
+
+// getComparedRead returns how the named comparison reads operand: as a date or time, as a number, or as its text.
+func (s *scope) getComparedRead(name string, operands []plan.Expression, operand plan.Expression) temporalRead {
+	isCase, kind := name == "case of", operand.Type().Kind
+	if isCase && s.ctx.ComparesDatesAsText() {
+		return readStored
+	}
+	for i, other := range operands {
+		switch t := other.Type(); {
+		case isCase && (i%2 == 0 || i == len(operands)-1), other == operand, t.Kind == sqlvalue.KindNull:
+		case kind == catalog.KindDate && t.Kind != kind && t.Class() == sqlvalue.ClassDateTime && len(operands) == 2 && len(expression.ListColumns(other)) > 0:
+			return readRoundedDateTime // MySQL casts the DATE first.
+		case t.IsNumber():
+			return readRounded
+		case t.Class() != operand.Type().Class() && (kind == catalog.KindTime && !isCase || t.Class() != sqlvalue.ClassString):
+			return readStored
+		}
+	}
+	return readCompared
+}
+
+// convertTemporalOperand returns the value that a function gets from operand, which was bound from tree.
+func (s *scope) convertTemporalOperand(tree ast.Expression, operand plan.Expression, read temporalRead) plan.Expression {
+	call, isCall := operand.(*expression.Call)
+	if !isCall || !call.Type().Kind.IsTemporal() {
+		return operand
+	}
+	trees, operands := listWrittenOperands(tree), slices.Clone(call.Operands())
+	switch {
+	case len(trees) != len(operands):
+	case call.Name == "json_value":
+		return s.restoreJSONValueFields(call, read)
+	case expression.ReturnsOperand(call) && read != readRounded && read != readRoundedDateTime:
+		peers := expression.ListPeerOperands(call.Name, call.Operands())
+		for i, peer := range operands {
+			if !slices.Contains(peers, peer) {
+				continue
+			}
+			operands[i] = s.convertTemporalOperand(trees[i], peer, read)
+			if read == readCompared && isCallOf(peer, "greatest", "least") && peer.Type().Class() == sqlvalue.ClassDateTime && listWrittenOperands(trees[i]) != nil {
+				operands[i] = s.newCall("valid date", operands[i])
+			}
+		}
+		if !slices.Equal(operands, call.Operands()) {
+			return s.newCall(call.Name, operands...)
+		}
+	}
+	return operand
+}
+
+func listWrittenOperands(tree ast.Expression) []ast.Expression {
+	switch tree := tree.(type) {
+	case *ast.Operation:
+		return tree.Operands
+	case *ast.Call:
+		return tree.Arguments
+	}
+	return nil
+}
+
+func (s *scope) restoreJSONValueFields(call *expression.Call, read temporalRead) plan.Expression {
+	t := call.Type()
+	if t.Scale == sqlvalue.MaxTemporalScale || t.Kind == catalog.KindDate && read >= readFraction ||
+		(read == readCompared || read == readRounded) && s.mayBeReadFromIndex(call) {
+		return call
+	}
+	untruncated := s.newCall("untruncated json_value", call.Operands()...)
+	if read == readRounded || read == readRoundedDateTime {
+		return s.newCall("cast as "+untruncated.Type().Kind.String(), untruncated, newInteger(int64(t.Scale)))
+	}
+	return untruncated
+}
+
+// mayBeReadFromIndex reports whether call, a JSON_VALUE, is in a condition, and the table of its document has an index on a JSON_VALUE with
+// its path and kind. MySQL then compares the truncated key.
+func (s *scope) mayBeReadFromIndex(call *expression.Call) bool {
+	path, isConstant := call.Operands()[1].(*expression.Constant)
+	if s.clause != clauseWhere && s.clause != clauseOn || !isConstant {
+		return false
+	}
+	return expression.Contains(call.Operands()[0], func(e plan.Expression) bool {
+		document := lookupScope{scope: s, tables: s.visible.tables}.findColumn(e)
+		return document != nil && slices.ContainsFunc(document.Origin.Table.ListUserIndexes(), func(index *catalog.Index) bool {
+			return slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
+				text := part.Expression
+				if generated := document.Origin.Table.Columns[part.Column].Generated; text == "" && generated != nil {
+					text = generated.Expression
+				}
+				return strings.HasPrefix(text, "json_value(") && strings.Contains(text, "'"+s.ctx.ToUTF8(path.Value)+"' returning "+call.Type().Kind.String())
+			})
+		})
+	})
+}
