@@ -101,6 +101,36 @@ func NewCascadeSearch(table *catalog.Table, index *catalog.Index, origin *catalo
 	return search
 }
 
+// KeyRange has the index entries from Lower up to, but not including, Upper.
+type KeyRange struct{ Lower, Upper []byte }
+
+// ListPartlyPaddedRanges returns the entries of index whose value has another number of trailing spaces than those of Prefixes. s must be the
+// result of NewKeySearch for the same arguments. A key of several columns has no such ranges, because InnoDB finds only some of those rows.
+func (s KeySearch) ListPartlyPaddedRanges(index *catalog.Index, origin *catalog.Table, originColumns []int, row Row) (ranges []KeyRange) {
+	if len(s.trimmedColumns) == 0 || len(originColumns) > 1 {
+		return nil
+	}
+	encode := func(value Value) []byte { return AppendIndexPrefix(nil, s.table, index, value) }
+	t, value := &s.table.Columns[s.trimmedColumns[0]].Type, row[originColumns[0]]
+	padded := PadChar(origin, originColumns[0], value)
+	if len(padded) > len(value) {
+		ranges = append(ranges, newRangeBetween(encode(value), encode(padded)))
+	}
+	space, _ := Transcode(nil, t.Collation, catalog.CollationDefault, []byte(" "))
+	if len(TruncateCharacters(t.Collation, slices.Concat(padded, space), t.Length)) > len(padded) {
+		ranges = append(ranges, newRangeBetween(encode(padded), encode(slices.Concat(padded, bytes.Repeat(space, t.Length)))))
+	}
+	return ranges
+}
+
+// newRangeBetween returns the entries that are between two prefixes, in either order, and start with neither.
+func newRangeBetween(a, b []byte) KeyRange {
+	if bytes.Compare(a, b) > 0 {
+		a, b = b, a
+	}
+	return KeyRange{AppendPrefixEnd(nil, a), b}
+}
+
 // Matches reports whether a row with one of the Prefixes is related.
 func (s KeySearch) Matches(row Row) bool {
 	for columnIndex, expected := range s.sortKeys {
