@@ -119,6 +119,9 @@ func (c *leaderController) commitAtFinalSet(ctx context.Context, session fence.S
 func (c *leaderController) commitCutover(current state.Record, final gtid.Set, snapshot *unlogged.Snapshot) error {
 	failpoint.Trigger("cutover-before-enable")
 	return c.store.CommitRecord(&current, func(latest state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+		if latest.Attempt.StartsReverseStream && countGTIDsToSkip(applied) > 0 {
+			return nil, errors.New("the source has just committed a GTID with the cluster's UUID; repeat the command")
+		}
 		transaction.Records = append(transaction.Records, stream.ListRelayLogDeletions(applied)...)
 		err := snapshot.AddToTransaction(transaction, applied, &latest, c.manager.config.Engine.IsEventSchedulerOn(applied))
 		if err == nil && latest.SourceIsMySQL57 && snapshot.HasRunSince(latest.StartedAt) {
