@@ -183,10 +183,11 @@ func (s *scheduler) planDispatch(state *statemachine.State, now int64) ([]logent
 
 func (s *scheduler) planEventDispatch(state *statemachine.State, event *catalog.Object, now int64) (writes []logentry.RecordWrite, err error) {
 	isOn, runningCount := s.executor.IsEventSchedulerOn(state), len(s.workers[event.Schedule.ID])
+	mode := state.AccessPolicy.GetMode(event.Database)
 	switch {
 	case event.Schedule.Status != catalog.EventEnabled:
 		return listRunDeletions(state, event), nil
-	case !isWritable(state, event.Database), !isOn && !event.Schedule.IsRecurring():
+	case mode != logentry.AccessOpen && (isOn || mode != logentry.AccessReadOnly), !isOn && !event.Schedule.IsRecurring():
 		return nil, nil // A one-time event waits for the scheduler, while a recurring one skips its times.
 	case !isOn:
 		writes = listRunDeletions(state, event)
@@ -244,11 +245,13 @@ func (s *scheduler) startWorker(ctx context.Context, event *catalog.Object, runs
 	})
 }
 
-// executeRuns stops at a run that must be repeated, and when the definition of event changes. The next tick finds the remaining runs.
+// executeRuns stops at a run that must be repeated, when the definition of event changes, and when the scheduler is off.
+// The next tick finds the remaining runs.
 func (s *scheduler) executeRuns(ctx context.Context, event *catalog.Object, runs []run) {
 	for _, current := range runs {
 		state := s.epoch.State()
-		if state.Catalog.Object(event.Kind, event.Database, event.Name) != event || state.Record(current.formatName()) == nil || s.executeRun(ctx, event, current) != nil {
+		if state.Catalog.Object(event.Kind, event.Database, event.Name) != event || state.Record(current.formatName()) == nil ||
+			!s.executor.IsEventSchedulerOn(state) || s.executeRun(ctx, event, current) != nil {
 			return
 		}
 	}

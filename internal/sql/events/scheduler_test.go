@@ -50,6 +50,9 @@ func TestDispatch(t *testing.T) {
 			Catalog: &catalog.Change{BaseVersion: 1, PutObjects: []*catalog.Object{ddl.ChangeEventStatus(event, catalog.EventDisabled)}},
 		}},
 		{name: "a stopped scheduler", isOff: true, expectedCursor: start + 2},
+		{name: "a stopped scheduler of a read-only cluster", isOff: true, expectedCursor: start + 2, change: logentry.Transaction{
+			AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessReadOnly},
+		}},
 		{name: "too many running bodies", workerCount: maxConcurrentRuns, expectedRuns: []int64{start}, expectedCursor: start + 2},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -184,4 +187,33 @@ func TestRunThatIgnoresItsCancellationDoesNotBlockTheNextTerm(t *testing.T) {
 	waitForRun(epoch)
 	_, err := earlierHook(epoch)
 	require.ErrorIs(t, err, txn.ErrLeaderChanged)
+}
+
+// stoppingExecutor turns the scheduler off in its first run.
+type stoppingExecutor struct {
+	Executor
+	runCount int
+}
+
+func (e *stoppingExecutor) IsEventSchedulerOn(*statemachine.State) bool { return e.runCount == 0 }
+
+func (e *stoppingExecutor) RunEvent(context.Context, *catalog.Object, txn.CommitHook, bool) error {
+	e.runCount++
+	return nil
+}
+
+func TestNoLateRunStartsAfterTheSchedulerIsOff(t *testing.T) {
+	epoch := committest.Start(t).WaitForEpoch(t)
+	event := &catalog.Object{Kind: catalog.ObjectEvent, Database: "d", Name: "e", Schedule: &catalog.Schedule{
+		ID: 7, TimeZone: "SYSTEM", Start: 1000, Interval: catalog.Interval{Unit: "SECOND", Count: 1}, Status: catalog.EventEnabled,
+	}}
+	runs := []run{{Version: recordVersion, EventID: 7, Time: 1000}, {Version: recordVersion, EventID: 7, Time: 1001}}
+	require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{
+		Catalog: &catalog.Change{BaseVersion: epoch.State().Catalog.Version, PutDatabases: []*catalog.Database{{Name: "d"}}, PutObjects: []*catalog.Object{event}},
+		Records: []logentry.RecordWrite{encodeRecord(runs[0].formatName(), runs[0]), encodeRecord(runs[1].formatName(), runs[1])},
+	}))
+	executor := &stoppingExecutor{}
+	s := scheduler{epoch: epoch, executor: executor, logger: slog.New(slog.DiscardHandler)}
+	s.executeRuns(t.Context(), epoch.State().Catalog.Object(event.Kind, event.Database, event.Name), runs)
+	require.Equal(t, 1, executor.runCount)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -187,10 +188,39 @@ func (r *changeLogReader) applyBatch(ctx context.Context, end []byte) error {
 	})
 	r.appliedChangeCount += changeCount
 	if r.unread.Start = nextKey; err == nil && batch.getSize() > 0 {
-		err = commitInternal(ctx, r.epoch, &logentry.Transaction{Writes: batch.listWrites()})
+		err = r.commitBatch(ctx, batch)
 	}
 	if !bytes.Equal(nextKey, end) {
 		r.adjustThrottle(changeCount, time.Since(startTime))
 	}
 	return err
+}
+
+// commitBatch uses bulk files if a large row keeps batch from fitting in a log entry.
+func (r *changeLogReader) commitBatch(ctx context.Context, batch changeBatch) error {
+	writes := batch.listWrites()
+	if batch.getSize() <= commit.MaxTransactionSize/2 {
+		return commitInternal(ctx, r.epoch, &logentry.Transaction{Writes: writes})
+	}
+	// Only the last write of each key counts.
+	slices.Reverse(writes)
+	slices.SortStableFunc(writes, func(a, b logentry.Write) int { return bytes.Compare(a.Key, b.Key) })
+	files, err := r.writeFiles(ctx, func(output storage.Writer) (err error) {
+		for _, write := range slices.CompactFunc(writes, func(a, b logentry.Write) bool { return bytes.Equal(a.Key, b.Key) }) {
+			if write.Delete {
+				err = output.Delete(write.Key)
+			} else {
+				err = output.Set(write.Key, write.Value)
+			}
+			if err != nil {
+				break
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer r.epoch.DiscardFiles(files...)
+	return commitInternal(ctx, r.epoch, &logentry.Transaction{Files: files})
 }
