@@ -102,14 +102,14 @@ func (c *connection) getPlacement() routing.Placement {
 
 // routeToLeader is route for a statement that needs the leader, in a session that is not pinned.
 func (c *connection) routeToLeader(ctx context.Context, parsed *statement) (result engine.Result, forwarded bool, err error) {
-	var resumedTerm uint64
+	firstTerm, resumedTerm := c.server.config.Cluster.Term(), uint64(0)
 	for deadline := getLeaderDeadline(); ; {
 		result, forwarded, err = c.executeOnLeader(ctx, parsed, deadline)
 		if c.canRepeat(err) && time.Now().Before(deadline) {
 			if err := poll.Sleep(ctx, leaderRetryDelay); err != nil {
 				return result, forwarded, err
 			}
-		} else if term, canResume := c.waitForResumption(ctx, parsed, err, resumedTerm); canResume {
+		} else if term, canResume := c.waitForResumption(ctx, parsed, err, firstTerm, resumedTerm); canResume {
 			resumedTerm, deadline = term, getLeaderDeadline()
 		} else {
 			return result, forwarded, err

@@ -11,13 +11,14 @@ import (
 
 // waitForResumption reports whether parsed, which has failed with cause, is DDL that a leader change has interrupted, and whose work
 // the leader of a term after previousTerm can continue. It returns that term. The statement's checkpoint then proves that it has not committed.
-func (c *connection) waitForResumption(ctx context.Context, parsed *statement, cause error, previousTerm uint64) (term uint64, canResume bool) {
+// firstTerm is that of its first attempt.
+func (c *connection) waitForResumption(ctx context.Context, parsed *statement, cause error, firstTerm, previousTerm uint64) (term uint64, canResume bool) {
 	if !engine.IsInterruption(cause) || isFatal(cause) || parsed.engine == nil || c.session.engine.IsPinned() || c.isPinnedToLeader() {
 		return 0, false
 	}
 	target, isDDL := c.session.engine.FindDDLTarget(parsed.engine)
 	pipeline := c.server.config.Pipeline
-	if _, isFound := schemachange.FindResumableTerm(pipeline.Machine().State(), c.id, target); !isDDL || !isFound {
+	if _, isFound := schemachange.FindResumableTerm(pipeline.Machine().State(), c.id, target, firstTerm); !isDDL || !isFound {
 		return 0, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
@@ -29,7 +30,7 @@ func (c *connection) waitForResumption(ctx context.Context, parsed *statement, c
 		}
 		view.Close()
 		// A state of a later term has every entry of the interrupted one that will ever commit.
-		if jobTerm, isFound := schemachange.FindResumableTerm(view.State, c.id, target); !isFound || view.AppliedTerm > max(jobTerm, previousTerm) {
+		if jobTerm, isFound := schemachange.FindResumableTerm(view.State, c.id, target, firstTerm); !isFound || view.AppliedTerm > max(jobTerm, previousTerm, parsed.commitID.Term) {
 			return view.AppliedTerm, isFound
 		}
 	}

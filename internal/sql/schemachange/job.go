@@ -158,10 +158,11 @@ func ListProgress(state *statemachine.State) (list []Progress) {
 
 // FindResumableTerm returns the last term in which a statement of connectionID has worked on the table, if that statement has not
 // committed in state and its repetition would continue the work. The statement cannot commit in a later term by itself.
-func FindResumableTerm(state *statemachine.State, connectionID uint32, name ddl.Name) (term uint64, isFound bool) {
+// A job from before firstTerm, in which the statement was first sent, is that of an earlier one and proves nothing.
+func FindResumableTerm(state *statemachine.State, connectionID uint32, name ddl.Name, firstTerm uint64) (term uint64, isFound bool) {
 	table := state.Catalog.Table(name.Database, name.Name)
 	for _, j := range listJobs(state) {
-		if j.ConnectionID == connectionID && table != nil && j.TableID == table.ID && j.isResumable(state) {
+		if j.ConnectionID == connectionID && j.Owner.Term >= firstTerm && table != nil && j.TableID == table.ID && j.isResumable(state) {
 			term, isFound = max(term, j.Owner.Term), true
 		}
 	}

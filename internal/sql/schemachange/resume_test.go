@@ -18,6 +18,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
@@ -249,6 +250,19 @@ func TestRepeatedStatementContinuesFromItsCheckpoint(t *testing.T) {
 		require.Less(t, readCount.Load(), int64(modelRowCount/2))
 		require.Equal(t, m.listLines(), slices.Sorted(slices.Values(m.readLines("t"))))
 	}
+}
+
+func TestCheckpointOfAnEarlierTermProvesNothingAboutALaterStatement(t *testing.T) {
+	t.Parallel()
+	m := newTableModel(t, keyedDefinition, 0)
+	firstTerm := m.epoch.Term()
+	m.interruptStatement("ADD KEY (a)", true)
+	name := ddl.GetTableName(m.getTable("t"))
+	term, isFound := schemachange.FindResumableTerm(m.epoch.State(), 0, name, firstTerm)
+	require.True(t, isFound)
+	require.Equal(t, firstTerm, term)
+	_, isFound = schemachange.FindResumableTerm(m.epoch.State(), 0, name, m.epoch.Term())
+	require.False(t, isFound)
 }
 
 func TestCheckpointServesOnlyTheSameStatementAndTable(t *testing.T) {
