@@ -4,8 +4,8 @@
 
 **Cause.** The next regular run was taken to replace the missed one.
 
-**Fix.** The last missed time now runs late for every interval from 10 seconds on.
+**Fix.** The last missed time now runs late for every interval from 2 seconds on. Below 10 seconds an event gets only one late run, because its next time could pass during the creation of each.
 
-**Remaining.** Shorter intervals still skip (`frequent_event_skips_times_in_abort.py`). The scheduler starts only once no time is missing, and their next time could pass during the creation of each late run.
+**Remaining.** Such an event can still skip a time that passes during that creation. One with an interval of a second gets no late run: its next regular run starts as soon.
 
-**Test.** `TestEventsRunOnlyOnTheWritableSide`, with an interval of 10 seconds. **Cost.** One more temporary event on the source for each such event.
+**Test.** `TestEventsRunOnlyOnTheWritableSide`, with an interval of 10 seconds, and `frequent_event_skips_times_in_abort.py`. **Cost.** One more temporary event on the source for each such event.

@@ -30,9 +30,9 @@ import (
 
 const lateRunPrefix = "transload_late_"
 
-// minimumLateRunInterval is the interval, in seconds, below which the next regular run, if there is one, replaces a missed one.
-// It must exceed the time that the creation of a late run takes, during which the next time could pass.
-const minimumLateRunInterval = 10
+// frequentIntervalSeconds is the interval below which an event gets only one late run. It must exceed the time that the creation of
+// the late runs takes, during which the next time could pass.
+const frequentIntervalSeconds = 10
 
 // interruptedRunSeconds is the age up to which a run that a rollback has interrupted before its first commit is repeated.
 const interruptedRunSeconds = 300
@@ -42,7 +42,8 @@ type recurringEvent struct {
 	*catalog.Object
 	onSource source.EventState
 	// cursor is a time after which neither side has run the event, and the attempt has kept the source from doing so.
-	cursor int64
+	cursor     int64
+	hasLateRun bool
 }
 
 // ResumeSourceEvents starts the source's scheduler, and returns a sentence for each missed time that cannot run.
@@ -66,10 +67,10 @@ func (s Session) ResumeSourceEvents(ctx context.Context, current state.Record) (
 		for index := 0; index < len(recurring) && err == nil; index++ {
 			event := &recurring[index]
 			missedTime, exists := events.FindMissedTime(event.Schedule, event.cursor, now)
-			if !exists || isFrequent(event.Schedule) && events.HasLaterTime(event.Schedule, missedTime) {
+			if !exists || event.isReplacedByNextRun() && events.HasLaterTime(event.Schedule, missedTime) {
 				continue
 			}
-			event.cursor, hasCreated = missedTime, true
+			event.cursor, event.hasLateRun, hasCreated = missedTime, true, true
 			if err = s.replaceMissedRun(ctx, current, *event, missedTime); source.IsRejection(err) {
 				warnings, err = append(warnings, fmt.Sprintf("Event %s has skipped its run of %s (%s)", catalog.QuoteQualifiedName(event.Database, event.Name),
 					time.Unix(missedTime, 0).UTC(), state.DescribeError(err))), nil
@@ -97,9 +98,11 @@ func (s Session) addNewRecurringEvents(ctx context.Context, current state.Record
 	return append(known, slices.DeleteFunc(latest, func(event recurringEvent) bool { return isKnown[event.onSource.QualifiedName()] })...), err
 }
 
-func isFrequent(schedule *catalog.Schedule) bool {
-	months, seconds := schedule.Interval.GetLength()
-	return months == 0 && seconds < minimumLateRunInterval
+// isReplacedByNextRun reports whether the next regular run, if there is one, stands for a missed time. With an interval of one second,
+// it starts as soon as a late run would.
+func (e recurringEvent) isReplacedByNextRun() bool {
+	months, seconds := e.Schedule.Interval.GetLength()
+	return months == 0 && (seconds == 1 || seconds < frequentIntervalSeconds && e.hasLateRun)
 }
 
 // hasSchedulerStayedOff reports whether the source has started no event since the attempt stopped its scheduler. A restart starts that.
@@ -148,8 +151,9 @@ func (s Session) listRecurringEvents(ctx context.Context, current state.Record) 
 			}
 			cursor = max(committedCursor, inCluster.Schedule.ActiveSince-1)
 		}
-		if !isFrequent(event.Schedule) || event.Schedule.End != 0 {
-			recurring = append(recurring, recurringEvent{event, onSource, max(cursor, onSource.LastExecuted, earliestTime-1, latest.LastLateRunTime)})
+		listed := recurringEvent{Object: event, onSource: onSource, cursor: max(cursor, onSource.LastExecuted, earliestTime-1, latest.LastLateRunTime)}
+		if !listed.isReplacedByNextRun() || event.Schedule.End != 0 {
+			recurring = append(recurring, listed)
 		}
 	}
 	return recurring, warnings, err

@@ -20,7 +20,7 @@ func (s *Session) RecordCharacteristics(statement *Statement, inTransaction bool
 		s.chain.isRepeatable = false
 		return
 	case effects.KindBegin:
-		if !statement.Effects.IsPlainBegin() {
+		if statement.Effects.ReadOnly {
 			s.chain.isRepeatable = false
 			return
 		} else if inTransaction {
@@ -37,7 +37,7 @@ func (s *Session) RecordCharacteristics(statement *Statement, inTransaction bool
 			return
 		}
 	}
-	if s.chain = (chainState{s.settings.Isolation, !s.isNextTransactionReadOnly()}); s.next.Isolation != nil {
+	if s.chain = (chainState{s.settings.Isolation, statement.Effects.ReadWrite || !s.isNextTransactionReadOnly()}); s.next.Isolation != nil {
 		s.chain.isolation = *s.next.Isolation
 	}
 }

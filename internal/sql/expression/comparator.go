@@ -144,7 +144,7 @@ func (c *Comparator) FindBound(ctx *Context, dst []byte, column *catalog.Type, d
 		operand, hasFailed = c.exact.Prepare(dryRun, value), dryRun.HasFailed()
 	})
 	// Text that is no number selects the key of its numeric prefix. It warns here, because the filter may get no row.
-	if !isUsable && !hasFailed && !ctx.IsStrict && column.Kind.IsInteger() && c.right.Class() == sqlvalue.ClassString {
+	if !isUsable && !hasFailed && !ctx.IsStrict && (column.Kind.IsInteger() || column.Kind == catalog.KindDecimal) && c.right.Class() == sqlvalue.ClassString {
 		operand, isUsable = c.exact.Prepare(&ctx.Environment.Context, value), true
 	}
 	if !isUsable || !isInIndexOrder(column, operand.Comparison, true) {
