@@ -51,18 +51,20 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 		return err
 	}
 	defer c.reverse.AddRollbackWaiter()()
+	defer c.reverse.AllowRebuilds()()
 	throttle := c.reverse.StartCommitThrottle(ctx, checked.Source, timeout)
 	defer throttle.Stop()
 	for isRepeated := true; isRepeated; {
 		err = c.reverse.WaitUntilReady(checkContext, checked, timeout, throttle)
 		if errors.Is(err, state.ErrSuperseded) {
 			return nil // A concurrent request began an attempt, and this one joins it.
-		} else if err == nil {
-			err = c.comparer.CheckTablesBeforeFreeze(checkContext, checked, timeout)
+		} else if err != nil {
+			break
 		}
-		// recoverWorkers restarts such an applier.
-		current, readError := c.store.Read()
-		isRepeated = errors.Is(err, reverse.ErrApplierFailed) && readError == nil && current.HasAddedWorkers() && poll.Sleep(checkContext, poll.MinimumRetryDelay) == nil
+		err = c.comparer.CheckTablesBeforeFreeze(checkContext, checked, timeout)
+		// The leader restarts such an applier, or rebuilds what it has rejected.
+		current, _ := c.store.Read() // WaitUntilReady reports this error.
+		isRepeated = (errors.Is(err, reverse.ErrApplierFailed) || current.HasStaleObjects()) && poll.Sleep(checkContext, poll.MinimumRetryDelay) == nil
 	}
 	if err == nil {
 		err = c.reverse.ValidateSettingsForSource(checkContext, checked)

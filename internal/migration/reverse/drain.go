@@ -22,8 +22,13 @@ func (s *Stream) WaitUntilReady(ctx context.Context, checked state.Record, timeo
 	defer cancel()
 	ctx, cancelOnAttempt := poll.CancelWhen(ctx, state.ErrSuperseded, func() bool { return s.store.HasAttemptAfter(checked) })
 	defer cancelOnAttempt()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
 	err := poll.WaitUntil(ctx, func() error {
-		if err := checkReverseStatus(s.status.Load()); err != nil {
+		if s.rebuilds.hasGivenUp() {
+			giveUp(errors.New("the rebuild has failed"))
+			return s.checkResyncHasEnded()
+		} else if err := checkReverseStatus(s.status.Load()); err != nil {
 			return err
 		}
 		var measurementError, lockError, scanError error

@@ -26,6 +26,9 @@ func (s *Stream) Start(ctx context.Context, session fence.Session, current state
 	}
 	// The first position must precede the first transaction of the channel.
 	if err = s.advanceBinlogScan(ctx, session.Conn); err == nil {
+		_, err = (&rebuilder{resync}).passRejection(ctx, current)
+	}
+	if err == nil {
 		err = s.startChannel(ctx, session, current)
 	}
 	if err == nil {
@@ -52,6 +55,12 @@ func (s *Stream) listChannelDuties(resync *memoryResync, current state.Record) [
 		{Name: "detect manual commits", Run: func(ctx context.Context) error { return s.advanceBinlogScan(ctx, session.Conn) }},
 		{Name: "detect unsynced commits", Run: func(ctx context.Context) error { return s.detectUnsyncedCommits(ctx, session, current) }},
 		{Name: "resync tables", Run: func(ctx context.Context) error { return resync.advance(ctx, current) }},
+		{Name: "rebuild stale objects", Run: func(ctx context.Context) error {
+			if status == nil {
+				return nil
+			}
+			return (&rebuilder{resync}).advance(ctx, current, status)
+		}},
 		{Name: "redirect the channel", Run: func(ctx context.Context) error { return s.redirectReverseStream(ctx, session, current) }},
 		{Name: "unblock the applier", Run: func(ctx context.Context) error {
 			if status != nil && status.LagTransactions > 0 {

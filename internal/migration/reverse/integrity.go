@@ -174,9 +174,11 @@ func (s *Stream) detectSourceWrites(ctx context.Context, resync *memoryResync, e
 }
 
 // listSkipRules returns the settings that make the reverse stream record GTIDs without their changes, or "".
-func listSkipRules(ctx context.Context, conn *source.Conn, isResyncing bool) (string, error) {
+func listSkipRules(ctx context.Context, conn *source.Conn, isResyncing, hasStaleObjects bool) (string, error) {
 	rules, err := preflight.ListSkipRules(ctx, conn, "CHANNEL_NAME = "+catalog.QuoteString(fence.ReverseChannel))
-	rules = slices.DeleteFunc(rules, func(rule string) bool { return isResyncing && strings.HasSuffix(rule, "_exec_mode=IDEMPOTENT") })
+	rules = slices.DeleteFunc(rules, func(rule string) bool {
+		return isResyncing && strings.HasSuffix(rule, "_exec_mode=IDEMPOTENT") || hasStaleObjects && strings.HasPrefix(rule, ignoreTableFilter+"=")
+	})
 	return strings.Join(rules, ", "), err
 }
 
@@ -187,7 +189,7 @@ func (s *Stream) detectSkippedWrites(ctx context.Context, session fence.Session)
 	if err != nil {
 		return "", err
 	}
-	rules, err := listSkipRules(ctx, session.Conn, latest.NeedsResync())
+	rules, err := listSkipRules(ctx, session.Conn, latest.NeedsResync(), latest.HasStaleObjects())
 	if err == nil && rules != "" {
 		err = s.store.CommitEvent(nil, state.SkipRulesDetected{Rules: rules})
 	}

@@ -116,7 +116,7 @@ func (s *Stream) Probe(ctx context.Context, current state.Record, authorityPath 
 		return err
 	}
 	// MySQL 5.7 shows its filters only while a channel exists.
-	if rules, err := listSkipRules(ctx, conn, false); err != nil {
+	if rules, err := listSkipRules(ctx, conn, false, false); err != nil {
 		return err
 	} else if rules != "" {
 		return fmt.Errorf("with %s it would skip some of the cluster's writes", rules)

@@ -41,6 +41,9 @@ const (
 
 var errResyncing = errors.New("the source's MEMORY, MyISAM or resent tables are being refilled")
 
+// errStaleObjects lasts until a rebuild.
+var errStaleObjects = errors.New("the source has stale objects")
+
 // errResyncIsDue ends the session, so that the next one begins the refill.
 var errResyncIsDue = fmt.Errorf("%w: %w", errResyncing, source.ErrRetry)
 
@@ -53,6 +56,9 @@ func (s *Stream) checkResyncHasEnded() error {
 		}
 		return errResyncing
 	}
+	if staleError := s.checkNoObjectIsStale(current); err == nil && staleError != nil {
+		return fmt.Errorf("%w: %w", errStaleObjects, staleError)
+	}
 	return err
 }
 
@@ -60,7 +66,7 @@ func (s *Stream) checkResyncHasEnded() error {
 func (s *Stream) WaitForResync(ctx context.Context) error {
 	for lastRunningTime := time.Now(); ; {
 		err, status := s.checkResyncHasEnded(), s.status.Load()
-		if err != errResyncing { //nolint:errorlint // Its wrapped form needs an operator.
+		if err != errResyncing && (!errors.Is(err, errStaleObjects) || s.rebuilds.hasGivenUp()) { //nolint:errorlint // Its wrapped form needs an operator.
 			return err
 		}
 		if status != nil && status.Running {
@@ -206,7 +212,11 @@ func (r *memoryResync) recordImplicitTruncations(ctx context.Context, expected s
 		return err
 	}
 	current, err := r.stream.store.Read()
-	unread := executed.Subtract(r.stream.store.Machine.State().ExecutedGTIDSet()).Subtract(current.ImplicitTruncations)
+	applied := r.stream.store.Machine.State()
+	unread := executed.Subtract(applied.ExecutedGTIDSet()).Subtract(current.ImplicitTruncations)
+	if rebuilt := unread.FilterByUUID(getRebuildUUID(applied.ServerUUID)); err == nil && !rebuilt.IsEmpty() {
+		unread, err = unread.Subtract(rebuilt), r.stream.store.CommitEvent(&expected, state.ImplicitTruncationsFound{GTIDSet: rebuilt})
+	}
 	if err != nil || unread.IsEmpty() || unread.String() == current.SourceOnlyGTIDSet {
 		return err
 	}
@@ -356,10 +366,15 @@ func (s *Stream) logTableAgain(ctx context.Context, id uint32, heapLimit uint64,
 		return err
 	}
 	defer release()
+	return s.logLockedTable(ctx, locked, heapLimit, isRequested)
+}
+
+// logLockedTable requires a lock on the name of locked.
+func (s *Stream) logLockedTable(ctx context.Context, locked *catalog.Table, heapLimit uint64, isRequested bool) error {
 	view := s.store.Machine.View()
 	defer view.Close()
 	table := view.Catalog.Table(locked.Database, locked.Name)
-	if table == nil || table.ID != id {
+	if table == nil || table.ID != locked.ID {
 		return fmt.Errorf("table %s: %w", locked.QualifiedName(), source.ErrDefinitionChanged)
 	}
 	submit := func(ctx context.Context, transaction *logentry.Transaction) (*commit.Future, error) {

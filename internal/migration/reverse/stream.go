@@ -67,6 +67,7 @@ type Stream struct {
 	// isRestartingApplier is true from beginApplierRestart until startApplier.
 	isRestartingApplier atomic.Bool
 	counters            counterCache
+	rebuilds            rebuildState
 	binlogScan          atomic.Pointer[binlogScan]
 	sessionRequests     chan func(context.Context, fence.Session) error
 }
@@ -204,6 +205,9 @@ func (s *Stream) measureLag(ctx context.Context, session fence.Session) (*Status
 		status.Error = err.Error()
 	}
 	status.Running = status.Error == ""
+	if err := s.checkNoObjectIsStale(current); err != nil && status.Running {
+		status.Error = err.Error()
+	}
 	s.status.Store(status)
 	return status, nil
 }

@@ -77,7 +77,7 @@ func (e Finished) apply(t *transition) error {
 // forgetReverseStream ends the reverse stream on the cluster's side.
 func (t *transition) forgetReverseStream() {
 	if t.Reverse != nil {
-		t.Cleanup = &SourceCleanup{OriginalValues: t.GetOriginalValues()}
+		t.Cleanup = &SourceCleanup{OriginalValues: t.GetOriginalValues(), HasFilter: t.HasStaleObjects()}
 	}
 	if t.NeedsResync() {
 		t.Cleanup.OriginalValues = t.Reverse.GetValuesBeforeResync()

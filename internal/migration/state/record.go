@@ -135,6 +135,8 @@ type CutoverResult struct {
 type SourceCleanup struct {
 	// OriginalValues are those of ReverseTuning.
 	OriginalValues map[string]string `json:"original_values,omitempty"`
+	// HasFilter means that the source's applier may ignore stale tables.
+	HasFilter bool `json:"has_filter,omitempty"`
 	// IsDue is set by Finish. The record keeps the source's password until CleanupEnded.
 	IsDue bool `json:"is_due,omitempty"`
 	// StoresFence and SetsOfflineMode ask for fence.RetireSource. HasNoChannel means that this is the only work.

@@ -43,6 +43,8 @@ type ReverseStream struct {
 	MemoryTableIDs []uint32 `json:"memory_table_ids,omitempty"`
 	// ResentTableIDs are the tables that an operator has added to the next refill.
 	ResentTableIDs []uint32 `json:"resent_table_ids,omitempty"`
+	// Stale is empty unless the source has skipped a transaction that it rejected, or has another definition.
+	Stale StaleObjects `json:"stale,omitzero"`
 	// OriginalHeapLimit is the source's max_heap_table_size if the refill may have raised that, and otherwise 0.
 	OriginalHeapLimit uint64 `json:"original_heap_limit,omitempty"`
 	// HasExactLocalAccounts means that the source has no account that is marked IsLocal.

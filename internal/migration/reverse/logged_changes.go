@@ -1,0 +1,132 @@
+package reverse
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/server/binlogserver"
+	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/lexer"
+)
+
+// newTableKey identifies a table or a view, which share their names.
+func newTableKey(name ddl.Name) catalog.ObjectKey {
+	return catalog.ObjectKey{Kind: ddl.ObjectTable, Database: name.Database, Name: name.Name}
+}
+
+func describeObjects(keys []catalog.ObjectKey) string {
+	names := make([]string, len(keys))
+	for index, key := range keys {
+		names[index] = catalog.QuoteQualifiedName(key.Database, key.Name)
+	}
+	return strings.Join(names, ", ")
+}
+
+// loggedChange is what a statement in the cluster's binlog changes. It is empty for one on a database or an account.
+type loggedChange struct {
+	targets []catalog.ObjectKey
+	// inputNames include the names, in lower case, of the tables from which the statement derives a definition.
+	inputNames []string
+}
+
+func newLoggedChange(statement *binlog.Statement, nameCase catalog.NameCase) (change loggedChange) {
+	session := source.NewDDLSession(statement, 0, nameCase)
+	classification, err := ddl.Classify(session, statement.SQL)
+	if err != nil {
+		return change
+	}
+	for _, name := range classification.Targets {
+		if classification.NamesTables() {
+			change.targets = append(change.targets, newTableKey(name))
+		} else if classification.Object.IsStoredProgram() {
+			change.targets = append(change.targets, catalog.NewObjectKey(classification.Object, name.Database, name.Name))
+		}
+	}
+	if classification.IsLike || classification.Object == catalog.ObjectView {
+		mode := lexer.ParseMode(session.SQLMode)
+		for cursor := lexer.NewCursor(statement.SQL, mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
+			change.inputNames = append(change.inputNames, strings.ToLower(cursor.Token.Unquote(mode)))
+		}
+	}
+	return change
+}
+
+// listAffectedObjects returns the objects, other than stale, that changes may have made stale too. The filter skips a whole
+// statement that names one stale table, and a statement that reads a stale definition may succeed with another result.
+func listAffectedObjects(changes []loggedChange, stale []catalog.ObjectKey) []catalog.ObjectKey {
+	all := slices.Clone(stale)
+	for index := 0; index < len(all); index++ {
+		key := all[index]
+		for _, change := range changes {
+			if !slices.Contains(change.targets, key) && (key.Kind != ddl.ObjectTable || !slices.Contains(change.inputNames, strings.ToLower(key.Name))) {
+				continue
+			}
+			for _, target := range change.targets {
+				if !slices.Contains(all, target) {
+					all = append(all, target)
+				}
+			}
+		}
+	}
+	return all[len(stale):]
+}
+
+// changeLog has the statements of the cluster's transactions from firstNumber to before nextNumber.
+type changeLog struct {
+	firstNumber, nextNumber uint64
+	changes                 []loggedChange
+}
+
+// extendChangeLog reads the transactions from firstNumber to lastNumber that log lacks. It keeps its progress after an error.
+func (s *Stream) extendChangeLog(ctx context.Context, current state.Record, log *changeLog, firstNumber, lastNumber uint64) error {
+	if log.firstNumber != firstNumber {
+		*log = changeLog{firstNumber: firstNumber, nextNumber: firstNumber}
+	}
+	nameCase := s.store.Machine.State().Catalog.NameCase
+	return s.visitOwnBinlog(ctx, current, log.nextNumber, lastNumber, func(part *binlog.Transaction) {
+		if part.Statement != nil {
+			log.changes = append(log.changes, newLoggedChange(part.Statement, nameCase))
+		}
+		if !part.HasMore {
+			log.nextNumber = part.GTID.Number + 1
+		}
+	})
+}
+
+// visitOwnBinlog reads the cluster's transactions with the GTID numbers from firstNumber to lastNumber, as the old source does.
+func (s *Stream) visitOwnBinlog(ctx context.Context, current state.Record, firstNumber, lastNumber uint64, visit func(*binlog.Transaction)) error {
+	if firstNumber > lastNumber {
+		return nil
+	}
+	applied := s.store.Machine.State()
+	var unread gtid.Set
+	last := applied.LastClientGTID()
+	unread.AddInterval(last.Source, gtid.Interval{First: firstNumber, Last: max(last.Number, lastNumber)})
+	config := source.Config{Address: s.config.SQLAddress, User: binlogserver.ReverseUser, Password: current.Reverse.Password, TLSMode: source.TLSRequired}
+	if unread.Intersects(s.config.PurgedGTIDSet()) {
+		if others := s.config.ListPeerSQLAddresses(); len(others) > 0 {
+			config.Address = others[s.reverseSource.nextIndex%len(others)]
+			s.reverseSource.nextIndex++
+		}
+	}
+	events, err := source.OpenBinlogStream(ctx, config, applied.ExecutedGTIDSet().Subtract(unread))
+	if err == nil {
+		defer events.Close()
+	}
+	for err == nil {
+		var part *binlog.Transaction
+		if part, err = events.Next(); err == nil {
+			if visit(part); part.GTID.Number >= lastNumber && !part.HasMore {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("read the cluster's binlog from GTID number %d: %w", firstNumber, err)
+}

@@ -1,0 +1,167 @@
+package reverse
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/go-mysql-org/go-mysql/mysql"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/ddl"
+)
+
+// ignoreTableFilter keeps the changes of the stale tables from the applier, and lets it apply the rest of their transactions.
+const ignoreTableFilter = "REPLICATE_IGNORE_TABLE"
+
+var (
+	failedGTIDPattern = regexp.MustCompile(`failed executing transaction '([0-9a-f-]+:\d+)'`)
+	// resourceErrors do not depend on a definition, so a rebuild would not end them.
+	resourceErrors = []uint16{
+		mysql.ER_LOCK_WAIT_TIMEOUT, mysql.ER_LOCK_DEADLOCK, mysql.ER_DISK_FULL, mysql.ER_RECORD_FILE_FULL, mysql.ER_ERROR_ON_WRITE, mysql.ER_OUTOFMEMORY,
+		mysql.ER_OUT_OF_RESOURCES, mysql.ER_TRANS_CACHE_FULL, mysql.ER_QUERY_INTERRUPTED, mysql.ER_SERVER_SHUTDOWN,
+	}
+	// conflictErrors may mean that someone has changed the source's rows.
+	conflictErrors = []uint16{mysql.ER_KEY_NOT_FOUND, mysql.ER_DUP_ENTRY}
+)
+
+// rejection is a transaction of the cluster at which the applier has stopped.
+type rejection struct {
+	id      gtid.GTID
+	message string
+	// isConflict says that the error is one of conflictErrors.
+	isConflict bool
+}
+
+// readRejection returns nil unless the applier has stopped at a transaction of this cluster, and not for one of resourceErrors.
+func (s *Stream) readRejection(ctx context.Context, channel fence.Channel) (*rejection, error) {
+	threads, err := s.readReverseChannel(ctx, channel)
+	if err != nil || threads.ApplierError == "" || threads.IsApplying {
+		return nil, err
+	}
+	rows, err := channel.Conn.Query(ctx, "SELECT LAST_ERROR_NUMBER FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = "+catalog.QuoteString(channel.Name))
+	hasError := func(numbers []uint16) bool {
+		return slices.ContainsFunc(numbers, func(number uint16) bool { return slices.Contains(slices.Concat(rows...), fmt.Sprint(number)) })
+	}
+	if err != nil || hasError(resourceErrors) {
+		return nil, err
+	}
+	executed, err := channel.Conn.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return nil, err
+	}
+	applied := s.store.Machine.State()
+	missing := applied.ExecutedGTIDSet().Subtract(executed).FilterByUUID(applied.ServerUUID)
+	// Parallel workers name the transaction, which need not be the first that is missing.
+	if match := failedGTIDPattern.FindStringSubmatch(threads.ApplierError); match != nil {
+		if named, err := gtid.Parse(match[1]); err == nil && missing.ContainsSet(named) {
+			missing = named
+		}
+	}
+	for origin, interval := range missing.Intervals() {
+		return &rejection{id: gtid.GTID{Source: origin, Number: interval.First}, message: threads.ApplierError, isConflict: hasError(conflictErrors)}, nil
+	}
+	return nil, nil
+}
+
+// passRejection prepares the channel to pass the transaction at which its applier has stopped, and reports whether startChannel must follow.
+// A transaction first gets a second try, since an administrator may have removed the cause.
+func (r *rebuilder) passRejection(ctx context.Context, expected state.Record) (needsStart bool, err error) {
+	s, channel := r.stream, r.getChannel()
+	current, err := s.store.Read()
+	// The source's own writes may be in the tables, and exist nowhere else.
+	if err != nil || current.Reverse == nil || current.SourceOnlyGTIDSet != "" || !s.store.Machine.State().HasAppliedVersion11() || !s.rebuilds.isAllowed() && !current.HasStaleObjects() {
+		return false, err
+	}
+	rejected, err := s.readRejection(ctx, channel)
+	if rejected == nil {
+		return false, err
+	}
+	if s.rebuilds.retriedID != rejected.id {
+		s.rebuilds.retriedID = rejected.id
+		return true, nil
+	}
+	keys, isStatement, err := s.listRejectedObjects(ctx, current, rejected)
+	if err != nil || len(keys) == 0 {
+		return false, err
+	}
+	if err := s.store.CommitEvent(&expected, state.StaleObjectsFound{Keys: keys, GTIDNumber: rejected.id.Number, Cause: rejected.message}); err != nil {
+		return false, err
+	}
+	s.store.Logger.Warn("the old source has rejected a transaction, so its objects will be rebuilt", "gtid", rejected.id, "objects", describeObjects(keys))
+	// MySQL parses a statement in its relay log even if it has the GTID.
+	if err := cmp.Or(channel.Execute(ctx, "STOP REPLICA"), channel.Execute(ctx, "RESET REPLICA")); err != nil {
+		return false, err
+	}
+	if isStatement {
+		if err := markExecuted(ctx, r.session, current.Source, gtid.NewSet(rejected.id)); err != nil {
+			return false, err
+		}
+	}
+	return true, setIgnoredTables(ctx, channel, slices.Concat(current.Reverse.Stale.Keys, keys))
+}
+
+// listRejectedObjects returns what becomes stale without the rejected transaction. It returns nothing if a rebuild cannot replace that.
+func (s *Stream) listRejectedObjects(ctx context.Context, current state.Record, rejected *rejection) (keys []catalog.ObjectKey, isStatement bool, err error) {
+	schema := s.store.Machine.State().Catalog
+	var changedKeys []catalog.ObjectKey
+	err = s.visitOwnBinlog(ctx, current, rejected.id.Number, rejected.id.Number, func(part *binlog.Transaction) {
+		if part.Statement != nil {
+			isStatement, changedKeys = true, newLoggedChange(part.Statement, schema.NameCase).targets
+		}
+		for _, event := range part.RowsEvents {
+			if key := newTableKey(ddl.Name{Database: event.Table.Database, Name: event.Table.Name}); !slices.Contains(changedKeys, key) {
+				changedKeys = append(changedKeys, key)
+			}
+		}
+	})
+	if err != nil || isStatement {
+		return changedKeys, isStatement, err
+	}
+	keys = slices.DeleteFunc(slices.Clone(changedKeys), func(key catalog.ObjectKey) bool {
+		name := key.Database + "." + key.Name
+		return !strings.Contains(rejected.message, " "+name+";") && !strings.Contains(rejected.message, "'"+name+"'")
+	})
+	if len(keys) == 0 {
+		keys = changedKeys
+	}
+	// No definition explains a conflict in a table that is unaltered and computes nothing. Only `migrate resend` overwrites its rows.
+	if rejected.isConflict && !slices.ContainsFunc(keys, func(key catalog.ObjectKey) bool {
+		table := schema.Table(key.Database, key.Name)
+		return table == nil || table.Version > 1 || ddl.FindRowDependencies(table).HasExpressions || slices.Contains(current.Reverse.Stale.Keys, key)
+	}) {
+		return nil, false, nil
+	}
+	return keys, false, nil
+}
+
+// setIgnoredTables replaces ignoreTableFilter with the tables among keys. The applier must be stopped. MySQL 5.7 has one filter for all channels.
+func setIgnoredTables(ctx context.Context, channel fence.Channel, keys []catalog.ObjectKey) error {
+	var names []string
+	for _, key := range keys {
+		if key.Kind == ddl.ObjectTable {
+			names = append(names, catalog.QuoteQualifiedName(key.Database, key.Name))
+		}
+	}
+	statement := "CHANGE REPLICATION FILTER " + ignoreTableFilter + " = (" + strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ", ") + ")"
+	if channel.Conn.Dialect() == source.MySQL57 {
+		return channel.Conn.Execute(ctx, statement)
+	}
+	return channel.Execute(ctx, statement)
+}
+
+// ClearIgnoredTables follows EndReverseStream if objects were still stale. From MySQL 8 on, the filter has ended with its channel.
+func ClearIgnoredTables(ctx context.Context, conn *source.Conn) error {
+	if conn.Dialect() != source.MySQL57 {
+		return nil
+	}
+	return setIgnoredTables(ctx, fence.Channel{Conn: conn}, nil)
+}
