@@ -12,8 +12,11 @@ None of 12 servers then hung, and each applied all 6,000 transactions within 15 
 
 **Weighed.** Without workers for tables with a unique key, most rollbacks to a lagging 5.7 would be slow. The tracker's hash slots fill up, so they cannot show a reuse across transactions.
 
-**Still open.** A key that one transaction frees and another takes can still cause that deadlock. The test above now needs no reduction of the workers, so no test covers that reduction. No tester has read this fix.
+**Second fix.** A review found two gaps in that rule. A key that one transaction frees and another takes has the same locks, and a later transaction could still run beside the one that reuses a key.
+With alternating deletes and inserts of 16 keys, one of two rollbacks hung until its timeout. No dependency on keys can be exact, since the replica's purge decides which entries are still delete-marked.
+While the old source is MySQL 5.7, all transactions that change entries of one unique secondary index therefore conflict. MySQL 8 detects the deadlock and retries, so it keeps the first rule and the reduction of its workers,
+which `TestLaggingSourceIsRelaxedUntilItIsUnfenced` covers.
 
-**Test.** `replace_deadlocks_replica_workers.py`.
+**Tests.** `replace_deadlocks_replica_workers.py` and `reused_key_hangs_mysql57_workers.py`.
 
-**Cost.** A replica applies such transactions one at a time. Each node hashes the unique keys that a transaction frees.
+**Cost.** A replica applies a transaction that reuses a key alone. An old source of 5.7 applies the inserts and deletes of one table with a unique secondary key one at a time, so a rollback under heavy writes takes longer.

@@ -1,11 +1,15 @@
 package binlogserver
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -59,10 +63,10 @@ func (w *writeSet) addUniqueKeys(table *catalog.Table, before, after rowcodec.Ro
 }
 
 // detectKeyReuse sets reusesKey. InnoDB checks such a key under gap locks, which deadlock with an earlier transaction
-// if the replica keeps the commit order. MySQL 5.7 can miss that deadlock, and then never stops its workers.
+// if the replica keeps the commit order. MySQL 8 then retries a transaction after a second.
 func (w *writeSet) detectKeyReuse(table *catalog.Table, before, after rowcodec.Row, isPrimaryKeyChanged bool) {
 	for _, index := range table.Indexes {
-		if w.reusesKey || !index.Unique || !isPrimaryKeyChanged && before != nil && after != nil && rowcodec.EqualParts(index, before, after) {
+		if w.reusesKey || !changesUniqueEntry(index, before, after, isPrimaryKeyChanged) {
 			continue
 		}
 		if before != nil && !rowcodec.HasNullPart(table, index, before) {
@@ -77,6 +81,35 @@ func (w *writeSet) detectKeyReuse(table *catalog.Table, before, after rowcodec.R
 			w.reusesKey = w.freedKeys[xxhash.Sum64(w.keyBuffer)]
 		}
 	}
+}
+
+// addUniqueIndexes makes all transactions that change entries of one unique secondary index conflict. An insert beside a
+// delete-marked entry locks its neighbors and gaps, and the binlog cannot tell which entries a replica has not purged yet.
+func (w *writeSet) addUniqueIndexes(table *catalog.Table, before, after rowcodec.Row, isPrimaryKeyChanged bool) {
+	for _, index := range table.Indexes {
+		if changesUniqueEntry(index, before, after, isPrimaryKeyChanged) {
+			w.keyBuffer = binary.BigEndian.AppendUint32(w.keyBuffer[:0], index.ID)
+			w.addKey(w.keyBuffer)
+		}
+	}
+}
+
+func changesUniqueEntry(index *catalog.Index, before, after rowcodec.Row, isPrimaryKeyChanged bool) bool {
+	return index.Unique && (isPrimaryKeyChanged || before == nil || after == nil || !rowcodec.EqualParts(index, before, after))
+}
+
+// sourceVersionCache tells whether the old source that follows the cluster is MySQL 5.7.
+type sourceVersionCache struct {
+	encodedScope []byte
+	isMySQL57    bool
+}
+
+func (c *sourceVersionCache) isFollowedByMySQL57(applied *statemachine.State) bool {
+	if encoded := applied.Record(schemachange.ScopeRecordName); !bytes.Equal(encoded, c.encodedScope) {
+		scope, err := schemachange.DecodeScope(encoded)
+		c.encodedScope, c.isMySQL57 = encoded, err == nil && scope.IsMySQL57
+	}
+	return c.isMySQL57
 }
 
 // addTransaction returns the sequence number that the transaction must be applied after.

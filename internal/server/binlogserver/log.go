@@ -125,12 +125,13 @@ type Log struct {
 	idleSuccessor *file
 	// files is empty until Restore gives the cluster's UUID. Its last element is open in writer, except
 	// for the bytes in buffer.
-	files        []*file
-	writer       vfs.File
-	buffer       []byte
-	encoder      *binlog.Encoder
-	dependencies dependencyTracker
-	scratch      rowScratch
+	files         []*file
+	writer        vfs.File
+	buffer        []byte
+	encoder       *binlog.Encoder
+	dependencies  dependencyTracker
+	sourceVersion sourceVersionCache
+	scratch       rowScratch
 	// changed is closed by the next change. It is nil while no stream waits.
 	changed chan struct{}
 

@@ -28,6 +28,8 @@ type transactionWriter struct {
 	settingsNumber uint32
 	// ordersKeyReuse is false while a member may run release 96ea947, because all must write the same bytes.
 	ordersKeyReuse bool
+	// ordersUniqueIndexes is for MySQL 5.7, whose workers can miss a deadlock with the commit order, and then never stop.
+	ordersUniqueIndexes bool
 }
 
 func (w *transactionWriter) writeTransaction() (err error) {
@@ -208,6 +210,9 @@ func (w *transactionWriter) encodeRow(change *logentry.RowChange) error {
 	}
 	hasDetails := w.transaction.Binlog != nil
 	scratch.writeSet.addUniqueKeys(table, before, after)
+	if w.ordersUniqueIndexes {
+		scratch.writeSet.addUniqueIndexes(table, before, after, change.KeyChanged)
+	}
 	if w.ordersKeyReuse {
 		scratch.writeSet.detectKeyReuse(table, before, after, change.KeyChanged)
 	}
