@@ -7,12 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/txn"
 )
@@ -202,7 +204,12 @@ func (s *Stream) MarkChangedDefinitions(ctx context.Context, current state.Recor
 	defer conn.Close()
 	event := state.StaleObjectsFound{GTIDNumber: applied.LastClientGTID().Number + 1, Cause: "it has another definition"}
 	for _, table := range tables {
-		if comparison, err := verify.CompareDefinition(ctx, conn, table); err != nil {
+		var comparison verify.DefinitionComparison
+		// The query can deadlock with the fence's ALTER SCHEMA.
+		if err := poll.Retry(ctx, func(err error) bool { return source.GetErrorNumber(err) == sqlerror.Deadlock }, func(ctx context.Context) (err error) {
+			comparison, err = verify.CompareDefinition(ctx, conn, table)
+			return err
+		}); err != nil {
 			return err
 		} else if len(comparison.Differences) > 0 {
 			event.Keys = append(event.Keys, newTableKey(ddl.GetTableName(table)))
