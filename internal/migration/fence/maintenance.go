@@ -45,9 +45,20 @@ func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) er
 	if err := s.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = X'%x'", applierInitVariable, script)); err != nil {
 		return err
 	}
-	err = s.executeOnProbeChannel(ctx, "CHANGE REPLICATION SOURCE TO SOURCE_CONNECT_RETRY = 1", "START REPLICA SQL_THREAD")
+	err = s.executeOnProbeChannel(ctx, "CHANGE REPLICATION SOURCE TO SOURCE_CONNECT_RETRY = 1", s.formatSequentialStart())
 	failpoint.Trigger("during-maintenance")
 	return cmp.Or(err, s.endMaintenance(ctx))
+}
+
+// formatSequentialStart returns a statement that starts an applier without workers. A worker that starts locks the rows of all workers
+// in mysql.slave_worker_info, which deadlocks with the commit order of the reverse channel. MySQL 8.4 was not seen to do that.
+func (s Session) formatSequentialStart() string {
+	const firstVersionWithParallelUntil = 80300
+	if s.VersionNumber() >= firstVersionWithParallelUntil {
+		return "START REPLICA SQL_THREAD"
+	}
+	// This condition, which is never met, disables the workers.
+	return "START REPLICA SQL_THREAD UNTIL SQL_AFTER_GTIDS = '00000000-0000-0000-0000-000000000001:9223372036854775806'"
 }
 
 // endMaintenance waits for the statements of ExecuteUnderFence, also those of an earlier session, and undoes its settings.
