@@ -1,15 +1,12 @@
 package binlogserver
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/sql/schemachange"
-	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -96,20 +93,6 @@ func (w *writeSet) addUniqueIndexes(table *catalog.Table, before, after rowcodec
 
 func changesUniqueEntry(index *catalog.Index, before, after rowcodec.Row, isPrimaryKeyChanged bool) bool {
 	return index.Unique && (isPrimaryKeyChanged || before == nil || after == nil || !rowcodec.EqualParts(index, before, after))
-}
-
-// sourceVersionCache tells whether the old source that follows the cluster is MySQL 5.7.
-type sourceVersionCache struct {
-	encodedScope []byte
-	isMySQL57    bool
-}
-
-func (c *sourceVersionCache) isFollowedByMySQL57(applied *statemachine.State) bool {
-	if encoded := applied.Record(schemachange.ScopeRecordName); !bytes.Equal(encoded, c.encodedScope) {
-		scope, err := schemachange.DecodeScope(encoded)
-		c.encodedScope, c.isMySQL57 = encoded, err == nil && scope.IsMySQL57
-	}
-	return c.isMySQL57
 }
 
 // addTransaction returns the sequence number that the transaction must be applied after.

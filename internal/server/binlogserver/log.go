@@ -33,6 +33,7 @@ import (
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 const (
@@ -66,8 +67,10 @@ type Options struct {
 	ListPeerExtents func(context.Context) ([]Extent, error)
 	// RotateCluster commits a rotation, and returns once this node has applied it. It may return errors.ErrUnsupported.
 	RotateCluster func(context.Context) error
-	FS            vfs.FS
-	Logger        *slog.Logger
+	// IsFollowedByMySQL57 may be nil. Its calls are serial.
+	IsFollowedByMySQL57 func(*statemachine.State) bool
+	FS                  vfs.FS
+	Logger              *slog.Logger
 }
 
 // file is one binlog file. Its fields are protected by Log.mutex.
@@ -125,13 +128,12 @@ type Log struct {
 	idleSuccessor *file
 	// files is empty until Restore gives the cluster's UUID. Its last element is open in writer, except
 	// for the bytes in buffer.
-	files         []*file
-	writer        vfs.File
-	buffer        []byte
-	encoder       *binlog.Encoder
-	dependencies  dependencyTracker
-	sourceVersion sourceVersionCache
-	scratch       rowScratch
+	files        []*file
+	writer       vfs.File
+	buffer       []byte
+	encoder      *binlog.Encoder
+	dependencies dependencyTracker
+	scratch      rowScratch
 	// changed is closed by the next change. It is nil while no stream waits.
 	changed chan struct{}
 
