@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
 
@@ -72,10 +73,10 @@ func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, tim
 			err = errBinlogScanIncomplete
 			break
 		}
-		nextOffset, manual, err := readManualCommits(ctx, conn, position, fileEnds[index].Offset)
+		nextOffset, manual, err := readManualCommits(ctx, conn, current.Source, position, fileEnds[index].Offset)
 		manual = manual.FilterByUUID(s.store.Machine.State().ServerUUID).Subtract(current.Reverse.Skipped)
 		switch {
-		case errors.Is(err, errUnreadableBinlog) || source.GetErrorNumber(err) == errorUnreadableBinlog:
+		case errors.Is(err, errUnreadableBinlog):
 			position, cause = end, errUnreadableBinlog.Error()
 		case err != nil:
 			return err
@@ -191,14 +192,16 @@ func listBinlogFileEnds(ctx context.Context, conn *source.Conn) (fileEnds []stat
 }
 
 // readManualCommits reads some events from start, and none from endOffset on. It returns the GTIDs that no applier has committed.
-func readManualCommits(ctx context.Context, conn *source.Conn, start state.BinlogPosition, endOffset uint64) (nextOffset uint64, manual gtid.Set, err error) {
+func readManualCommits(ctx context.Context, conn *source.Conn, config source.Config, start state.BinlogPosition, endOffset uint64) (nextOffset uint64, manual gtid.Set, err error) {
 	const offsetColumn, typeColumn, serverIDColumn, endColumn, infoColumn = 1, 2, 3, 4, 5
 	serverID, err := conn.ReadVariable(ctx, "server_id")
 	if err != nil {
 		return 0, manual, err
 	}
 	rows, err := conn.Query(ctx, fmt.Sprintf("SHOW BINLOG EVENTS IN %s FROM %d LIMIT %d", catalog.QuoteString(start.File), start.Offset, eventsPerQuery))
-	if err != nil {
+	if source.GetErrorNumber(err) == errorUnreadableBinlog {
+		return streamManualCommits(ctx, config, serverID, start, endOffset)
+	} else if err != nil {
 		return 0, manual, err
 	}
 	for _, row := range rows {
@@ -221,6 +224,22 @@ func readManualCommits(ctx context.Context, conn *source.Conn, start state.Binlo
 		}
 	}
 	if nextOffset <= start.Offset {
+		err = errUnreadableBinlog
+	}
+	return nextOffset, manual, err
+}
+
+// streamManualCommits is readManualCommits as a replica, which gets the events above max_allowed_packet that SHOW BINLOG EVENTS rejects.
+func streamManualCommits(ctx context.Context, config source.Config, serverID string, start state.BinlogPosition, endOffset uint64) (nextOffset uint64, manual gtid.Set, err error) {
+	eventCount := 0
+	err = source.VisitEventHeaders(ctx, config, start.File, start.Offset, func(header binlog.Header, id gtid.GTID, eventEnd uint64) bool {
+		if header.Type == binlog.EventGTID && fmt.Sprint(header.ServerID) == serverID {
+			manual.Add(id)
+		}
+		nextOffset, eventCount = eventEnd, eventCount+1
+		return nextOffset < endOffset && eventCount < eventsPerQuery
+	})
+	if err != nil && ctx.Err() == nil {
 		err = errUnreadableBinlog
 	}
 	return nextOffset, manual, err

@@ -48,6 +48,19 @@ func OpenBinlogStream(ctx context.Context, config Config, gtidSet gtid.Set) (*Bi
 }
 
 func openBinlogStream(ctx context.Context, config Config, gtidSet gtid.Set, isCompressed bool) (*BinlogStream, error) {
+	stream, err := requestBinlog(ctx, config, binlog.DumpRequest{GTIDSet: &gtidSet}, isCompressed)
+	if err == nil {
+		stream.reader = binlog.NewReader(stream.newPacketReader(), StreamPartSize)
+	}
+	return stream, err
+}
+
+func (s *BinlogStream) newPacketReader() *binlog.PacketReader {
+	return binlog.NewPacketReader(streamSocket{s, s.conn.client.Conn.Conn})
+}
+
+// requestBinlog returns a stream without a reader.
+func requestBinlog(ctx context.Context, config Config, request binlog.DumpRequest, isCompressed bool) (*BinlogStream, error) {
 	conn, err := connect(ctx, config, isCompressed)
 	if err != nil {
 		return nil, err
@@ -58,7 +71,7 @@ func openBinlogStream(ctx context.Context, config Config, gtidSet gtid.Set, isCo
 		"@master_heartbeat_period = %d, @source_heartbeat_period = %[1]d", conn.getHeartbeatPeriod().Nanoseconds()))
 	if err == nil {
 		// A source ends the older of two streams with one server ID, and a random ID avoids those in use.
-		request := binlog.DumpRequest{ServerID: 1<<31 | rand.Uint32(), GTIDSet: &gtidSet}
+		request.ServerID = 1<<31 | rand.Uint32()
 		conn.client.ResetSequence()
 		err = conn.client.WritePacket(request.AppendCommand(make([]byte, 4)))
 	}
@@ -66,9 +79,7 @@ func openBinlogStream(ctx context.Context, config Config, gtidSet gtid.Set, isCo
 		conn.Close()
 		return nil, err
 	}
-	stream := &BinlogStream{conn: conn, stop: context.AfterFunc(ctx, conn.Close)}
-	stream.reader = binlog.NewReader(binlog.NewPacketReader(streamSocket{stream, conn.client.Conn.Conn}), StreamPartSize)
-	return stream, nil
+	return &BinlogStream{conn: conn, stop: context.AfterFunc(ctx, conn.Close)}, nil
 }
 
 // getHeartbeatPeriod returns a whole second for older servers. MySQL 5.7 rounds the period down to seconds while it skips
