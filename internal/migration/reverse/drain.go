@@ -31,6 +31,11 @@ func (s *Stream) WaitUntilReady(ctx context.Context, checked state.Record, timeo
 		} else if err := checkReverseStatus(s.status.Load()); err != nil {
 			return err
 		}
+		// A transaction of a short backlog that the source rejects would otherwise abort the freeze.
+		const maxBacklogWait = 5 * time.Second
+		backlogContext, cancelBacklog := context.WithTimeout(ctx, min(timeout/8, maxBacklogWait))
+		defer cancelBacklog()
+		s.waitForReverseBacklog(backlogContext)
 		var measurementError, lockError, scanError error
 		err := s.runOnReverseSession(ctx, func(sessionContext context.Context, session fence.Session) error {
 			if _, measurementError = s.measureLag(sessionContext, session); measurementError == nil {
@@ -39,7 +44,7 @@ func (s *Stream) WaitUntilReady(ctx context.Context, checked state.Record, timeo
 			}
 			return measurementError
 		})
-		return cmp.Or(checkReverseStatus(s.status.Load()), measurementError, lockError, err, scanError, s.checkResyncHasEnded())
+		return cmp.Or(checkReverseStatus(s.status.Load()), measurementError, lockError, s.checkResyncHasEnded(), err, scanError)
 	})
 	// On a slow source, even maxReverseLag would make a long freeze.
 	for err == nil && throttle.isActive.Load() && ctx.Err() == nil {

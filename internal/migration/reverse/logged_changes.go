@@ -29,19 +29,22 @@ func describeObjects(keys []catalog.ObjectKey) string {
 	return strings.Join(names, ", ")
 }
 
-// loggedChange is what a statement in the cluster's binlog changes. It is empty for one on a database or an account.
+// loggedChange is what a statement in the cluster's binlog changes. It has no targets for one on a database or an account.
 type loggedChange struct {
 	targets []catalog.ObjectKey
-	// inputNames include the names, in lower case, of the tables from which the statement derives a definition.
+	// inputNames include the names, in lower case, of the tables from which the statement derives a definition or a privilege.
 	inputNames []string
+	// grant is the statement if it is a GRANT or a REVOKE.
+	grant *binlog.Statement
+}
+
+func (c loggedChange) hasInput(key catalog.ObjectKey) bool {
+	return key.Kind == ddl.ObjectTable && slices.Contains(c.inputNames, strings.ToLower(key.Name))
 }
 
 func newLoggedChange(statement *binlog.Statement, nameCase catalog.NameCase) (change loggedChange) {
 	session := source.NewDDLSession(statement, 0, nameCase)
-	classification, err := ddl.Classify(session, statement.SQL)
-	if err != nil {
-		return change
-	}
+	classification, _ := ddl.Classify(session, statement.SQL) // An invalid statement has no targets, and so is never skipped.
 	for _, name := range classification.Targets {
 		if classification.NamesTables() {
 			change.targets = append(change.targets, newTableKey(name))
@@ -49,9 +52,13 @@ func newLoggedChange(statement *binlog.Statement, nameCase catalog.NameCase) (ch
 			change.targets = append(change.targets, catalog.NewObjectKey(classification.Object, name.Database, name.Name))
 		}
 	}
-	if classification.IsLike || classification.Object == catalog.ObjectView {
-		mode := lexer.ParseMode(session.SQLMode)
-		for cursor := lexer.NewCursor(statement.SQL, mode); cursor.Token.Kind != lexer.End; cursor.Advance() {
+	mode := lexer.ParseMode(session.SQLMode)
+	cursor := lexer.NewCursor(statement.SQL, mode)
+	if cursor.Accept("GRANT") || cursor.Accept("REVOKE") {
+		change.grant = statement
+	}
+	if classification.IsLike || classification.Object == catalog.ObjectView || change.grant != nil {
+		for ; cursor.Token.Kind != lexer.End; cursor.Advance() {
 			change.inputNames = append(change.inputNames, strings.ToLower(cursor.Token.Unquote(mode)))
 		}
 	}
@@ -65,7 +72,7 @@ func listAffectedObjects(changes []loggedChange, stale []catalog.ObjectKey) []ca
 	for index := 0; index < len(all); index++ {
 		key := all[index]
 		for _, change := range changes {
-			if !slices.Contains(change.targets, key) && (key.Kind != ddl.ObjectTable || !slices.Contains(change.inputNames, strings.ToLower(key.Name))) {
+			if !slices.Contains(change.targets, key) && !change.hasInput(key) {
 				continue
 			}
 			for _, target := range change.targets {

@@ -67,7 +67,7 @@ func (s *Stream) checkNoObjectIsStale(current state.Record) error {
 	}
 	stale := current.Reverse.Stale
 	if failure := s.rebuilds.failure.Load(); failure != nil {
-		return fmt.Errorf("%s could not be rebuilt on the source: %w", describeObjects(stale.Keys), *failure)
+		return fmt.Errorf("%s could not be rebuilt on the source: %s", describeObjects(stale.Keys), state.DescribeError(*failure))
 	}
 	return fmt.Errorf("`transload migrate rollback` or `resend` must rebuild %s on the source, after: %s", describeObjects(stale.Keys), stale.Cause)
 }
@@ -99,7 +99,7 @@ func (r *rebuilder) advance(ctx context.Context, expected state.Record, status *
 	if err == nil && isComplete && status.LagTransactions <= maxReverseLag {
 		err = r.rebuildObjects(ctx, expected, current)
 	}
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
 		s.rebuilds.failure.Store(&err)
 	}
 	return nil // The error would restart the channel, which is not its cause.
@@ -182,7 +182,7 @@ func (r *rebuilder) replaceDefinitions(ctx context.Context, expected, current st
 	// On MySQL 5.7, the filter would also skip the statements of the rebuild.
 	err := setIgnoredTables(ctx, channel, nil)
 	if err == nil {
-		err = recreateObjects(ctx, r.session, current, schema, getRebuildUUID(s.store.Machine.State().ServerUUID))
+		err = recreation{session: r.session, current: current, uuid: getRebuildUUID(s.store.Machine.State().ServerUUID)}.recreateObjects(ctx, schema, s.rebuilds.log.changes)
 	}
 	if err != nil {
 		err = errors.Join(err, setIgnoredTables(ctx, channel, keys))

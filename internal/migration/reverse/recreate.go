@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
 )
@@ -39,12 +40,11 @@ type recreation struct {
 	uuid    [16]byte
 }
 
-// recreateObjects replaces the stale objects of current with those of schema. The tables are then empty.
-func recreateObjects(ctx context.Context, session fence.Session, current state.Record, schema *catalog.Catalog, rebuildUUID [16]byte) error {
-	r := recreation{session: session, current: current, uuid: rebuildUUID}
+// recreateObjects replaces the stale objects with those of schema. The tables are then empty.
+func (r recreation) recreateObjects(ctx context.Context, schema *catalog.Catalog, changes []loggedChange) error {
 	var drops, tables, programs, views []definitionStatement
 	var triggerTables []*catalog.Table
-	for _, key := range current.Reverse.Stale.Keys {
+	for _, key := range r.current.Reverse.Stale.Keys {
 		if schema.Database(key.Database) == nil {
 			continue
 		}
@@ -81,7 +81,23 @@ func recreateObjects(ctx context.Context, session fence.Session, current state.R
 			return err
 		}
 	}
-	return r.createViews(ctx, views)
+	err := r.createViews(ctx, views)
+	if err == nil {
+		r.repeatGrants(ctx, changes)
+	}
+	return err
+}
+
+// repeatGrants runs each GRANT and REVOKE that the filter may have skipped. A later statement may have made one invalid, so only
+// the rollback's comparison of the accounts judges the result.
+func (r recreation) repeatGrants(ctx context.Context, changes []loggedChange) {
+	for _, change := range changes {
+		if change.grant != nil && slices.ContainsFunc(r.current.Reverse.Stale.Keys, change.hasInput) {
+			_ = r.execute(ctx, definitionStatement{text: change.grant.SQL, settings: []string{
+				"USE " + catalog.QuoteIdentifier(cmp.Or(change.grant.Database, "mysql")), "SET sql_mode = " + catalog.QuoteString(binlog.FormatSQLMode(change.grant.SQLMode)),
+			}})
+		}
+	}
 }
 
 // createViews repeats those that fail, since they may read a later one.

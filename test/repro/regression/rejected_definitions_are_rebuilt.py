@@ -11,20 +11,20 @@ from harness import Cluster, MySQL, expect, run_scenario, wait_until
 
 PROGRAMS = {"PROCEDURE": "p() SELECT {}", "FUNCTION": "f() RETURNS INT DETERMINISTIC RETURN {}", "VIEW": "v AS SELECT {} AS n",
             "TRIGGER": "r BEFORE INSERT ON other FOR EACH ROW SET NEW.n = {}", "EVENT": "e ON SCHEDULE EVERY 1 DAY STARTS '2037-01-01' DO DO {}"}
-READS = ["CALL d.p()", "SELECT d.f(), n FROM d.v", "SELECT ACTION_STATEMENT FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = 'd'",
+READS = ["CALL d.p()", "SHOW GRANTS FOR reader", "SELECT d.f(), n FROM d.v", "SELECT ACTION_STATEMENT FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = 'd'",
          "SELECT EVENT_DEFINITION, STATUS FROM information_schema.EVENTS", "SELECT * FROM d.t ORDER BY id", "SELECT * FROM d.other ORDER BY id"]
 
 
 def check_scenario() -> None:
     source, cluster = MySQL(), Cluster()
-    source.query("CREATE DATABASE d", "USE d", *(f"CREATE TABLE {name} (id INT AUTO_INCREMENT PRIMARY KEY, n INT)" for name in ("t", "other")))
+    source.query("CREATE DATABASE d", "USE d", "CREATE USER reader IDENTIFIED BY 'reader'", *(f"CREATE TABLE {name} (id INT AUTO_INCREMENT PRIMARY KEY, n INT)" for name in ("t", "other")))
     cluster.follow(source)
     cluster.run("migrate", "cutover")
     source.query("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", "ALTER SCHEMA d READ ONLY = 0", "USE d",
                  "CREATE TABLE unlogged (n INT, CONSTRAINT taken FOREIGN KEY (n) REFERENCES other (id))",
                  *(f"CREATE {kind} {text.format(1)}" for kind, text in PROGRAMS.items()), "SET GLOBAL super_read_only = ON")
     node = cluster.get_followers()[0]
-    node.query("USE d", "ALTER TABLE t ADD CONSTRAINT taken FOREIGN KEY (n) REFERENCES other (id)", "ALTER TABLE t ADD m INT AFTER id",
+    node.query("USE d", "ALTER TABLE t ADD CONSTRAINT taken FOREIGN KEY (n) REFERENCES other (id)", "ALTER TABLE t ADD m INT AFTER id", "GRANT SELECT (m) ON t TO reader",
                *(f"CREATE DEFINER = admin {kind} {text.format(2)}" for kind, text in PROGRAMS.items()))
     is_done, acknowledged = threading.Event(), []
 
