@@ -3,6 +3,7 @@ package preflight
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
@@ -54,18 +55,23 @@ func (c *checker) checkMySQL57(ctx context.Context) error {
 
 // checkSessionCollations reports values that the cluster cannot repeat. In an index, the reverse stream would corrupt the source with them.
 func (c *checker) checkSessionCollations(ctx context.Context, schema *catalog.Catalog) {
-	if c.conn.Dialect() != source.MySQL57 {
-		return
+	// MySQL 8.0.21 still differs under a case-sensitive collation of another character set than utf8mb4, and 8.0.28 does not.
+	const firstVerifiedVersion = 80028
+	isMySQL57, problem := c.conn.Dialect() == source.MySQL57, "it compares strings in the collation of the session that opened the table"
+	if !isMySQL57 {
+		problem = "MySQL before 8.0.28 compares its strings in another collation than later versions"
 	}
 	tables := slices.DeleteFunc(slices.Clone(schema.AllTables()), func(table *catalog.Table) bool {
-		return !slices.Contains(c.report.Databases, table.Database) || !c.options.IncludesTable(ddl.GetTableName(table))
+		collation := table.GetExpressionCollation()
+		mayDiffer := isMySQL57 || c.conn.VersionNumber() < firstVerifiedVersion && collation.CharsetName() != "utf8mb4" && !strings.HasSuffix(collation.Name(), "_ci")
+		return !mayDiffer || !slices.Contains(c.report.Databases, table.Database) || !c.options.IncludesTable(ddl.GetTableName(table))
 	})
 	columnNames := c.options.Definitions.ListColumnsComparingByDefaultCollation(ctx, schema, tables)
 	for _, table := range tables {
 		tableName := table.Database + "." + table.Name
 		for _, columnName := range columnNames[table] {
 			c.addError("generated column "+tableName+"."+columnName,
-				"it compares strings in the collation of the session that opened the table, so the cluster can compute other values",
+				problem+", so the cluster can compute other values",
 				"add COLLATE to an operand of that comparison on the source; if release 637b8e9 loaded the table, first try `transload migrate recopy --tables "+tableName+"`")
 		}
 	}

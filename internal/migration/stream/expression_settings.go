@@ -3,8 +3,11 @@ package stream
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
+	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -43,6 +46,24 @@ func setExpressionSettings(session *ddl.Session, values []string) error {
 func (r *resolver) rejectUnloggedSettings(plan *ddl.Result) error {
 	if r.rows.unconfirmed != nil && plan.Work != nil && plan.Work.StoresSettingDependentValues() {
 		return sqlerror.NewUnsupported("DDL that stores values under div_precision_increment, default_week_format or block_encryption_mode")
+	}
+	return nil
+}
+
+// rejectPaddedValues has a table copied again if MySQL may have computed its new values from CHAR columns with their padding.
+// The cluster changes CHAR to VARCHAR without reading a row, so plan.Work does not show that.
+func rejectPaddedValues(schema *catalog.Catalog, session ddl.Session, plan *ddl.Result) error {
+	if plan.Change == nil || !strings.Contains(session.SQLMode, "PAD_CHAR_TO_FULL_LENGTH") {
+		return nil
+	}
+	for _, table := range plan.Change.PutTables {
+		old := schema.TableByID(table.ID)
+		if plan.Work != nil {
+			old = plan.Work.Old
+		}
+		if old != nil && slices.ContainsFunc(slices.Concat(old.Columns, table.Columns), func(column catalog.Column) bool { return column.Type.Kind == catalog.KindChar }) {
+			return sqlerror.NewUnsupported("DDL on a table with a CHAR column under PAD_CHAR_TO_FULL_LENGTH")
+		}
 	}
 	return nil
 }

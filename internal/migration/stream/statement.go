@@ -315,7 +315,8 @@ func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, classified *statem
 		}
 	}
 	if err == nil {
-		err = cmp.Or(r.newPolicy().ValidatePlan(classified, result), r.rejectOmittedRows(classified, result), r.rejectUnloggedSettings(result), r.rejectAmbiguousNumbering(result))
+		err = cmp.Or(r.newPolicy().ValidatePlan(classified, result), r.rejectOmittedRows(classified, result), r.rejectUnloggedSettings(result),
+			rejectPaddedValues(r.epoch.State().Catalog, session, result), r.rejectAmbiguousNumbering(result))
 	}
 	if err == nil {
 		err = r.rejectUnloggedOptions(ctx, classified, result)

@@ -80,13 +80,18 @@ func (m *TableMap) validateColumns(table *catalog.Table, formats []columnFormat)
 	if len(m.types) != len(formats) {
 		return fmt.Errorf("%w: expected %d columns, the source logged %d", ErrSchemaMismatch, len(formats), len(m.types))
 	}
+	// MySQL 5.7, which logs no optional metadata, marks all columns as nullable if the table is on the inner side of an outer join.
+	hasNullability := len(m.optionalMetadata) > 0
+	for i := range formats {
+		hasNullability = hasNullability || !bitmap(m.nullFlags).isSet(i)
+	}
 	metadata := cursor{data: m.metadata}
 	for i, format := range formats {
 		column := &table.Columns[i]
 		if actual := metadata.readBytes(uint64(len(format.metadata))); m.types[i] != format.code || !bytes.Equal(actual, format.metadata) {
 			return newMismatchError(column, "expected type %d %v, the source logged %d %v", format.code, format.metadata, m.types[i], actual)
 		}
-		if actual := bitmap(m.nullFlags).isSet(i); actual != column.Nullable {
+		if actual := bitmap(m.nullFlags).isSet(i); hasNullability && actual != column.Nullable {
 			return newMismatchError(column, "expected nullable=%t, the source logged %t", column.Nullable, actual)
 		}
 	}
