@@ -116,6 +116,11 @@ func (b *tableBuilder) hasEqualListValues() bool {
 	return false
 }
 
+// EncodeColumnBound returns the sort key of value, the element at index of a bound of RANGE COLUMNS or LIST COLUMNS, or nil if it is unknown.
+func EncodeColumnBound(table *catalog.Table, index int, value string) []byte {
+	return (&tableBuilder{planner: &planner{}, table: table}).encodeBound(index, value)
+}
+
 // encodeBound returns the sort key of the element of a bound at index, or nil if it is unknown.
 func (b *tableBuilder) encodeBound(index int, value string) []byte {
 	t, text := &catalog.Type{Kind: catalog.KindDecimal, Precision: 20}, []byte(value)
