@@ -13,6 +13,7 @@ The lookups of changed rows only served to skip the second pass, and are removed
 
 **What failed.** The hash of the one-pass check also summed the JSON types that the source reported. As a hard error, that rejected a correct document in
 `DigestsWithLearnedPathsDetectTypes`, where the reported types do not correspond one to one to the values. Only the text of a document is checked.
+MySQL 5.7 prints doubles and control characters differently, so its documents were exempt at first (K132). Go's JSON parser now compares their tokens (`TestDecoderRejectsAnotherDocumentFromMySQL57`). The first version stopped a load at an opaque string, which only 5.7 prints in base64.
 
 **Cost.** The source reads each page twice before a cutover, as in 637b8e9. The published takeover times of large tables predate that.
 

@@ -25,3 +25,15 @@ func TestDecoderRejectsAValueWithAnotherText(t *testing.T) {
 	_, err := newDecoder(table, []int{0}, source.MySQL8, nil, nil).decode([][]byte{[]byte("+7")})
 	require.ErrorContains(t, err, "read column `amount`")
 }
+
+func TestDecoderRejectsAnotherDocumentFromMySQL57(t *testing.T) {
+	columnType := catalog.Type{Kind: catalog.KindJSON}
+	d := decoder{dialect: source.MySQL57, isExact: true}
+	value, err := rowcodec.ParseText(nil, &columnType, []byte(`[1.0, 9007199254740993, "a\u001f"]`))
+	require.NoError(t, err)
+	require.NoError(t, d.checkValue(&columnType, formTypedJSON, value, []byte("[1, 9007199254740993, \"a\x1f\"]")))
+	require.True(t, haveEqualTokens([]byte("\"\xffa\""), []byte(`"base64:type253:/2E="`)))
+	for _, cell := range []string{`[2, 9007199254740993, "a\u001f"]`, `[1, 9007199254740992, "a\u001f"]`, `[1, 9007199254740993, "a"]`, `[1, 9007199254740993]`} {
+		require.ErrorContains(t, d.checkValue(&columnType, formTypedJSON, value, []byte(cell)), "the source sent", cell)
+	}
+}
