@@ -10,6 +10,10 @@
 
 **What failed.** `CREATE TEMPORARY TABLE ... SELECT`, which would also work with partitions, drops the hidden default.
 
-**Still open.** A table with partitions or a FULLTEXT index has no temporary copy, and the account needs `SUPER` and `CREATE TEMPORARY TABLES`. Refusing those cases would refuse every such table with a `DATETIME NOT NULL`.
+**Without a temporary copy.** A table with partitions or a FULLTEXT index has none, and the account needs `SUPER` and `CREATE TEMPORARY TABLES`.
+The load then reads the flags of a result's columns, which show the default of a `TIMESTAMP` without `ON UPDATE` (`partitioned_mysql57_table_loses_timestamp_default.py`).
+
+**Still open.** For a `DATETIME`, or with `ON UPDATE`, the flags are equal with and without that default. So are `SHOW COLUMNS`, `DEFAULT()`, also through a derived table, and `EXPLAIN INSERT`.
+`partitioned_mysql57_table_loses_hidden_default.py` shows it. Refusing those cases would refuse every such table with a `DATETIME NOT NULL`.
 
 **Cost.** A few statements on the source for each such table. **Test.** `mysql57_table_loses_hidden_default.py`.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/go-mysql-org/go-mysql/mysql"
+
 	"github.com/transload/transload/internal/catalog"
 )
 
@@ -80,8 +82,8 @@ func (c *Conn) readHiddenDefaults(ctx context.Context, definition *Definition) e
 	return err
 }
 
-// ProbeHiddenDefaults sets the HiddenDefaults of the tables of a MySQL 5.7 server, which only an insert reveals. It leaves a table that
-// has no temporary copy, as one with partitions or a FULLTEXT index, or for an account without CREATE TEMPORARY TABLES and SUPER.
+// ProbeHiddenDefaults sets the HiddenDefaults of the tables of a MySQL 5.7 server, which only an insert reveals. A table with partitions
+// or a FULLTEXT index has no temporary copy, nor has any for an account without CREATE TEMPORARY TABLES and SUPER. It gets only readFlaggedDefaults.
 func (c *Conn) ProbeHiddenDefaults(ctx context.Context, schema *Schema) error {
 	if c.Dialect() != MySQL57 {
 		return nil
@@ -92,14 +94,45 @@ func (c *Conn) ProbeHiddenDefaults(ctx context.Context, schema *Schema) error {
 	}
 	defer conn.Close()
 	// MySQL 5.7 would log the removal of the temporary tables.
-	if err := conn.Execute(ctx, "SET SESSION sql_log_bin = 0, sql_mode = '', lock_wait_timeout = 1"); IsAccessDenied(err) {
-		return nil
-	} else if err != nil {
-		return err
+	setupError := conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", "SET SESSION sql_log_bin = 0, sql_mode = ''")
+	if setupError != nil && !IsAccessDenied(setupError) {
+		return setupError
 	}
 	for index := range schema.Definitions {
-		if err := conn.probeTimeDefaults(ctx, &schema.Definitions[index]); err != nil && !IsRejection(err) {
+		definition := &schema.Definitions[index]
+		if err = setupError; err == nil {
+			err = conn.probeTimeDefaults(ctx, definition)
+		}
+		if setupError != nil || IsRejection(err) {
+			err = conn.readFlaggedDefaults(ctx, definition)
+		}
+		if err != nil && !IsRejection(err) {
 			return err
+		}
+	}
+	return nil
+}
+
+// readFlaggedDefaults finds the hidden defaults of TIMESTAMP columns without ON UPDATE. The flags of other columns do not depend on them.
+func (c *Conn) readFlaggedDefaults(ctx context.Context, definition *Definition) error {
+	const onUpdateNowFlag = 1 << 13
+	var quotedNames []string
+	for _, match := range timeWithoutDefaultPattern.FindAllStringSubmatch(definition.SQL, -1) {
+		quotedNames = append(quotedNames, match[1])
+	}
+	if definition.Kind != KindTable || quotedNames == nil {
+		return nil
+	}
+	stop := context.AfterFunc(ctx, c.Close)
+	defer stop()
+	result, err := c.client.Execute("SELECT " + strings.Join(quotedNames, ", ") + " FROM " + catalog.QuoteQualifiedName(definition.Database, definition.Name) + " LIMIT 0")
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer result.Close()
+	for _, field := range result.Fields {
+		if field.Flag&(mysql.TIMESTAMP_FLAG|onUpdateNowFlag) == mysql.TIMESTAMP_FLAG {
+			definition.HiddenDefaults = append(definition.HiddenDefaults, string(field.Name))
 		}
 	}
 	return nil
