@@ -93,6 +93,8 @@ type loader struct {
 	overlappingIndexIDs sync.Map
 	// retention is the source's at the start of the current attempt, or zero if it never purges.
 	retention time.Duration
+	// computesIndexedColumns is the source.Capabilities field of the current attempt's server.
+	computesIndexedColumns bool
 	// spooledTableIDs are the tables that a round could not copy before its timeout. spool is nil unless they are being copied.
 	spooledTableIDs map[uint32]bool
 	spool           *stream.Spool
@@ -177,6 +179,7 @@ func (l *loader) runAttempt(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
+	l.computesIndexedColumns = conn.Capabilities().ComputesIndexedColumns
 	if currentStage == stageDump || (currentStage == stageNone && l.options.DumpPath != "") {
 		return l.loadDump(ctx, conn)
 	}
@@ -342,7 +345,9 @@ func (l *loader) publishIfComplete(ctx context.Context, gtidSet gtid.Set) error 
 		AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing, Databases: state.AccessPolicy.Databases},
 		Records:      DeleteRecords(state),
 	}
-	l.markUncomparedTables(transaction, listTables(state))
+	if !l.markUncomparedTables(transaction, listTables(state)) {
+		l.markGuessedTables(transaction, listTables(state))
+	}
 	if err := l.epoch.Commit(ctx, transaction); err != nil {
 		return err
 	}

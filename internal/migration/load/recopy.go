@@ -250,6 +250,9 @@ func (l *loader) publishCompleteTables(ctx context.Context, gtidSet gtid.Set) er
 	if len(change.PutTables) == 0 {
 		return nil
 	}
+	if state.AccessPolicy.Mode != logentry.AccessLoading {
+		l.markGuessedTables(transaction, change.PutTables)
+	}
 	failpoint.Trigger("recopy-before-publish")
 	if err := l.commitSchema(ctx, transaction); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/schemachange"
@@ -256,13 +257,24 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 }
 
 // markUncomparedTables keeps clients from reading rows that may never have been the source's. No dump supplies a table outside InnoDB.
-func (l *loader) markUncomparedTables(transaction *logentry.Transaction, tables []*catalog.Table) {
+func (l *loader) markUncomparedTables(transaction *logentry.Transaction, tables []*catalog.Table) (isNeeded bool) {
 	if l.options.Replica == nil && l.options.DumpPath == "" || l.epoch.State().AccessPolicy.Mode != logentry.AccessLoading {
-		return
+		return false
 	}
 	for _, table := range tables {
 		if table.HasTransactionalEngine() || l.options.Replica != nil {
 			transaction.Records = append(transaction.Records, txn.MarkUncomparedTable(table))
+		}
+	}
+	return true
+}
+
+// markGuessedTables keeps clients from reading indexed virtual values that no comparison has confirmed. It omits the
+// tables outside InnoDB, which would stay unreadable until the freeze.
+func (l *loader) markGuessedTables(transaction *logentry.Transaction, tables []*catalog.Table) {
+	for _, table := range tables {
+		if l.computesIndexedColumns && table.HasTransactionalEngine() && scan.MayHaveGuessedValues(table) {
+			transaction.Records = append(transaction.Records, txn.MarkUnconfirmedTable(table))
 		}
 	}
 }

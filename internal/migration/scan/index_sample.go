@@ -32,21 +32,33 @@ var concurrentDDLErrors = []uint16{mysql.ER_BAD_DB_ERROR, mysql.ER_NO_SUCH_TABLE
 
 // FindUncopyableIndex returns an index of table with a virtual value that RangeQuery.Read would not give its row, or nil.
 func FindUncopyableIndex(ctx context.Context, conn *source.Conn, table *catalog.Table) (*catalog.Index, error) {
-	for _, v := range assignColumns(table) {
-		// No unidentified entry enforces uniqueness, so a value that the cluster computes for each reader may differ.
-		sample := indexSample{table: table, index: v.index, virtualColumns: slices.DeleteFunc(v.resolvedColumns, table.IsComputedOnRead)}
-		if len(sample.virtualColumns) == 0 || !conn.Capabilities().ComputesIndexedColumns || !sample.mayHaveUnidentifiedEntries() {
-			continue
-		}
+	if !conn.Capabilities().ComputesIndexedColumns {
+		return nil, nil
+	}
+	for _, sample := range listIndexSamples(table) {
 		differs, err := sample.findDifference(ctx, conn)
 		if differs {
-			return v.index, nil
+			return sample.index, nil
 		}
 		if err != nil && !source.IsQueryTimeout(err) && !slices.Contains(concurrentDDLErrors, source.GetErrorNumber(err)) {
-			return nil, fmt.Errorf("sample index %s of %s: %w", catalog.QuoteIdentifier(v.index.Name), table.QualifiedName(), err)
+			return nil, fmt.Errorf("sample index %s of %s: %w", catalog.QuoteIdentifier(sample.index.Name), table.QualifiedName(), err)
 		}
 	}
 	return nil, nil
+}
+
+// MayHaveGuessedValues reports whether a row of table that is read from MySQL may get virtual values that only a comparison can confirm.
+func MayHaveGuessedValues(table *catalog.Table) bool { return listIndexSamples(table) != nil }
+
+func listIndexSamples(table *catalog.Table) (samples []indexSample) {
+	for _, v := range assignColumns(table) {
+		// No unidentified entry enforces uniqueness, so a value that the cluster computes for each reader may differ.
+		sample := indexSample{table: table, index: v.index, virtualColumns: slices.DeleteFunc(v.resolvedColumns, table.IsComputedOnRead)}
+		if len(sample.virtualColumns) > 0 && sample.mayHaveUnidentifiedEntries() {
+			samples = append(samples, sample)
+		}
+	}
+	return samples
 }
 
 // indexSample compares some entries of index with the values that the source computes for virtualColumns.
