@@ -16,6 +16,6 @@
 
 **Limits.** No state distinguishes a backup of `96ea947` from one of `26026d2`, so the first refusal covers both. A global setting that was changed back, or a replay from files, shows no sign of the change; only `637b8e9` logs such DDL.
 
-**Test.** `replay_guesses_what_earlier_binlog_lacks.py`. Its control restores each case.
+**Test.** `replay_guesses_what_earlier_binlog_lacks.py`. Its control restores each case. `replay_of_637b8e9_misses_reverted_setting.py` shows the limit: two histories leave the same backup, binlog and settings, so no replay can be right for both.
 
 **Cost.** Some of those restores were right, and now need `--stop-before-gtid` or the earlier binary.

@@ -30,7 +30,7 @@ Every `source.Conn` takes the members that can affect an expression from the glo
   If another session takes that object between the two attempts, the second opens one in the permissive mode. Only such definitions have this window.
 - **Virtual columns** are now computed in the global mode, so [their values come from the index](indexed-virtual-values.md).
 
-A `SET_VAR` hint was not tried: 5.7 lacks it, and `SHOW CREATE TABLE` also opens a table. An application whose sessions differ from the global mode meets our cached objects as it meets those of any default client.
+A `SET_VAR` hint was not tried: 5.7 lacks it, and `SHOW CREATE TABLE` also opens a table. An application whose sessions differ from the global mode meets our cached objects as it meets those of any default client. No mode of ours suits applications with two modes (`load_caches_global_mode_on_source.py`).
 
 ## Tests
 
