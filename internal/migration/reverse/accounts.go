@@ -127,7 +127,7 @@ func (s *Stream) compareAccounts(ctx context.Context, session fence.Session) err
 		expected, actual := inCluster.Lookup(account.Name), onSource.Lookup(account.Name)
 		isReplicated := !account.IsReserved() && !account.IsLocal && account.User != binlogserver.ReverseUser && account.User != ProbeUser
 		if isReplicated && (expected == nil || actual == nil || !expected.HasSameAccess(actual)) {
-			return fmt.Errorf("the source has lost changes of account %s, in a restart while it did not sync its commits or in a rebuild; "+
+			return fmt.Errorf("the source has lost changes of account %s, in a restart while it did not sync its commits or because it rejected a statement; "+
 				"on the cluster, run DROP USER IF EXISTS for it, and create it again if you need it", account.Name)
 		}
 	}

@@ -87,7 +87,12 @@ func findExecutionError(ctx context.Context, conn *source.Conn, trial ddl.Trial)
 		return nil
 	}
 	if trial.TemporarySQL != "" {
-		if row, err := conn.QueryRow(ctx, "SELECT @@collation_database", 1); err != nil || row[0] != trial.DatabaseCollation.Name() {
+		row, err := conn.QueryRow(ctx, "SELECT @@collation_database", 1)
+		if err != nil {
+			return nil
+		}
+		// Before MySQL 8.0.30, the names of utf8mb3 start with utf8_.
+		if collation, _ := catalog.LookupCollation(row[0]); collation != trial.DatabaseCollation {
 			return nil
 		}
 	}

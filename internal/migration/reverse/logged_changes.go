@@ -12,8 +12,10 @@ import (
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/server/binlogserver"
+	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // newTableKey identifies a table or a view, which share their names.
@@ -36,10 +38,23 @@ type loggedChange struct {
 	inputNames []string
 	// grant is the statement if it is a GRANT or a REVOKE.
 	grant *binlog.Statement
+	// changesAccounts is true for any account statement with USER or ROLE as its second word. altersAccounts is true if the first is ALTER.
+	changesAccounts, altersAccounts bool
 }
 
 func (c loggedChange) hasInput(key catalog.ObjectKey) bool {
 	return key.Kind == ddl.ObjectTable && slices.Contains(c.inputNames, strings.ToLower(key.Name))
+}
+
+// isComparableAccountChange reports whether compareAccounts would find the absence of the statement's effect. It ignores most options of ALTER USER.
+func (c loggedChange) isComparableAccountChange(applied *statemachine.State) bool {
+	if !c.altersAccounts {
+		return c.grant != nil || c.changesAccounts
+	}
+	set, err := accounts.Decode(applied.Record(accounts.RecordName))
+	return err == nil && !slices.ContainsFunc(set.List(), func(account *accounts.Account) bool {
+		return slices.Contains(c.inputNames, strings.ToLower(account.User))
+	})
 }
 
 func newLoggedChange(statement *binlog.Statement, nameCase catalog.NameCase) (change loggedChange) {
@@ -54,10 +69,13 @@ func newLoggedChange(statement *binlog.Statement, nameCase catalog.NameCase) (ch
 	}
 	mode := lexer.ParseMode(session.SQLMode)
 	cursor := lexer.NewCursor(statement.SQL, mode)
-	if cursor.Accept("GRANT") || cursor.Accept("REVOKE") {
+	if cursor.IsAt("GRANT", "REVOKE") {
 		change.grant = statement
 	}
-	if classification.IsLike || classification.Object == catalog.ObjectView || change.grant != nil {
+	isAlteration := cursor.Advance().Is("ALTER")
+	change.changesAccounts = cursor.IsAt("USER", "ROLE")
+	change.altersAccounts = change.changesAccounts && isAlteration
+	if classification.IsLike || classification.Object == catalog.ObjectView || change.grant != nil || change.altersAccounts {
 		for ; cursor.Token.Kind != lexer.End; cursor.Advance() {
 			change.inputNames = append(change.inputNames, strings.ToLower(cursor.Token.Unquote(mode)))
 		}

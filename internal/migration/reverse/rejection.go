@@ -89,19 +89,22 @@ func (r *rebuilder) passRejection(ctx context.Context, expected state.Record) (n
 		s.rebuilds.retriedID = rejected.id
 		return true, nil
 	}
-	keys, isStatement, err := s.listRejectedObjects(ctx, current, rejected)
-	if err != nil || len(keys) == 0 {
+	keys, statement, err := s.listRejectedObjects(ctx, current, rejected)
+	var event state.Event = state.StaleObjectsFound{Keys: keys, GTIDNumber: rejected.id.Number, Cause: rejected.message}
+	if err == nil && statement != nil && statement.isComparableAccountChange(s.store.Machine.State()) {
+		event = state.AccountStatementSkipped{}
+	} else if err != nil || len(keys) == 0 {
 		return false, err
 	}
-	if err := s.store.CommitEvent(&expected, state.StaleObjectsFound{Keys: keys, GTIDNumber: rejected.id.Number, Cause: rejected.message}); err != nil {
+	if err := s.store.CommitEvent(&expected, event); err != nil {
 		return false, err
 	}
-	s.store.Logger.Warn("the old source has rejected a transaction, so its objects will be rebuilt", "gtid", rejected.id, "objects", describeObjects(keys))
+	s.store.Logger.Warn("the old source skips a transaction that it has rejected", "gtid", rejected.id, "objects", describeObjects(keys))
 	// MySQL parses a statement in its relay log even if it has the GTID.
 	if err := cmp.Or(channel.Execute(ctx, "STOP REPLICA"), channel.Execute(ctx, "RESET REPLICA")); err != nil {
 		return false, err
 	}
-	if isStatement {
+	if statement != nil {
 		if err := markExecuted(ctx, r.session, current.Source, gtid.NewSet(rejected.id)); err != nil {
 			return false, err
 		}
@@ -109,13 +112,14 @@ func (r *rebuilder) passRejection(ctx context.Context, expected state.Record) (n
 	return true, setIgnoredTables(ctx, channel, slices.Concat(current.Reverse.Stale.Keys, keys))
 }
 
-// listRejectedObjects returns what becomes stale without the rejected transaction. It returns nothing if a rebuild cannot replace that.
-func (s *Stream) listRejectedObjects(ctx context.Context, current state.Record, rejected *rejection) (keys []catalog.ObjectKey, isStatement bool, err error) {
+// listRejectedObjects returns what becomes stale without the rejected transaction, and its statement, if any. It returns nothing if a rebuild cannot replace that.
+func (s *Stream) listRejectedObjects(ctx context.Context, current state.Record, rejected *rejection) (keys []catalog.ObjectKey, statement *loggedChange, err error) {
 	schema := s.store.Machine.State().Catalog
 	var changedKeys []catalog.ObjectKey
 	err = s.visitOwnBinlog(ctx, current, rejected.id.Number, rejected.id.Number, func(part *binlog.Transaction) {
 		if part.Statement != nil {
-			isStatement, changedKeys = true, newLoggedChange(part.Statement, schema.NameCase).targets
+			statement = new(newLoggedChange(part.Statement, schema.NameCase))
+			changedKeys = statement.targets
 		}
 		for _, event := range part.RowsEvents {
 			if key := newTableKey(ddl.Name{Database: event.Table.Database, Name: event.Table.Name}); !slices.Contains(changedKeys, key) {
@@ -123,8 +127,8 @@ func (s *Stream) listRejectedObjects(ctx context.Context, current state.Record, 
 			}
 		}
 	})
-	if err != nil || isStatement {
-		return changedKeys, isStatement, err
+	if err != nil || statement != nil {
+		return changedKeys, statement, err
 	}
 	keys = slices.DeleteFunc(slices.Clone(changedKeys), func(key catalog.ObjectKey) bool {
 		name := key.Database + "." + key.Name
@@ -138,9 +142,9 @@ func (s *Stream) listRejectedObjects(ctx context.Context, current state.Record, 
 		table := schema.Table(key.Database, key.Name)
 		return table == nil || table.Version > 1 || ddl.FindRowDependencies(table).HasExpressions || slices.Contains(current.Reverse.Stale.Keys, key)
 	}) {
-		return nil, false, nil
+		return nil, nil, nil
 	}
-	return keys, false, nil
+	return keys, nil, nil
 }
 
 // setIgnoredTables replaces ignoreTableFilter with the tables among keys. The applier must be stopped. MySQL 5.7 has one filter for all channels.

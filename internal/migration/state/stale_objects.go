@@ -41,6 +41,17 @@ func (e StaleObjectsFound) apply(t *transition) error {
 	return nil
 }
 
+// AccountStatementSkipped precedes the skip of an account statement that the old source has rejected.
+type AccountStatementSkipped struct{}
+
+func (AccountStatementSkipped) apply(t *transition) error {
+	if t.Reverse == nil || t.Phase != PhaseCompleted {
+		return ErrSuperseded
+	}
+	t.Reverse.NeedsAccountComparison = true
+	return nil
+}
+
 // StaleObjectsRebuilt says that the source has the definitions of Keys, and the cluster's binlog their rows.
 type StaleObjectsRebuilt struct{ Keys []catalog.ObjectKey }
 

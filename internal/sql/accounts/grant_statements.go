@@ -174,14 +174,24 @@ func (e *editor) isDynamicHeld(name string) bool {
 // deniedInPerformanceSchema are the privileges that MySQL grants to nobody in that database.
 const deniedInPerformanceSchema = Create | References | Index | Alter | CreateTemporaryTables | Execute | CreateView | ShowView | CreateRoutine | AlterRoutine | Event | Trigger
 
+// checkDatabaseName refuses the databases on which MySQL neither grants nor revokes the privileges of clause.
+func (e *editor) checkDatabaseName(clause privilegeClause) error {
+	switch object := clause.object; {
+	case e.replicated, e.session.isReplay:
+	case strings.HasSuffix(object.Database, " "):
+		return sqlerror.New(sqlerror.WrongDatabaseName, "Incorrect database name '%s'", object.Database)
+	case strings.EqualFold(object.Database, "information_schema"),
+		strings.EqualFold(object.Database, "performance_schema") && slices.ContainsFunc(clause.listGrants(), func(grant Grant) bool { return grant.Privileges&deniedInPerformanceSchema != 0 }):
+		return e.actor.newDatabaseError(object.Database)
+	}
+	return nil
+}
+
 // checkObjectExists refuses a grant on a table, column or routine that does not exist, unless it includes CREATE.
 func (e *editor) checkObjectExists(clause privilegeClause) error {
 	object := clause.object
 	switch {
 	case e.replicated, e.session.isReplay:
-	case strings.EqualFold(object.Database, "information_schema"),
-		strings.EqualFold(object.Database, "performance_schema") && slices.ContainsFunc(clause.listGrants(), func(grant Grant) bool { return grant.Privileges&deniedInPerformanceSchema != 0 }):
-		return e.actor.newDatabaseError(object.Database)
 	case object.Level == ProcedureLevel && e.schema.Object(catalog.ObjectProcedure, object.Database, object.Name) == nil,
 		object.Level == FunctionLevel && e.schema.Object(catalog.ObjectFunction, object.Database, object.Name) == nil:
 		return sqlerror.New(sqlerror.RoutineDoesNotExist, "%s %s does not exist", strings.ToUpper(string(object.Level)), object.Name)
@@ -238,7 +248,7 @@ func (p *parser) parseGrant() {
 		p.reject("GRANT ... AS")
 	}
 	p.statement.apply = func(e *editor) error {
-		err := cmp.Or(e.checkGrantor(clause), e.checkObjectExists(clause))
+		err := cmp.Or(e.checkGrantor(clause), e.checkDatabaseName(clause), e.checkObjectExists(clause))
 		for _, name := range names {
 			err = cmp.Or(err, e.checkSystemUser(name))
 		}

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -24,7 +25,7 @@ func (p *parser) parseRevoke() {
 			if clause.all && clause.object.Level == GlobalLevel && e.actor.CheckGlobal(CreateUser) == nil {
 				return nil
 			}
-			return e.checkGrantor(clause)
+			return cmp.Or(e.checkGrantor(clause), e.checkDatabaseName(clause))
 		}
 		revoke = func(e *editor, account *Account) error { return account.revoke(clause, ifExists || e.replicated) }
 		if clause.all && clause.object.Level == GlobalLevel && !p.session.IsMySQL57 {

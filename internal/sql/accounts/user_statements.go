@@ -3,17 +3,28 @@ package accounts
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/lexer"
 )
+
+// hasPaddedTwin reports whether an account differs from name only in trailing spaces, which the key of mysql.user ignores.
+func (e *editor) hasPaddedTwin(name Name) bool {
+	for other, account := range e.accounts {
+		if account != nil && other.Host == name.Host && strings.TrimRight(other.User, " ") == strings.TrimRight(name.User, " ") {
+			return true
+		}
+	}
+	return false
+}
 
 // create adds account unless its name is taken, and reports whether it did.
 func (e *editor) create(operation string, account *Account, ifNotExists bool) (bool, error) {
 	if err := e.checkOrphans(operation, account.Name); err != nil {
 		return false, err
 	}
-	exists := e.accounts[account.Name] != nil
+	exists := e.accounts[account.Name] != nil || !e.replicated && !e.session.isReplay && e.hasPaddedTwin(account.Name)
 	switch {
 	case !e.includes(account.Name), exists && ifNotExists:
 		return false, nil
@@ -196,6 +207,9 @@ func (p *parser) parseRenameUser() {
 			if err := e.update(from, newOperationError("RENAME USER", from), func(account *Account) error {
 				if e.isGrantedAsRole(from) {
 					return sqlerror.New(sqlerror.RenameRole, "Renaming of a role identifier is forbidden")
+				}
+				if from == to && !e.replicated && !e.session.isReplay {
+					return newOperationError("RENAME USER", from)
 				}
 				delete(e.accounts, from)
 				account.Name = to
