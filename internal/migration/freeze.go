@@ -126,7 +126,10 @@ func (c *leaderController) commitCutover(current state.Record, final gtid.Set, s
 		err := snapshot.AddToTransaction(transaction, applied, &latest, c.manager.config.Engine.IsEventSchedulerOn(applied))
 		if err == nil && latest.SourceIsMySQL57 && snapshot.HasRunSince(latest.StartedAt) {
 			err = snapshot.Counters.ReplaceInflated(c.ctx, transaction, c.machine)
+		} else if err == nil {
+			err = unlogged.ReplaceMarked(c.ctx, transaction, c.machine, stream.FindInsertedIDBound)
 		}
+		transaction.Records = append(transaction.Records, stream.ListInflatedCounterDeletions(applied)...)
 		return state.CutoverCompleted{
 			FinalGTIDSet: final, PreparedXIDs: stream.ListPreparedXIDs(applied), ReverseStreamError: reverse.RejectClusterOnlyTables(applied),
 			ReversePassword: reverse.GeneratePassword(), SourceStart: snapshot.ServerStart,

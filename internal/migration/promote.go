@@ -96,6 +96,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 				promoted.Notes = append(promoted.Notes, "The archive is behind. It cannot restore the writes after the promotion until its next backup is complete.")
 			}
 			transaction.Records = append(transaction.Records, stream.ListRelayLogDeletions(applied)...)
+			transaction.Records = append(transaction.Records, stream.ListInflatedCounterDeletions(applied)...)
 			promoted.LostGTIDSet, _, promoted.LossError = c.readMissingGTIDs(applied)
 			if !request.AcceptsDataLoss {
 				promoted.LossError = errors.Join(promoted.LossError, c.validateNoKnownLoss(&current, promoted.LostGTIDSet, isSourceContained))
@@ -106,7 +107,10 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			if current.GetFenceGuarantee() == state.FencedContinuously {
 				return promoted, nil
 			}
-			return promoted, unlogged.PromoteEvents(transaction, applied, &current, c.estimateSourceTime(applied))
+			if err := unlogged.PromoteEvents(transaction, applied, &current, c.estimateSourceTime(applied)); err != nil {
+				return nil, err
+			}
+			return promoted, unlogged.ReplaceMarked(ctx, transaction, c.machine, stream.FindInsertedIDBound)
 		})
 	})
 }

@@ -67,7 +67,7 @@ func (b *batch) addTransaction(transaction *binlog.Transaction, records []logent
 // newCommand returns the command that records the batch's transactions. Its condition makes it
 // fail if its predecessor did, so the committed transactions are always a prefix of the stream.
 func (r *resolver) newCommand(committed *batch) *logentry.Transaction {
-	records := slices.Concat(committed.records, r.rows.unconfirmed.TakeRecords(r.epoch.Machine().State()))
+	records := slices.Concat(committed.records, r.rows.unconfirmed.TakeRecords(r.epoch.Machine().State()), r.takeInflatedCounterRecords())
 	if r.options.replay == nil {
 		records = append(records, r.server.newBinlogEnd(committed.lastEvent, committed.lastDigest).encode())
 	}

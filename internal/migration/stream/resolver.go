@@ -32,6 +32,7 @@ type resolver struct {
 	fullBatchCount int
 	pending        *pendingRows
 	rows           *rowResolver
+	counterMarker  counterMarker
 	// large is not nil between the parts of a transaction.
 	large    *largeTransaction
 	prepared preparedTransactions

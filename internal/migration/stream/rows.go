@@ -44,7 +44,9 @@ type rowResolver struct {
 	isMySQL57 bool
 	// autoIncrementValues has the largest value since takeCounters, by counter ID.
 	autoIncrementValues map[uint32]uint64
-	// decodeBuffer belongs to recordAutoIncrement.
+	// inflatedCounters has the results of recordUpdatedID since takeInflatedCounterRecords, by counter ID.
+	inflatedCounters map[uint32]inflatedCounter
+	// decodeBuffer belongs to recordAutoIncrement and recordUpdatedID.
 	decodeBuffer rowcodec.Row
 	// searchStarts has, by row-hash prefix, where the last search for that row ended.
 	searchStarts map[string]indexRange
@@ -320,9 +322,12 @@ func (r *rowResolver) resolveCopiedRow(row *decodedRow) error {
 		return err
 	}
 	if !r.isMySQL57 || !row.table.HasTransactionalEngine() {
-		if err := r.recordAutoIncrement(row.table, after); err != nil {
-			return err
-		}
+		err = r.recordAutoIncrement(row.table, after)
+	} else {
+		err = r.recordUpdatedID(row.table, after)
+	}
+	if err != nil {
+		return err
 	}
 	if row.before.partial != nil && after.key != nil && !bytes.Equal(after.key, key) {
 		r.recordMovedRows(row.table)
