@@ -8,6 +8,8 @@
 
 **Fix.** It also ends a blocker whose open transaction has been reading for the drain timeout. That transaction could commit no write after the fence either.
 
-**Still open.** A blocker that is writing may yet commit, so it is spared (`proxied_write_behind_long_write_is_refused.py`). So is any running blocker at a rollback.
+**Behind a write** (`proxied_write_behind_long_write_is_refused.py`). The fence must wait for a running write with autocommit in any case, and lets it commit. So it no longer interrupts a proxied statement that waits only for such writes.
+
+**Still open.** A long write within a direct client's transaction is spared, and the proxied statement behind it is interrupted. Any running blocker is spared at a rollback.
 
 **Test.** The script. **Cost.** That client loses its connection, even if the cutover then aborts.

@@ -110,7 +110,6 @@ func (s Session) EndDirectBlockers(ctx context.Context, current state.Record) er
 	if current.Proxy == nil || s.Dialect() == source.MySQL57 || s.Dialect() == source.Transload {
 		return nil
 	}
-	const proxiedIDs = "(SELECT PROCESSLIST_ID FROM performance_schema.session_connect_attrs WHERE ATTR_NAME = '" + proxy.NodeAttribute + "')"
 	timeoutPicoseconds := 1000 * current.Proxy.DrainTimeout.Nanoseconds()
 	return s.EndClientSessions(ctx, "a row lock that blocks a proxied write", fmt.Sprintf(`
 SELECT DISTINCT holder.PROCESSLIST_ID FROM performance_schema.data_lock_waits
@@ -121,7 +120,7 @@ WHERE statement.TIMER_WAIT >= %d AND (holder.PROCESSLIST_COMMAND = 'Sleep' OR ho
     SELECT THREAD_ID FROM performance_schema.events_statements_current JOIN performance_schema.events_transactions_current open USING (THREAD_ID)
     WHERE events_statements_current.EVENT_NAME IN ('statement/sql/select', 'statement/sql/do') AND events_statements_current.END_EVENT_ID IS NULL
       AND events_statements_current.TIMER_WAIT >= %[1]d AND open.STATE = 'ACTIVE' AND open.AUTOCOMMIT = 'NO'))
-  AND waiter.PROCESSLIST_ID IN %[2]s AND holder.PROCESSLIST_ID NOT IN %[2]s`, timeoutPicoseconds, proxiedIDs))
+  AND waiter.PROCESSLIST_ID IN %[2]s AND holder.PROCESSLIST_ID NOT IN %[2]s`, timeoutPicoseconds, proxiedSessionIDs))
 }
 
 // ListDirectClients returns the unproxied clients that two consecutive lists have. One list is no snapshot: a session that ends

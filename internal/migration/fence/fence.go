@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/server/proxy"
 )
 
 // TransactionCacheIdleTime separates reads of INNODB_TRX, a cache that is refreshed only after 100 ms without a reader.
@@ -26,6 +27,15 @@ func Read(ctx context.Context, conn *source.Conn) (state.Fence, error) {
 	}
 	return state.Fence{WasReadOnly: row[0] == "1", WasSuperReadOnly: row[1] == "1"}, nil
 }
+
+// proxiedSessionIDs is a subquery.
+const proxiedSessionIDs = "(SELECT PROCESSLIST_ID FROM performance_schema.session_connect_attrs WHERE ATTR_NAME = '" + proxy.NodeAttribute + "')"
+
+// proxiedWaitEndsCondition selects the waits w of proxied threads t behind a write with autocommit. The fence waits for that write
+// in any case, and lets it commit, so the proxied one can follow.
+const proxiedWaitEndsCondition = "t.PROCESSLIST_ID IN " + proxiedSessionIDs + ` AND w.BLOCKING_THREAD_ID IN (
+	SELECT THREAD_ID FROM performance_schema.events_statements_current statement JOIN performance_schema.events_transactions_current USING (THREAD_ID)
+	WHERE AUTOCOMMIT = 'YES' AND statement.EVENT_NAME RLIKE '^statement/sql/(insert|replace|update|delete|load)')`
 
 // interruptRowLockWaits interrupts each statement that waits for a row lock.
 //
@@ -41,6 +51,12 @@ func interruptRowLockWaits(ctx context.Context, conn *source.Conn) error {
 		defer func() { _ = poll.Sleep(ctx, TransactionCacheIdleTime) }()
 	}
 	rows, err := conn.Query(ctx, query)
+	if len(rows) > 0 && conn.Dialect() == source.MySQL8 {
+		// Without the privileges for this query, the proxy is not in use.
+		if remaining, err := conn.Query(ctx, query+" AND NOT ("+proxiedWaitEndsCondition+")"); err == nil {
+			rows = remaining
+		}
+	}
 	var denial error
 	for _, row := range rows {
 		if id, err := strconv.ParseUint(row[0], 10, 64); err == nil {

@@ -1,11 +1,8 @@
-"""PROXY-1: a proxied autocommit UPDATE that waits for the lock of a direct client's long write gets error 1317 at a cutover.
+"""PROXY-1: a proxied autocommit UPDATE that waits for the lock of a direct client's long write must not get error 1317 at a cutover.
 
-Cause: the fence interrupts the statement, and the proxy cannot repeat it safely. Control: no lock.
+Control: no lock.
 """
-# Depends on timing.
-
 import concurrent.futures
-import time
 
 from harness import IS_CONTROL, Cluster, MySQL, expect, query, run_scenario, wait_until
 
@@ -19,10 +16,10 @@ def check_writes():
     pool, node = concurrent.futures.ThreadPoolExecutor(), cluster.get_leader()
     holder = source.connect(database="shop")
     if not IS_CONTROL:
-        pool.submit(query, holder, "UPDATE t SET n = 1 + SLEEP(20)")
+        pool.submit(query, holder, "UPDATE t SET n = 1 + SLEEP(6)")
         wait_until(lambda: source.query("SELECT 1 FROM information_schema.PROCESSLIST WHERE STATE = 'User sleep'"), "the long write")
     write = pool.submit(query, node.connect(user="admin", database="shop"), "UPDATE t SET n = n + 1")
-    time.sleep(0.1)
+    wait_until(lambda: write.done() or source.query("SELECT 1 FROM performance_schema.data_lock_waits"), "the proxied write")
     cluster.run("migrate", "cutover", "--timeout=60s")
     expect(not write.exception(), f"the write failed: {write.exception()}")
 
