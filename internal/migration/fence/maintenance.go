@@ -77,13 +77,34 @@ func (s Session) endMaintenance(ctx context.Context) error {
 	return s.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = X'%s'", applierInitVariable, match[1]))
 }
 
+// selectMaintenanceChannel returns ProbeChannel, unless the source keeps its replication state in files. It then supports only
+// the default channel, which serves instead if it has no source.
+func (s Session) selectMaintenanceChannel(ctx context.Context) (name string, err error) {
+	const firstVersionWithoutFileRepositories = 80300
+	if s.VersionNumber() >= firstVersionWithoutFileRepositories {
+		return ProbeChannel, nil
+	}
+	rows, err := s.Query(ctx, "SELECT 1 FROM DUAL WHERE 'FILE' IN (@@global.master_info_repository, @@global.relay_log_info_repository)")
+	if err != nil || len(rows) == 0 {
+		return ProbeChannel, err
+	}
+	if rows, err = s.Query(ctx, "SHOW SLAVE STATUS"); err != nil || len(rows) > 0 {
+		return ProbeChannel, err
+	}
+	return "", nil
+}
+
 // executeOnProbeChannel also supports the versions of MySQL 8 that have no reverse stream.
 func (s Session) executeOnProbeChannel(ctx context.Context, statements ...string) error {
+	name, err := s.selectMaintenanceChannel(ctx)
+	if err != nil {
+		return err
+	}
 	for _, statement := range statements {
 		if s.VersionNumber() < FirstVersionWithSourceKeywords {
 			statement = source.MySQL57.Translate(statement)
 		}
-		if err := (Channel{Conn: s.Conn, Name: ProbeChannel}).Execute(ctx, statement); err != nil {
+		if err := (Channel{Conn: s.Conn, Name: name}).Execute(ctx, statement); err != nil {
 			return err
 		}
 	}
