@@ -118,6 +118,49 @@ func testRowAliasPrivileges(t *testing.T, endpoint sqlclient.Endpoint) {
 	c.requireError(1143, upsert+"AS n (x, y, z) ON DUPLICATE KEY UPDATE a = z")
 }
 
+func testViewWriteWithoutSelect(t *testing.T, endpoint sqlclient.Endpoint) {
+	user, database := createUser(t, endpoint, "caching_sha2_password"), createDatabase(t, endpoint, "CREATE TABLE t (id INT PRIMARY KEY, a INT)")
+	root, definer := connect(t, endpoint, database), "CREATE DEFINER = "+user.User
+	root.execute("GRANT INSERT, UPDATE, DELETE ON t TO "+user.User, definer+" VIEW v AS SELECT id, a FROM t", definer+" VIEW filtered AS SELECT a FROM t WHERE id > 0",
+		"INSERT INTO v VALUES (1, 1)", "UPDATE v SET a = 2")
+	for _, statement := range []string{"UPDATE v SET a = a + 1", "DELETE FROM v WHERE a = 1", "UPDATE filtered SET a = 1", "INSERT INTO v VALUES (1, 1) ON DUPLICATE KEY UPDATE a = a + 1"} {
+		root.requireError(1356, statement)
+	}
+	root.execute("DELETE FROM v")
+}
+
+// createRole returns a role that is granted to user, and that has the given grants.
+func createRole(root client, user sqlclient.Endpoint, suffix string, grants ...string) (role string) {
+	role = user.User + suffix
+	root.execute("CREATE ROLE "+role, "GRANT "+role+" TO "+user.User)
+	for _, grant := range grants {
+		root.execute("GRANT " + grant + " TO " + role)
+	}
+	return role
+}
+
+func testDefaultRoleChange(t *testing.T, endpoint sqlclient.Endpoint) {
+	user, database := createUser(t, endpoint, "caching_sha2_password"), createDatabase(t, endpoint, "CREATE TABLE t (a INT)")
+	root := connect(t, endpoint, database)
+	writer, cleaner := createRole(root, user, "w", "INSERT ON t"), createRole(root, user, "c", "DELETE ON t")
+	root.execute("SET DEFAULT ROLE " + writer + " TO " + user.User)
+	c := connect(t, user, database)
+	root.execute("SET DEFAULT ROLE " + cleaner + " TO " + user.User)
+	c.execute("INSERT INTO t VALUES (1)")
+	c.requireError(1142, "DELETE FROM t")
+	c.execute("SET ROLE DEFAULT", "DELETE FROM t")
+}
+
+func testPatternsUnderRole(t *testing.T, endpoint sqlclient.Endpoint) {
+	user, database := createUser(t, endpoint, "caching_sha2_password"), createDatabase(t, endpoint, "CREATE TABLE t (a INT)")
+	root := connect(t, endpoint, database)
+	role := createRole(root, user, "r", "DELETE ON `"+database+"%`.*", "INSERT ON `%`.*")
+	root.execute("GRANT SELECT ON `%`.* TO "+user.User, "SET DEFAULT ROLE "+role+" TO "+user.User)
+	c := connect(t, user, database)
+	c.execute("TABLE t", "INSERT INTO t VALUES (1)")
+	c.requireError(1142, "DELETE FROM t")
+}
+
 func testDefinerNeedsExecute(t *testing.T, endpoint sqlclient.Endpoint) {
 	user, database := createUser(t, endpoint, "caching_sha2_password"), createDatabase(t, endpoint)
 	root := connect(t, endpoint, database)

@@ -18,6 +18,15 @@ type Access struct {
 	holders []*Account
 	// widerAccounts, in the order of matching, supply the privileges on a database for which the account has no grant.
 	widerAccounts []*Account
+	// combinesPatterns is the argument of WithCombinedPatterns.
+	combinesPatterns bool
+}
+
+// WithCombinedPatterns returns a copy in which, under an active role, all patterns that match a database count, as in MySQL 8.0.21.
+func (a *Access) WithCombinedPatterns(combinesPatterns bool) *Access {
+	copied := *a
+	copied.combinesPatterns = combinesPatterns
+	return &copied
 }
 
 // GetAccess returns the privileges of name. An account that does not exist has none.
@@ -110,11 +119,39 @@ func (a *Access) getDatabasePrivileges(database string) Privilege {
 
 // getDatabaseGrants returns the privileges at the level of the database. Of an account's matching patterns only the most specific counts.
 func (a *Access) getDatabaseGrants(database string) (granted Privilege) {
-	for _, holder := range a.holders {
-		granted |= holder.getDatabaseGrant(database)
+	if len(a.roles) > 0 {
+		return a.getMergedDatabaseGrant(database)
+	}
+	if len(a.holders) > 0 {
+		granted = a.holders[0].getDatabaseGrant(database)
 	}
 	for _, wider := range a.widerAccounts {
 		granted = cmp.Or(granted, wider.getDatabaseGrant(database))
+	}
+	return granted
+}
+
+// getMergedDatabaseGrant follows MySQL under an active role. It merges the grants of all holders by their pattern, and uses
+// the name without wildcards, or else the first matching pattern in byte order.
+func (a *Access) getMergedDatabaseGrant(database string) (granted Privilege) {
+	var best string
+	for _, holder := range a.holders {
+		for _, grant := range holder.Grants {
+			if grant.Level != DatabaseLevel || grant.Database != database && !matchesPattern(grant.Database, database) {
+				continue
+			}
+			key := grant.Database
+			if !strings.ContainsAny(key, "%_") {
+				key = ""
+			} else if a.combinesPatterns {
+				key = "%"
+			}
+			if granted == 0 || key < best {
+				best, granted = key, grant.Privileges
+			} else if key == best {
+				granted |= grant.Privileges
+			}
+		}
 	}
 	return granted
 }

@@ -72,18 +72,37 @@ func TestMatchPrefersTheMostSpecificHost(t *testing.T) {
 	require.Nil(t, set.Match("U", netip.MustParseAddr("10.0.0.1")))
 }
 
+func TestMatchOrdersNetworksAsMySQLDoes(t *testing.T) {
+	for _, hosts := range [][2]string{
+		{"10.0.0.1", "10.0.0.0/8"}, {"10.0.0.0/8", "10.0.0.0/24"}, {"10.0.0.0/30", "10.0.0.0/255.255.255.0"}, {"10.0.0.0/255.255.255.0", "10.0.0.0/255.0.0.0"},
+	} {
+		set := newTestSet(t, "CREATE USER u@'"+hosts[0]+"', u@'"+hosts[1]+"'")
+		require.Equal(t, hosts[0], set.Match("u", netip.MustParseAddr("10.0.0.1")).Host)
+	}
+}
+
+func TestPatternsUnderARoleDependOnTheVersion(t *testing.T) {
+	access := newTestSet(t, "CREATE USER u", "CREATE ROLE r", "GRANT r TO u", "SET DEFAULT ROLE r TO u",
+		"GRANT SELECT ON `%`.* TO u", "GRANT DELETE ON `s%`.* TO r", "GRANT INSERT ON shop.* TO u").GetAccess(Name{"u", "%"})
+	require.Equal(t, Select, access.getDatabaseGrants("sales"))
+	require.Equal(t, Select|Delete, access.WithCombinedPatterns(true).getDatabaseGrants("sales"))
+	require.Equal(t, Insert, access.WithCombinedPatterns(true).getDatabaseGrants("shop"))
+}
+
 func TestAccessCombinesLevelsAndDefaultRoles(t *testing.T) {
-	access := newTestSet(t,
+	set := newTestSet(t,
 		"CREATE USER u", "CREATE ROLE active, nested, inactive", "GRANT nested TO active", "GRANT active, inactive TO u", "SET DEFAULT ROLE active TO u",
 		"GRANT SELECT ON `app\\_%`.* TO u", "GRANT INSERT ON `app\\_1`.* TO u", "GRANT UPDATE (a), SELECT (a, B) ON d.t TO u",
 		"GRANT DELETE ON d.t TO nested", "GRANT DROP ON d.t TO inactive", "GRANT EXECUTE ON PROCEDURE d.P TO u", "GRANT SUPER ON *.* TO u",
-	).GetAccess(Name{"u", "%"})
+	)
+	access, withoutRoles := set.GetAccess(Name{"u", "%"}), set.GetAccessWithRoles(Name{"u", "%"}, &[]Name{})
 	for index, testCase := range []struct {
 		err      error
 		expected uint16
 	}{
 		{access.CheckTable(Select, "app_2", "t"), 0}, {access.CheckTable(Select, "appx2", "t"), 1142},
-		{access.CheckTable(Insert, "app_1", "t"), 0}, {access.CheckTable(Select, "app_1", "t"), 1142},
+		{withoutRoles.CheckTable(Insert, "app_1", "t"), 0}, {withoutRoles.CheckTable(Select, "app_1", "t"), 1142},
+		{access.CheckTable(Insert, "app_1", "t"), 1142}, {access.CheckTable(Select, "app_1", "t"), 0},
 		{access.CheckColumns(Select, "d", "t", "A", "b"), 0}, {access.CheckColumns(Update, "d", "t", "b"), 1143},
 		{access.CheckColumns(Insert, "d", "t"), 1142}, {access.CheckTable(Select, "d", "t"), 1142},
 		{access.CheckTable(Delete, "d", "t"), 0}, {access.CheckTable(Drop, "d", "t"), 1142},

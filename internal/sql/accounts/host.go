@@ -95,7 +95,11 @@ func rankPattern(pattern string) int {
 	return min(1, len(pattern)) * literalRank
 }
 
+// rankHost follows MySQL, which tries the networks in CIDR notation from the shortest prefix on, and then those with a mask from the longest.
 func rankHost(host string) int {
+	if network, err := netip.ParsePrefix(host); err == nil {
+		return literalRank - 1 - network.Bits()
+	}
 	if network, ok := parseNetwork(host); ok {
 		return literalRank/2 + network.Bits()
 	}

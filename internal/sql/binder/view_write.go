@@ -24,7 +24,7 @@ const (
 func (s scope) bindWritableView(definition *ast.Select, name string, reference *Reference) *table {
 	inner := s.defineCommonTables(definition.With, queryUse{})
 	inner.mayWrite = true
-	b := inner.bindSelect(definition, queryUse{})
+	b := inner.bindSelect(definition, queryUse{mayMerge: true})
 	if !b.isMergeable {
 		return s.newViewTable(b.build(s.binder), name, reference)
 	}
@@ -35,7 +35,7 @@ func (s scope) bindWritableView(definition *ast.Select, name string, reference *
 	}
 	setColumns(view, nameViewColumns(reference.View, b.describeItems()), values)
 	for i, selected := range b.items {
-		view.columns[i].base = selected.column
+		view.columns[i].base, view.columns[i].source = selected.column, selected
 		// Nested views can double the size of an expression at each level.
 		expression.Visit(selected.value, func(plan.Expression) { s.countExpandedNodes(1) })
 	}

@@ -50,6 +50,7 @@ func (s *Session) getAccess() (*accounts.Access, error) {
 		} else {
 			access = set.GetClientAccess(s.account, s.engine.listInitialRoles(s.account), s.account.Host)
 		}
+		access = access.WithCombinedPatterns(s.values.CombinesGrantPatterns())
 		s.privileges.byAccount[key] = access
 	}
 	return access, nil
@@ -66,10 +67,10 @@ func (s *Session) refreshAccounts(ctx context.Context) error {
 }
 
 func (s *Session) describeRoles(set *accounts.Set) string {
-	return fmt.Sprintf("%#v %d %#v", s.roles, s.engine.GetGlobalNumber("activate_all_roles_on_login"), set.ListWiderAccounts(s.options.Account, s.options.Client.Address))
+	return fmt.Sprintf("%#v %t %d %#v", s.roles, s.values.CombinesGrantPatterns(), s.engine.GetGlobalNumber("activate_all_roles_on_login"), set.ListWiderAccounts(s.options.Account, s.options.Client.Address))
 }
 
-// Roles returns the result of SET ROLE, or nil while the default roles are active.
+// Roles returns the roles of the login or of SET ROLE. Nil stands for the default roles.
 func (s *Session) Roles() *[]accounts.Name { return s.roles }
 
 // SetRoles is SET ROLE.

@@ -59,7 +59,7 @@ type Session struct {
 	database string
 	// account is the connection's, or the definer's while a stored program runs.
 	account accounts.Name
-	// roles is nil until SET ROLE.
+	// roles are those of the login or of SET ROLE. Nil stands for the default roles of an account that the node did not know then.
 	roles     *[]accounts.Name
 	variables sessionvar.System
 	// settings are derived from variables by refreshSettings.

@@ -28,9 +28,9 @@ func (e *Engine) GetPasswordDefaults() accounts.PasswordDefaults {
 // GetSlowQueryThreshold returns long_query_time, or zero if it was never set.
 func (s *Session) GetSlowQueryThreshold() time.Duration { return s.settings.SlowQueryThreshold }
 
-// listInitialRoles returns the roles that are active for a new session or for a definer. Nil stands for the default roles.
+// listInitialRoles returns the roles that are active for a new session or for a definer. It is nil for an unknown account.
 func (e *Engine) listInitialRoles(name accounts.Name) *[]accounts.Name {
-	if e.config.Accounts == nil || e.GetGlobalNumber("activate_all_roles_on_login") == 0 {
+	if e.config.Accounts == nil {
 		return nil
 	}
 	set, err := e.config.Accounts.Current()
@@ -38,6 +38,9 @@ func (e *Engine) listInitialRoles(name accounts.Name) *[]accounts.Name {
 		return nil // Every privilege check fails in these cases.
 	}
 	roles := []accounts.Name{}
+	if e.GetGlobalNumber("activate_all_roles_on_login") == 0 {
+		return new(append(roles, set.Lookup(name).DefaultRoles...))
+	}
 	for _, grant := range set.Lookup(name).Roles {
 		roles = append(roles, grant.Role)
 	}

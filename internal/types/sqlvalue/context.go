@@ -75,6 +75,9 @@ func (s *Settings) DerivesParameterTypes() bool { return s.MySQLVersion >= 80022
 // AddsToParameterAsTime reports whether MySQLVersion converts a placeholder that is the first operand of ADDTIME or SUBTIME to a TIME.
 func (s *Settings) AddsToParameterAsTime() bool { return s.MySQLVersion >= 80028 }
 
+// CombinesGrantPatterns reports whether, under an active role, MySQLVersion uses every pattern that matches a database instead of the first.
+func (s *Settings) CombinesGrantPatterns() bool { return s.MySQLVersion < 80028 }
+
 // ValidatesAliases reports whether MySQLVersion rejects a string as an alias if utf8mb3 lacks one of its characters.
 func (s *Settings) ValidatesAliases() bool { return s.MySQLVersion >= 80000 }
 
