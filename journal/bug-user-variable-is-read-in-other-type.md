@@ -16,7 +16,7 @@ The case of signedness in `TestMySQLContradictsItself` is removed, because the c
 Typing every NULL variable by its context changed `(SELECT @v := 0)` in `FROM`, and `SET @v = NULL`. MySQL reads those as text.
 
 **Remaining.** In a matrix of 90 pairs of values and 17 uses, 31 of 1,530 cases differ, and 98 did before. Nearly all have a former NULL, or a `DECIMAL` that became text.
-The first type is still forgotten on another node. `COALESCE(@v, @w) + 1` of two unset variables is a `DOUBLE`.
+`COALESCE(@v, @w) + 1` of two unset variables is a `DOUBLE`.
 
 **Tests.** The script, `kept_variable_types.txt` and `unset_variable_types.txt`. **Cost.** That refusal.
 

@@ -178,7 +178,8 @@ func (f *forwardedSession) execute(received *request) (reply response, err error
 	}
 	if received.isDescription && parsed.engine != nil {
 		fields, err := f.session.engine.Describe(ctx, parsed.engine)
-		return response{description: &description{fields: fields, binding: parsed.engine.GetBinding(), parameterTypes: parsed.engine.ParameterTypes}}, err
+		described := &description{fields: fields, binding: parsed.engine.GetBinding(), parameterTypes: parsed.engine.ParameterTypes}
+		return response{description: described, history: parsed.engine.ExportHistory()}, err
 	}
 	if parsed.commitID = received.commitID; parsed.isPrepared {
 		parsed.parameters = received.parameters

@@ -9,6 +9,8 @@ type Query struct {
 	Tree Statement
 	// Text is for messages. It may have only one delimiter of a version comment.
 	Text string
+	// Offset is that of the query's first token in the text of its statement or stored program.
+	Offset int
 	// FirstParameter is the index of the query's first placeholder within the enclosing statement.
 	FirstParameter, ParameterCount int
 	// TokenCount omits commas and parentheses. The sizes of the tree and the plan are proportional to it.

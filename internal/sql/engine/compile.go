@@ -53,8 +53,10 @@ type compiledTable struct {
 
 // getCompiled drops the entries of earlier catalogs. The keys are immutable definitions, so no entry is ever wrong.
 func (s *Session) getCompiled(schema *catalog.Catalog) *compiledObjects {
+	if v := &s.variableTypes; v.routineCatalogVersion != schema.Version {
+		v.routineTypes, v.routineCatalogVersion = nil, schema.Version
+	}
 	if s.compiled.tables == nil || s.compiled.catalogVersion != schema.Version {
-		s.variableTypes.routineTypes = nil
 		s.compiled = compiledObjects{catalogVersion: schema.Version, tables: map[compiledTableKey]*compiledTable{}, programs: map[*catalog.Object]*program.Program{}}
 	}
 	return &s.compiled

@@ -53,11 +53,20 @@ func (s *Statement) SetBinding(binding Binding) {
 	s.collation, s.viewNames = binding.Collation, binding.ViewNames
 }
 
-// ExportHistory encodes the types that the parameters of a handle have had.
-func (s *Statement) ExportHistory() []byte { return s.history.Encode() }
+// ExportHistory encodes the types that the parameters of a handle have had or, if it has none, those of its user variables at PREPARE.
+func (s *Statement) ExportHistory() []byte {
+	if s.preparedTypes != nil {
+		return s.preparedTypes.encode()
+	}
+	return s.history.Encode()
+}
 
 // ImportHistory gives a handle the result of ExportHistory on another node.
-func (s *Statement) ImportHistory(encoded []byte) error {
+func (s *Statement) ImportHistory(encoded []byte) (err error) {
+	if s.ParameterCount == 0 {
+		s.preparedTypes, err = decodePreparedTypes(encoded)
+		return err
+	}
 	return s.history.Decode(encoded, s.ParameterCount)
 }
 

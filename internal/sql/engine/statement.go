@@ -226,6 +226,7 @@ func (s *Session) executeCommand(ctx *expression.Context, f *frame, command ast.
 			s.rollback()
 		}
 	case *ast.DDL:
+		s.stateVersion++
 		if s.variableTypes = (variableTypes{ddlCount: s.variableTypes.ddlCount + 1}); command.PartitionMaintenance != nil {
 			return Result{}, s.maintainPartitions(ctx, f, command)
 		}

@@ -104,3 +104,29 @@ func TestAnswersMatchMySQL(t *testing.T) {
 		})
 	}
 }
+
+// A follower and the leader exchange the session around each forwarded statement.
+func TestVariablesSurviveSessionMoves(t *testing.T) {
+	for _, path := range listTranscripts(t) {
+		if !strings.Contains(filepath.Base(path), "variable") {
+			continue
+		}
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			engine := enginetest.Start(t)
+			client := engine.Connect(t)
+			require.NoError(t, setNameCase(t, engine, getTranscriptNameCase(path)))
+			for _, expected := range readTranscript(t, path) {
+				if !client.IsPinned() {
+					state, err := client.ExportState()
+					require.NoError(t, err)
+					next := engine.Connect(t)
+					require.NoError(t, next.ImportState(state))
+					next.SetCounters(client.Counters())
+					client = next
+				}
+				actual, err := executeOnEngine(t, client, expected.statement)
+				assert.Equal(t, expected.outcome, actual, "%s: %v", expected.statement, err)
+			}
+		})
+	}
+}

@@ -10,10 +10,11 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// variableRead identifies a user variable in one statement or expression.
+// variableRead identifies a user variable in one statement or expression of a stored program, on any node.
 type variableRead struct {
-	query *ast.Query
-	name  string
+	Program     catalog.ObjectKey
+	QueryOffset int
+	Name        string
 }
 
 // variableTypes keeps the type that each variableRead had at PREPARE or at its first execution, as MySQL does. MySQL forgets it when its
@@ -24,6 +25,8 @@ type variableTypes struct {
 	program      *program.Invocation
 	// triggerTypes last for one statement, because MySQL keeps them with the table and not with the session.
 	routineTypes, triggerTypes map[variableRead]*sqlvalue.Type
+	// routineCatalogVersion is the version of the catalog to which routineTypes belong.
+	routineCatalogVersion uint64
 	// prepared is nil, or belongs to the running prepared statement.
 	prepared *preparedTypes
 	// ddlCount counts the session's DDL statements, including those for temporary tables.
@@ -32,7 +35,7 @@ type variableTypes struct {
 
 // preparedTypes has the types of the user variables of a statement at its PREPARE.
 type preparedTypes struct {
-	types         map[variableRead]*sqlvalue.Type
+	types         map[string]*sqlvalue.Type
 	schemaVersion uint64
 }
 
@@ -49,9 +52,9 @@ func (s *Session) recordPreparedTypes(query *ast.Query, statement *Statement) {
 	ast.Walk(query.Tree, func(node ast.Node) bool {
 		if variable, isVariable := node.(*ast.Variable); isVariable && variable.Scope == ast.ScopeUser {
 			if statement.preparedTypes == nil {
-				statement.preparedTypes = &preparedTypes{map[variableRead]*sqlvalue.Type{}, s.getSchemaVersion()}
+				statement.preparedTypes = &preparedTypes{map[string]*sqlvalue.Type{}, s.getSchemaVersion()}
 			}
-			statement.preparedTypes.types[variableRead{query, variable.Name}] = s.GetUserVariable(variable.Name).Type
+			statement.preparedTypes.types[variable.Name] = s.GetUserVariable(variable.Name).Type
 		}
 		return true
 	})
@@ -60,16 +63,21 @@ func (s *Session) recordPreparedTypes(query *ast.Query, statement *Statement) {
 // GetUserVariableType implements expression.Session.
 func (s *Session) GetUserVariableType(name string) *sqlvalue.Type {
 	v, currentType := &s.variableTypes, s.GetUserVariable(name).Type
-	read, firstType := variableRead{v.plannedQuery, name}, currentType
+	firstType := currentType
 	if v.program != nil {
+		object := v.program.Program.Object
+		read := variableRead{catalog.NewObjectKey(object.Kind, object.Database, object.Name), v.plannedQuery.Offset, name}
 		types := generic.IfElse(v.program.Table != nil, &v.triggerTypes, &v.routineTypes)
 		if *types == nil {
 			*types = map[variableRead]*sqlvalue.Type{}
 		}
+		if (*types)[read] == nil && v.program.Table == nil {
+			s.stateVersion++
+		}
 		firstType = cmp.Or((*types)[read], currentType)
 		(*types)[read] = firstType
-	} else if v.prepared != nil && v.prepared.schemaVersion == s.getSchemaVersion() {
-		firstType = cmp.Or(v.prepared.types[read], currentType)
+	} else if v.prepared != nil && v.plannedQuery != nil && v.prepared.schemaVersion == s.getSchemaVersion() {
+		firstType = cmp.Or(v.prepared.types[name], currentType)
 	}
 	return generic.IfElse(keepsFirstType(firstType, currentType), firstType, currentType)
 }

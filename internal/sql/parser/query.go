@@ -46,7 +46,7 @@ func (c *cursor) parseQuery() *ast.Query {
 
 // buildQuery collects the properties of the tree that parseTree parses.
 func (c *cursor) buildQuery(parseTree func() ast.Statement) *ast.Query {
-	query := &ast.Query{FirstParameter: c.parameterCount}
+	query := &ast.Query{Offset: c.Token.Offset, FirstParameter: c.parameterCount}
 	startOffset, startCount := c.Token.Offset, c.TokenCount
 	c.query, c.height, c.isAfterSetOperator = query, 0, false
 	query.Tree = parseTree()

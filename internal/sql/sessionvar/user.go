@@ -118,6 +118,8 @@ type ExportedValue struct {
 	// Collation is 0 for a value that is not a string.
 	Collation    catalog.Collation `json:",omitempty"`
 	OriginalName string            `json:",omitempty"`
+	// ExactType adds the type that a NULL has kept, and the coercibility of a string. It is zero from an earlier release.
+	ExactType expression.EncodedVariableType `json:",omitzero"`
 }
 
 // Export returns every variable.
@@ -128,7 +130,10 @@ func (u *User) Export(ctx *expression.Context) (map[string]ExportedValue, error)
 		if err != nil {
 			return nil, err
 		}
-		exported[name] = ExportedValue{Type: value.Type, Text: value.Text, Collation: expression.GetUserVariableCollation(variable.Type), OriginalName: u.originalNames[name]}
+		exported[name] = ExportedValue{
+			Type: value.Type, Text: value.Text, Collation: expression.GetUserVariableCollation(variable.Type),
+			OriginalName: u.originalNames[name], ExactType: expression.EncodeVariableType(variable.Type),
+		}
 	}
 	return exported, nil
 }
@@ -142,6 +147,9 @@ func (u *User) Import(ctx *expression.Context, variables map[string]ExportedValu
 		u.originalNames[name] = exported.OriginalName
 		if u.values[name], err = expression.NewUserVariable(ctx, wire.NewValue(exported.Type, exported.Text), exported.Collation); err != nil {
 			return err
+		}
+		if variable := u.values[name]; variable.IsNull() || exported.ExactType.IsCoercible {
+			u.values[name] = sqlvalue.Value{Datum: variable.Datum, Type: exported.ExactType.Decode()}
 		}
 	}
 	return nil
