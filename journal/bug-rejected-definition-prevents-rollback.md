@@ -23,7 +23,7 @@ A rejection in a short backlog came only in the freeze, and aborted it. A rollba
 
 **Limits.** The rollback is refused, with the object's name, while the source rejects the present definition too. That includes a stale view whose table is gone. A rejected statement on a database is not skipped, and one on an [account](bug-account-statement-stops-reverse-stream.md) is not repaired.
 
-**Tests.** `rejected_generated_ddl_prevents_rollback.py` runs generated DDL on MySQL 8.4 and 5.7, each with a replica. It passed with 17 seeds of 50 to 120 statements on each version; the cluster refuses most of that DDL for 5.7.
+**Tests.** `rejected_generated_ddl_prevents_rollback.py` runs generated DDL on MySQL 8.4 and 5.7, each with a replica. It passed with 37 seeds of 50 to 150 statements on 8.4, 15 on 8.0.28 and 52 on 5.7; the cluster refuses most of that DDL for 5.7.
 `rejected_definitions_are_rebuilt.py` has each kind of object, traffic and a leader's crash. `widened_column_overflows_functional_key_on_old_source.py` has a rejected row.
 `crashed_myisam_table_with_encoded_name.py` has a table that no repair finds (K91).
 
