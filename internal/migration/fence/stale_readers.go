@@ -2,6 +2,7 @@ package fence
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,9 +17,18 @@ import (
 // lockStaleReaders returns a sentence about what it has changed, or "".
 func (s Session) lockStaleReaders(ctx context.Context, current state.Record) (note string, err error) {
 	query, err := s.formatStaleReadersQuery(ctx, current)
-	if err != nil || query == "" {
+	if err != nil {
 		return "", err
 	}
+	// The query no longer returns an account once that is locked.
+	revocationNote, revocationError := s.revokeStaleGrants(ctx, current, query)
+	if query != "" {
+		note, err = s.lockAndDisconnect(ctx, query)
+	}
+	return strings.TrimSpace(note + "\n" + revocationNote), errors.Join(err, revocationError)
+}
+
+func (s Session) lockAndDisconnect(ctx context.Context, query string) (note string, err error) {
 	// The process list does not show the host of an account, so a user name counts only if all its accounts do.
 	rows, err := s.Query(ctx, "SELECT User FROM mysql.user GROUP BY User HAVING MIN((User, Host) IN ("+query+"))")
 	if err != nil {
@@ -35,15 +45,20 @@ func (s Session) lockStaleReaders(ctx context.Context, current state.Record) (no
 	return "The source's accounts that can use only migrated databases are locked. " + formatUnlockHint(alteration), err
 }
 
+func (s Session) listCompletelyMigratedDatabases(ctx context.Context, current state.Record) ([]string, error) {
+	spared, err := s.findPartlyMigratedDatabases(ctx, current)
+	if err != nil {
+		return nil, err
+	}
+	databases, err := source.ListMigratedDatabases(ctx, s.Conn, current.Selection)
+	return slices.DeleteFunc(databases, func(name string) bool { return spared[name] }), err
+}
+
 // formatStaleReadersQuery returns a query for the accounts that have privileges on completely migrated databases, and no other
 // privilege, role or proxy. It returns "" if there is no such database.
 func (s Session) formatStaleReadersQuery(ctx context.Context, current state.Record) (string, error) {
-	spared, err := s.findPartlyMigratedDatabases(ctx, current)
-	if err != nil {
-		return "", err
-	}
-	databases, err := source.ListMigratedDatabases(ctx, s.Conn, current.Selection)
-	if databases = slices.DeleteFunc(databases, func(name string) bool { return spared[name] }); err != nil || len(databases) == 0 {
+	databases, err := s.listCompletelyMigratedDatabases(ctx, current)
+	if err != nil || len(databases) == 0 {
 		return "", err
 	}
 	globalColumns, err := s.Query(ctx, "SELECT COLUMN_NAME FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = 'mysql' AND TABLE_NAME = 'user' AND RIGHT(COLUMN_NAME, 5) = '_priv'")

@@ -1,0 +1,72 @@
+package fence
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+)
+
+// An account or role that also serves the source's other data cannot be locked. Finish revokes its SELECT on the migrated data instead.
+
+// listStaleGrants returns the object and the account of each grant of SELECT that covers only migrated tables. It omits the
+// accounts of lockedQuery, unless that is "", and the grants on columns.
+func (s Session) listStaleGrants(ctx context.Context, current state.Record, lockedQuery string) (grants [][2]string, err error) {
+	databases, err := s.listCompletelyMigratedDatabases(ctx, current)
+	if err != nil {
+		return nil, err
+	}
+	accountCondition := "User NOT IN ('root', " + catalog.QuoteString(current.Source.User) + ")"
+	if lockedQuery != "" {
+		accountCondition += " AND (User, Host) NOT IN (" + lockedQuery + ")"
+	}
+	query := "SELECT User, Host, Db, Table_name FROM mysql.tables_priv WHERE FIND_IN_SET('Select', Table_priv) AND " + accountCondition
+	if len(databases) > 0 {
+		query += fmt.Sprintf(" UNION ALL SELECT User, Host, Db, '' FROM mysql.db WHERE Select_priv = 'Y' AND %s "+
+			"AND CAST(REPLACE(Db, CONCAT(CHAR(92 USING ascii), '_'), '_') AS BINARY) IN (%s) AND NOT EXISTS (SELECT 1 FROM information_schema.SCHEMATA "+
+			"WHERE CAST(SCHEMA_NAME AS BINARY) LIKE CAST(Db AS BINARY) ESCAPE x'5C' AND CAST(SCHEMA_NAME AS BINARY) NOT IN (%[2]s))", accountCondition, source.FormatStringList(databases))
+	}
+	rows, err := s.Query(ctx, query)
+	schema := s.store.Machine.State().Catalog
+	for _, row := range rows {
+		account := catalog.QuoteIdentifier(row[0]) + "@" + catalog.QuoteIdentifier(row[1])
+		if row[3] == "" {
+			grants = append(grants, [2]string{catalog.QuoteIdentifier(row[2]) + ".*", account})
+		} else if current.IncludesDatabase(row[2]) && schema.Table(row[2], row[3]) != nil {
+			grants = append(grants, [2]string{catalog.QuoteQualifiedName(row[2], row[3]), account})
+		}
+	}
+	return grants, err
+}
+
+// revokeStaleGrants returns a sentence about what it has changed, or "".
+func (s Session) revokeStaleGrants(ctx context.Context, current state.Record, lockedQuery string) (note string, err error) {
+	grants, err := s.listStaleGrants(ctx, current, lockedQuery)
+	if err != nil || len(grants) == 0 {
+		return "", err
+	}
+	var revocations, restorations []string
+	for _, grant := range grants {
+		revocations = append(revocations, "REVOKE SELECT ON "+grant[0]+" FROM "+grant[1])
+		restorations = append(restorations, "GRANT SELECT ON "+grant[0]+" TO "+grant[1])
+	}
+	for batch := range slices.Chunk(revocations, MaintenanceBatchSize) {
+		if err == nil {
+			err = s.ExecuteUnderFence(ctx, batch...)
+		}
+	}
+	note = "The source's other accounts lose their SELECT on the migrated data. To undo that, turn super_read_only off, and run this with sql_log_bin = 0: " + strings.Join(restorations, "; ")
+	if err != nil {
+		return note, err
+	}
+	databases, err := s.listCompletelyMigratedDatabases(ctx, current)
+	if err != nil || len(databases) == 0 {
+		return note, err
+	}
+	// A session keeps its privileges on its default database.
+	return note, s.EndClientSessions(ctx, "a privilege to read stale rows", "SELECT ID FROM information_schema.PROCESSLIST WHERE USER <> 'root' AND CAST(DB AS BINARY) IN ("+source.FormatStringList(databases)+")")
+}
