@@ -16,7 +16,14 @@ They test `@@server_uuid`, so a dump of the old source stays usable, and `@@sql_
 **What failed first.** MySQL refuses to move a table with triggers to another database (error 1435), which stopped the reverse stream for good. The leader now drops the triggers at that error,
 restarts the applier, and creates them again once the source has that statement. Creating them at once would race with the restarted applier.
 
-**Still open.** Triggers do not stop `TRUNCATE` or other DDL, nor writes to a table that is created on the restarted source. A table waits for its triggers while a session keeps it in use, for at most a minute.
+An independent model's test of the fix found three more faults:
+
+- A source with [default options](bug-default-mysql57-stores-no-fence.md) got no triggers.
+- After a refused rollback or a manual repair, they stayed removed, because the leader searched again only after DDL. It now also does when the source's `Com_drop_trigger` changes.
+- A crash of MySQL 5.7 within `DROP TRIGGER` left a trigger without its name file, which no statement could drop, so every rollback was aborted. The leader now renames that table and back, which writes the file again.
+  A second crash within that statement would leave the table under a name with the triggers' prefix.
+
+**Still open** (`mysql57_without_its_option_accepts_ddl.py`, `restart_behind_long_reader_accepts_writes.py`). Triggers do not stop `TRUNCATE` or other DDL, nor writes to a table that is created on the restarted source. A table waits for its triggers while a session keeps it in use, for at most a minute.
 No trigger is created before every member runs this release, because an earlier leader would not drop it.
 
 **Tests.** The two scripts, and `fence_triggers_follow_ddl_and_end_at_rollback.py`.

@@ -39,6 +39,7 @@ var fencedEvents = []string{"INSERT", "UPDATE", "DELETE"}
 type tableAlteration struct {
 	table      ddl.Name
 	statements []string
+	isRemoval  bool
 }
 
 // listFenceTriggers returns the database, table, event and name of each fence trigger in databases.
@@ -97,7 +98,7 @@ func formatFenceTrigger(table ddl.Name, event, definer, serverUUID string) strin
 	return fmt.Sprintf("CREATE DEFINER = %s@%s TRIGGER %s BEFORE %s ON %s FOR EACH ROW IF @@sql_log_bin AND @@server_uuid = %s THEN SIGNAL SQLSTATE 'HY000' "+
 		"SET MYSQL_ERRNO = %d, MESSAGE_TEXT = 'The table has moved to a Transload cluster, and its triggers %s* keep it read-only'; END IF",
 		catalog.QuoteIdentifier(definer[:max(index, 0)]), catalog.QuoteIdentifier(definer[index+1:]),
-		catalog.QuoteQualifiedName(table.Database, source.FenceTriggerPrefix+strings.ToLower(rand.Text())), event, catalog.QuoteQualifiedName(table.Database, table.Name),
+		generateFenceName(table.Database), event, catalog.QuoteQualifiedName(table.Database, table.Name),
 		catalog.QuoteString(serverUUID), mysql.ER_OPTION_PREVENTS_STATEMENT, source.FenceTriggerPrefix)
 }
 
@@ -106,7 +107,7 @@ func (s Session) listTriggerRemovals(ctx context.Context, databases []string) (a
 	triggers, err := s.listFenceTriggers(ctx, databases)
 	for _, row := range triggers {
 		if table := (ddl.Name{Database: row[0], Name: row[1]}); len(alterations) == 0 || alterations[len(alterations)-1].table != table {
-			alterations = append(alterations, tableAlteration{table: table})
+			alterations = append(alterations, tableAlteration{table: table, isRemoval: true})
 		}
 		last := &alterations[len(alterations)-1]
 		last.statements = append(last.statements, "DROP TRIGGER IF EXISTS "+catalog.QuoteQualifiedName(row[0], row[3]))
@@ -129,15 +130,19 @@ func (s Session) alterTables(ctx context.Context, current state.Record, database
 	var blocked []ddl.Name
 	for startTime := time.Now(); len(alterations) > 0 && len(blocked) < maxBlockedCount && time.Since(startTime) < timeout; {
 		batch := alterations[:min(len(alterations), MaintenanceBatchSize/len(fencedEvents))]
-		completedCount, err := s.alterTableBatch(ctx, current, batch, mayEndSessions)
+		unchanged, err := s.alterTableBatch(ctx, current, batch, mayEndSessions)
 		if err != nil {
 			return err
 		}
-		if completedCount < len(batch) { // The failure has ended the batch, and must not keep the later tables unchanged.
-			blocked = append(blocked, batch[completedCount].table)
-			completedCount++
+		if len(unchanged) > 0 { // The failure of the first has ended the batch, and must not keep the later tables unchanged.
+			isRepaired, err := s.repairTriggerNames(ctx, current, unchanged[0], mayEndSessions)
+			if err != nil {
+				return err
+			} else if !isRepaired {
+				blocked, unchanged = append(blocked, unchanged[0].table), unchanged[1:]
+			}
 		}
-		alterations = alterations[completedCount:]
+		alterations = append(unchanged, alterations[len(batch):]...)
 	}
 	if len(blocked) > 0 {
 		return fmt.Errorf("the fence triggers of %s could not be changed on the old source; end the backup or the sessions that hold metadata locks there: %w",
@@ -150,28 +155,62 @@ func (s Session) alterTables(ctx context.Context, current state.Record, database
 
 var errAlterationsRemain = fmt.Errorf("some databases or tables of the old source are not yet altered: %w", source.ErrRetry)
 
-// alterTableBatch returns the number of alterations at the start of batch that have succeeded.
-func (s Session) alterTableBatch(ctx context.Context, current state.Record, batch []tableAlteration, mayEndSessions bool) (completedCount int, err error) {
-	var databases, statements, countQueries []string
+// alterTableBatch returns the alterations of batch that have not succeeded.
+func (s Session) alterTableBatch(ctx context.Context, current state.Record, batch []tableAlteration, mayEndSessions bool) (unchanged []tableAlteration, err error) {
+	var databases, statements, queries []string
 	for _, alteration := range batch {
 		databases, statements = append(databases, alteration.table.Database), append(statements, alteration.statements...)
-		countQueries = append(countQueries, fmt.Sprintf("SELECT TRIGGER_NAME FROM information_schema.TRIGGERS WHERE EVENT_OBJECT_SCHEMA = %s AND EVENT_OBJECT_TABLE = %s",
-			catalog.QuoteString(alteration.table.Database), catalog.QuoteString(alteration.table.Name)))
-	}
-	before, err := s.QueryAll(ctx, countQueries)
-	if err != nil {
-		return 0, err
+		queries = append(queries, formatTriggersQuery(alteration.table))
 	}
 	if err := s.executeAlterations(ctx, current, slices.Compact(databases), statements, mayEndSessions); err != nil {
-		return 0, err
+		return nil, err
 	}
-	after, err := s.QueryAll(ctx, countQueries)
-	for ; err == nil && completedCount < len(batch); completedCount++ {
-		if change := len(after[completedCount]) - len(before[completedCount]); max(change, -change) != len(batch[completedCount].statements) {
-			break
+	rowSets, err := s.QueryAll(ctx, queries)
+	for index := 0; err == nil && index < len(batch); index++ {
+		if count := len(rowSets[index]); batch[index].isRemoval && count > 0 || !batch[index].isRemoval && count < len(fencedEvents) {
+			unchanged = append(unchanged, batch[index])
 		}
 	}
-	return completedCount, err
+	return unchanged, err
+}
+
+// formatTriggersQuery returns a query for the names of the fence triggers of table.
+func formatTriggersQuery(table ddl.Name) string {
+	return fmt.Sprintf("SELECT TRIGGER_NAME FROM information_schema.TRIGGERS WHERE EVENT_OBJECT_SCHEMA = %s AND EVENT_OBJECT_TABLE = %s AND LOCATE(%s, TRIGGER_NAME) = 1",
+		catalog.QuoteString(table.Database), catalog.QuoteString(table.Name), catalog.QuoteString(source.FenceTriggerPrefix))
+}
+
+// repairTriggerNames reports whether removal can succeed now. MySQL 5.7 deletes the file with a trigger's name before its definition,
+// and cannot drop the trigger after a crash in between. Renaming the table writes that file again.
+func (s Session) repairTriggerNames(ctx context.Context, current state.Record, removal tableAlteration, mayEndSessions bool) (isRepaired bool, err error) {
+	if !removal.isRemoval || s.Dialect() != source.MySQL57 {
+		return false, nil
+	}
+	table := removal.table
+	hasLostName := func() (bool, error) {
+		rows, err := s.Query(ctx, formatTriggersQuery(table))
+		for index := 0; err == nil && index < len(rows); index++ {
+			_, err = s.Query(ctx, "SHOW CREATE TRIGGER "+catalog.QuoteQualifiedName(table.Database, rows[index][0]))
+		}
+		if source.GetErrorNumber(err) == mysql.ER_TRG_DOES_NOT_EXIST {
+			return true, nil
+		}
+		return false, err
+	}
+	if isLost, err := hasLostName(); !isLost {
+		return false, err
+	}
+	rename := fmt.Sprintf("RENAME TABLE %s TO %s, %[2]s TO %[1]s", catalog.QuoteQualifiedName(table.Database, table.Name), generateFenceName(table.Database))
+	if err := s.executeAlterations(ctx, current, []string{table.Database}, []string{rename}, mayEndSessions); err != nil {
+		return false, err
+	}
+	isLost, err := hasLostName()
+	return !isLost && err == nil, err
+}
+
+// generateFenceName returns a new, quoted name in database.
+func generateFenceName(database string) string {
+	return catalog.QuoteQualifiedName(database, source.FenceTriggerPrefix+strings.ToLower(rand.Text()))
 }
 
 // usesTriggerFence reports whether the supplementary fence of the source consists of triggers.
@@ -213,6 +252,8 @@ type triggerFence struct {
 	schemaGTIDSet gtid.Set
 	// isComplete means that the source has that DDL, and each table its triggers.
 	isComplete bool
+	// dropCount is the source's Com_drop_trigger before the last search. An administrator or a refused rollback may lift the fence.
+	dropCount string
 	// renameGTIDSet includes a RENAME TABLE for which the fence is lifted, or is empty.
 	renameGTIDSet gtid.Set
 }
@@ -235,9 +276,11 @@ func (f *triggerFence) extend(ctx context.Context, session Session, current stat
 		f.isComplete, f.renameGTIDSet = false, f.schemaGTIDSet
 		return session.liftTriggerFenceForRename(ctx, current)
 	}
-	if f.isComplete {
-		return nil
+	row, err := session.QueryRow(ctx, "SHOW GLOBAL STATUS LIKE 'Com_drop_trigger'", 2)
+	if err != nil || f.isComplete && row[1] == f.dropCount {
+		return err
 	}
+	f.isComplete, f.dropCount = false, row[1]
 	if found, err := Read(ctx, session.Conn); err != nil || !found.WasSuperReadOnly {
 		return err
 	}

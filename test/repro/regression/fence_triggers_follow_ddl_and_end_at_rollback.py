@@ -1,8 +1,9 @@
-"""K8: The triggers that fence MySQL 5.7 bind every account, follow the reverse stream's DDL, and are gone after a rollback.
+"""K8: The triggers that fence MySQL 5.7 bind every account, follow the reverse stream's DDL, return after a repair, and are gone after a rollback.
 
 Control: the source does not restart.
 """
 import signal
+import time
 
 import pymysql
 
@@ -20,6 +21,14 @@ def check_scenario() -> None:
     node = cluster.nodes[0]
     node.query("INSERT INTO d.`t é` VALUES (2, 0)", "CREATE TABLE d.added LIKE d.moved", "RENAME TABLE d.moved TO e.moved", "INSERT INTO e.moved VALUES (1)")
     wait_until(lambda: source.query(TRIGGERS) == [("d", "added", 3), ("d", "t é", 4), ("e", "moved", 3)], "the triggers of each table")
+    [(name,)] = source.query("SELECT MIN(TRIGGER_NAME) FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = 'e'")
+    time.sleep(1)  # The leader finds the fence complete.
+    source.query("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", f"DROP TRIGGER e.{name}", "SET GLOBAL super_read_only = ON")
+    try:
+        wait_until(lambda: source.query(TRIGGERS)[-1] == ("e", "moved", 3), "the trigger", 30)
+    except TimeoutError:
+        raise Violation("a trigger stays removed after a manual repair") from None
+    min((source.data_directory / "e").glob("*.TRN")).unlink()  # A crash within DROP TRIGGER has this effect.
     if not IS_CONTROL:
         node.kill()
         source.kill(signal.SIGTERM)
