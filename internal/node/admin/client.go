@@ -131,19 +131,33 @@ func (c *Client) cancelOnNewLeader(ctx context.Context, cancel context.CancelCau
 // WaitForLeader returns the leader's status, allowing time for an election.
 func (c *Client) WaitForLeader(ctx context.Context) (Status, error) {
 	deadline := time.Now().Add(leaderTimeout)
+	var previousError error
 	for {
 		status, err := c.GetStatus(ctx)
 		if err == nil && status.IsFromLeader() {
 			return status, nil
 		}
-		if err == nil {
-			err = ErrNoLeader
+		// A request that ctx has interrupted says nothing about the nodes.
+		if contextError := getContextError(ctx); contextError != nil {
+			return status, cmp.Or(previousError, fmt.Errorf("%w: %w", errStatusInterrupted, contextError))
 		}
+		err = cmp.Or(err, ErrNoLeader)
+		previousError = err
 		if sqlclient.GetErrorNumber(err) == sqlerror.AccessDenied || sqlclient.IsCertificateError(err) ||
 			time.Now().After(deadline) || poll.Sleep(ctx, retryDelay) != nil {
 			return status, err
 		}
 	}
+}
+
+var errStatusInterrupted = errors.New("the wait ended before the leader's status arrived")
+
+// getContextError is ctx.Err, also in the moment in which a socket has reached the deadline before the timer of ctx.
+func getContextError(ctx context.Context) error {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		return cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	}
+	return ctx.Err()
 }
 
 // GetStatus returns the leader's status or, if no leader answers, that of the node with the newest membership, with Leader empty.
