@@ -233,7 +233,8 @@ func (c *connection) writeOK() error {
 }
 
 func (c *connection) getStatusFlags() uint16 {
-	return getStatusFlags(c.session.engine.Autocommit(), c.inTransaction(), c.session.engine.GetLexerMode())
+	inReadOnlyTransaction := c.session.engine.GetTransactionState().IsReadOnly || c.hasRemoteTransaction() && c.remote.inReadOnlyTransaction
+	return getStatusFlags(c.session.engine.Autocommit(), c.inTransaction(), inReadOnlyTransaction, c.session.engine.GetLexerMode())
 }
 
 func (c *connection) inTransaction() bool {

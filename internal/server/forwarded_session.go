@@ -142,6 +142,7 @@ func (f *forwardedSession) serveRequest() error {
 		reply.failure, reply.isNotLeader, reply.isFatal = *toSQLError(err), isNotExecuted(err), isFatal(err)
 	}
 	reply.remoteState = remoteState{isPinned: engine.IsPinned(), inTransaction: engine.InTransaction(), holdsLocks: engine.HoldsLocks(), hasTemporaryTables: engine.HasTemporaryTables()}
+	reply.inReadOnlyTransaction = engine.GetTransactionState().IsReadOnly
 	reply.hasKeptReadOnlyTransaction = readOnlyTransaction != nil && engine.GetReadOnlyTransaction() == readOnlyTransaction
 	reply.counters, reply.snapshot = engine.Counters(), engine.ShareSnapshot()
 	if version := engine.StateVersion(); version != f.stateVersion {
@@ -187,7 +188,7 @@ func (f *forwardedSession) execute(received *request) (reply response, err error
 	session, owner, mode := f.session.engine, f.session.process, f.session.engine.GetLexerMode()
 	f.encoder = wire.ResultEncoder{
 		Packets: f, Capabilities: wire.Capabilities(owner.Capabilities), Binary: parsed.isPrepared,
-		Status: getStatusFlags(session.Autocommit(), session.InTransaction(), mode),
+		Status: getStatusFlags(session.Autocommit(), session.InTransaction(), session.GetTransactionState().IsReadOnly, mode),
 	}
 	owner.beginStatement(&parsed)
 	reply.result, err = f.session.execute(ctx, &parsed, &f.encoder)

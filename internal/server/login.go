@@ -56,7 +56,7 @@ func (c *connection) runHandshake() (wire.Login, error) {
 		ServerVersion: sysvar.ServerVersion, ConnectionID: c.id, Nonce: c.nonce, Plugin: accounts.CachingSHA2Plugin,
 		// Every collation above 255 is one of utf8mb4.
 		Collation: uint8(min(c.server.getDefaultClientCollation(), catalog.CollationDefault)),
-		Status:    getStatusFlags(settings.GetGlobalNumber("autocommit") != 0, false, lexer.ParseMode(settings.GetGlobalText("sql_mode"))),
+		Status:    getStatusFlags(settings.GetGlobalNumber("autocommit") != 0, false, false, lexer.ParseMode(settings.GetGlobalText("sql_mode"))),
 	}
 	payload, err := c.exchange(greeting.Encode())
 	if err == nil && wire.IsTLSRequest(payload) {

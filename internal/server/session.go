@@ -267,12 +267,15 @@ func (s *session) recoverPanic(err *error) {
 	}
 }
 
-func getStatusFlags(autocommit, inTransaction bool, mode lexer.Mode) (flags uint16) {
+func getStatusFlags(autocommit, inTransaction, inReadOnlyTransaction bool, mode lexer.Mode) (flags uint16) {
 	if autocommit {
 		flags |= mysql.SERVER_STATUS_AUTOCOMMIT
 	}
 	if inTransaction {
 		flags |= mysql.SERVER_STATUS_IN_TRANS
+	}
+	if inReadOnlyTransaction {
+		flags |= statusInReadOnlyTransaction
 	}
 	if mode.NoBackslashEscapes {
 		flags |= statusNoBackslashEscapes
@@ -280,5 +283,8 @@ func getStatusFlags(autocommit, inTransaction bool, mode lexer.Mode) (flags uint
 	return flags
 }
 
-// statusNoBackslashEscapes tells a client how to escape strings.
-const statusNoBackslashEscapes = 0x0200
+const (
+	// statusNoBackslashEscapes tells a client how to escape strings.
+	statusNoBackslashEscapes    = 0x0200
+	statusInReadOnlyTransaction = 0x2000
+)

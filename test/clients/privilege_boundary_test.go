@@ -104,6 +104,18 @@ func testGrantOptionAlone(t *testing.T, endpoint sqlclient.Endpoint) {
 	}
 }
 
+func testLockTablesPrivileges(t *testing.T, endpoint sqlclient.Endpoint) {
+	user, database := createUser(t, endpoint, "caching_sha2_password"), createDatabase(t, endpoint, "CREATE TABLE t (a INT, b INT)", "CREATE TABLE u (a INT)")
+	root := connect(t, endpoint, database)
+	root.execute("GRANT SELECT (a) ON t TO "+user.User, "GRANT UPDATE (a) ON u TO "+user.User)
+	connect(t, user, database).requireError(1044, "LOCK TABLES t READ")
+	root.execute("GRANT LOCK TABLES ON " + database + ".* TO " + user.User)
+	c := connect(t, user, database)
+	c.execute("LOCK TABLES t READ", "LOCK TABLES t WRITE")
+	c.requireError(1143, "SELECT b FROM t")
+	c.requireError(1142, "LOCK TABLES u READ")
+}
+
 func testRowAliasPrivileges(t *testing.T, endpoint sqlclient.Endpoint) {
 	const upsert = "INSERT INTO t VALUES (1, 2, 3) "
 	user, database := createUser(t, endpoint, "caching_sha2_password"), createDatabase(t, endpoint, "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)")

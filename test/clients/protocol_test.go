@@ -40,7 +40,7 @@ var protocolTests = []clientTest{
 	{"revoke_all", testRevokeAllLevels}, {"system_objects", testSystemUserObjects}, {"orphans", testOrphanedDefiners},
 	{"trigger_definer", testTriggerDefinerPrivileges}, {"routine_grants", testRoutineGrants}, {"wider_accounts", testGrantsOfWiderAccounts},
 	{"statement_privileges", testStatementPrivileges}, {"client_bytes", testClientBytesAreKept}, {"request_charset", testCharacterSetWithinRequest},
-	{"session_tracking", testSessionTracking},
+	{"session_tracking", testSessionTracking}, {"lock_tables_privileges", testLockTablesPrivileges}, {"read_only_mode", testReadOnlyMode},
 }
 
 func runOnLeaderAndFollower(t *testing.T, tests []clientTest) {

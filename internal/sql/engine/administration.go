@@ -22,7 +22,12 @@ func (s *Session) executeUse(ctx *expression.Context, name string) error {
 }
 
 // findTables qualifies names and requires that each is a table or view on which the account has the given privileges.
-func (s *Session) findTables(ctx *expression.Context, required accounts.Privilege, names ...ast.Name) (found []ast.Name, err error) {
+func (s *Session) findTables(ctx *expression.Context, required accounts.Privilege, names ...ast.Name) ([]ast.Name, error) {
+	return s.findCheckedTables(ctx, func(name ast.Name) error { return s.checkTableAccess(required, name.Database, name.Name) }, names...)
+}
+
+// findCheckedTables is findTables with checkPrivileges for each table that is not temporary.
+func (s *Session) findCheckedTables(ctx *expression.Context, checkPrivileges func(ast.Name) error, names ...ast.Name) (found []ast.Name, err error) {
 	err = s.runWithoutTransaction(ctx, func() error {
 		schema, err := s.getCatalog(ctx)
 		for i := 0; i < len(names) && err == nil; i++ {
@@ -32,7 +37,7 @@ func (s *Session) findTables(ctx *expression.Context, required accounts.Privileg
 				continue
 			}
 			if err == nil {
-				err = s.checkTableAccess(required, name.Database, name.Name)
+				err = checkPrivileges(name)
 			}
 			if err == nil && schema.Table(name.Database, name.Name) == nil && schema.Object(catalog.ObjectView, name.Database, name.Name) == nil {
 				err = sqlerror.NewNoSuchTable(name.Database, name.Name)

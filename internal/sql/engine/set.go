@@ -127,7 +127,7 @@ func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variabl
 	case name == "autocommit" && s.statement.isRunning:
 		return sqlerror.New(sqlerror.RoutineCannotSetAutocommit, "Not allowed to set autocommit from a stored function or trigger")
 	case name == "autocommit" && number != 0 && !s.settings.Autocommit:
-		if err := s.commitTransaction(ctx); err != nil {
+		if err := s.commitKeepingCharacteristics(ctx); err != nil {
 			return err
 		}
 	case name == "transaction_isolation":

@@ -32,7 +32,7 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 	s.releaseTableLocks()
 	locks := []txn.TableLock{}
 	for _, lock := range command.Locks {
-		names, err := s.findTables(ctx, accounts.Select|accounts.LockTables, lock.Table)
+		names, err := s.findCheckedTables(ctx, s.checkLockTablesAccess, lock.Table)
 		if err != nil {
 			return err
 		}
@@ -54,6 +54,13 @@ func (s *Session) executeLockTables(ctx *expression.Context, command *ast.LockTa
 	}
 	s.locks.ReleaseTableLocks()
 	return txn.ErrSchemaChanged
+}
+
+// checkLockTablesAccess accepts SELECT on any column of the table, as MySQL does.
+func (s *Session) checkLockTablesAccess(name ast.Name) error {
+	return s.checkAccess(func(access *accounts.Access) error {
+		return cmp.Or(access.CheckDatabase(accounts.LockTables, name.Database), access.CheckColumns(accounts.Select, name.Database, name.Name))
+	})
 }
 
 // checkSessionLocks precedes a statement of the client, and fails if the session has lost a lock. The commit of a write confirms the leader.

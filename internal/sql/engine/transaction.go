@@ -137,6 +137,21 @@ func (s *Session) commitTransaction(ctx context.Context) error {
 	return err
 }
 
+// commitKeepingCharacteristics is the commit of SET autocommit = 1. As in MySQL, the next transaction inherits the isolation level and the access mode.
+func (s *Session) commitKeepingCharacteristics(ctx context.Context) error {
+	wasInTransaction, ended := s.InTransaction(), s.current
+	if err := s.commitTransaction(ctx); err != nil || !wasInTransaction {
+		return err
+	}
+	if ended.Isolation != s.settings.Isolation {
+		s.next.Isolation = &ended.Isolation
+	}
+	if ended.ReadOnly != s.settings.ReadOnly {
+		s.next.ReadOnly = &ended.ReadOnly
+	}
+	return nil
+}
+
 func (s *Session) rollback() {
 	if s.transaction != nil {
 		s.transaction.Rollback()
