@@ -10,4 +10,7 @@
 | K56 | Backups and archives have account hashes | The source's password is [sealed](bug-backup-reveals-source-password.md), because it can be entered again. Sealing the accounts with the node's password would lose them with that password, and the archived binlog has the same hashes. `--encryption-key-file` covers both. |
 | K59 | `root` after a restore, and on a standby | A restore from an archive has [the password of its target](bug-archive-restores-replaced-root-password.md). A single backup has its own state. A standby's `root` is its own account: a replicated change would lock out the commands and monitoring of its site. |
 
-These are arguments, not attempts.
+K28 was then attempted: the rebuild after an upgrade also recomputed `STORED` columns. That corrected the primary, but its standby kept the old value, and the next delete of that row blocked the table there with
+"column `is_lower` differs from the before image". A MySQL replica would keep it too. The attempt was undone. A logged rewrite was not tried, because it would send consumers of the binlog changes that no client has made.
+
+The others are arguments, not attempts. `upgrade_keeps_stored_value_of_earlier_release.py` shows K28, and `standby_keeps_replaced_root_password.py` shows K59.
