@@ -10,4 +10,4 @@
 
 **Siblings.** A replay from a node or from files keeps the backup's mode, and so does `--read-only`. Both stay unfinished rollbacks, which matches their status.
 
-**Test.** `restore_after_aborted_rollback_reports_read_only.py`. **Cost.** None.
+**Test.** `TestRestorePastAnAbortedRollbackIsCompleted`. **Cost.** None.
