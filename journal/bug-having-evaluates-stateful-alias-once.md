@@ -8,7 +8,7 @@
 
 **Fix.** `repeatStatefulItems` does the same in an outermost query without grouping, `DISTINCT`, windows or a sort by a computed item. Writes still get error 1235.
 
-**Siblings.** Of 108 queries, 18 still differ. They group in a temporary table, read a merged derived column twice, or sort by a column with an index. In the first two, MySQL gives the cluster's answer under `SQL_BIG_RESULT`
-(run for the select list) or, by its manual, with `derived_merge=off` (not run).
+**Siblings.** Of 108 queries, 18 still differ. They group in a temporary table, read a merged derived column twice, or sort by a column with an index. For a grouped select list, MySQL gives the cluster's answer under `SQL_BIG_RESULT`.
+The other two forms were not compared under another plan.
 
 **Test.** `stateful_aliases.txt`. **Cost.** More calls, as in MySQL.

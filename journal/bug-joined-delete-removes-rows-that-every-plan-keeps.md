@@ -10,7 +10,10 @@ Script: `joined_delete_removes_rows_that_every_plan_keeps`. A known issue, repro
 but 29 counts or sets of triggers that no plan of MySQL has. `sortForBufferedJoin` now deletes that candidate first, unless each other table is joined by its only cascading key. 1 of 10,000 statements remains.
 About 40 of the 3,000, which had matched MySQL's own choice, now match another of its plans. The tests are `mysql_write_depends_on_plan_or_cache.py` and `joined_delete_after_constant_target_counts_other_rows.py`.
 
-**Remaining.** If a constant target cascades to a later table, the count and triggers can still be those of no plan (`joined_delete_after_two_constant_targets_counts_other_rows.py`).
+**A constant target that cascades to a later target** gave the count of no plan, because the planner chose the next table (`joined_delete_after_two_constant_targets_counts_other_rows.py`). It is now fixed like the first one.
+In 6,750 generated statements with such a target, 52 had an outcome that no `JOIN_ORDER` hint gives MySQL, and 10 do now. About 110 more equal MySQL's own choice.
+
+**Remaining.** Three of those ten also leave other rows; four did before. Each has a `LEFT JOIN`, for which MySQL may ignore the hints (`open/answers/joined_delete_beside_constant_target_leaves_other_rows.py`).
 
 **Cost.** The forced first table may scan and lock more rows.
 

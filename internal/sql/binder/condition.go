@@ -38,6 +38,7 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 	s.roundRangeParameters(conjuncts, s.visible.tables)
 	if s.roundSimplifiedJoins(conjuncts); s.block.isQuery {
 		s.roundLookupTimes(conjuncts, s.visible.tables)
+		s.dropUniqueRowDateChecks(conjuncts, s.visible.tables)
 	} else {
 		conjuncts = s.addStorableTextConditions(conjuncts, s.visible.tables)
 	}

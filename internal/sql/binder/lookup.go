@@ -369,3 +369,16 @@ func (l lookupScope) isRangeEstimated(key *column) bool {
 			ast.OperatorEqual, ast.OperatorNullSafeEqual, ast.OperatorLess, ast.OperatorLessOrEqual, ast.OperatorGreater, ast.OperatorGreaterOrEqual, ast.OperatorIn, ast.OperatorBetween))
 	})
 }
+
+// dropUniqueRowDateChecks lets each equality among the conditions of a query accept a variable that is no date, if a unique key selects the row
+// of its column. MySQL reads that row before it rebuilds the equalities.
+func (s *scope) dropUniqueRowDateChecks(conditions []plan.Expression, tables []*table) {
+	l := lookupScope{s, tables, conditions}
+	for _, condition := range conditions {
+		if call, isCall := condition.(*expression.Call); isCall && call.Function.HasEqualityChecks() {
+			if key, _ := l.matchRestriction(call); key != nil && l.isReadByOtherUniqueKey(key) {
+				call.Function.DropEqualityChecks()
+			}
+		}
+	}
+}

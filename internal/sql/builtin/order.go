@@ -129,6 +129,9 @@ func (c *Call) CheckConstants(environment *Environment, function *Function, oper
 // HasEqualityChecks reports whether CheckEquality can fail.
 func (f *Function) HasEqualityChecks() bool { return len(f.equalityChecks) > 0 }
 
+// DropEqualityChecks removes the checks of CheckEquality. It must be called before execution.
+func (f *Function) DropEqualityChecks() { f.equalityChecks = nil }
+
 // MakeEqualityChecksUnconditional moves the checks of CheckEquality to CheckConstants.
 func (f *Function) MakeEqualityChecksUnconditional() {
 	f.constantChecks, f.equalityChecks = append(f.constantChecks, f.equalityChecks...), nil

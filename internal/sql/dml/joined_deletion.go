@@ -171,6 +171,15 @@ func (j *joinedTables) takeLeadingScans(order *joinOrder) []*plan.Scan {
 		!slices.ContainsFunc(candidates, func(operand *joinOperand) bool { return j.canPrecedeBufferedJoin(operand.scan) }) {
 		return []*plan.Scan{order.takeScan(func(operand *joinOperand) bool { return operand == candidates[max(firstLookup, 0)] })}
 	}
+	// The cascades of a constant target change what the join reads, so its count and triggers depend on the next table as well.
+	if len(candidates) > 1 && !order.hasSemiJoin && candidates[max(firstLookup, 0)].scan != nil &&
+		slices.ContainsFunc(constants, func(constant *plan.Scan) bool {
+			return constant.StoredRow != nil && slices.ContainsFunc(candidates, func(later *joinOperand) bool {
+				return later.scan != nil && later.scan.StoredRow != nil && cascadesFrom(j.schema, later.scan.Table, constant.Table, map[*catalog.Table]bool{})
+			})
+		}) {
+		return append(constants, order.takeScan(func(operand *joinOperand) bool { return operand == candidates[max(firstLookup, 0)] }))
+	}
 	if order.isOnlyCandidate(nil) && candidates[0].outerJoin != nil {
 		if nested := findFirstScan(candidates[0].outerJoin.Right); nested != nil && nested.StoredRow != nil {
 			return append(constants, nested)

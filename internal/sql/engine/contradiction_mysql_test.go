@@ -59,7 +59,6 @@ func TestMySQLContradictsItself(t *testing.T) {
 			"SELECT id FROM t WHERE big = @v", "SELECT id FROM t IGNORE INDEX (searched) WHERE big = @v"},
 		{"invalid day in BETWEEN", "CREATE PROCEDURE a(v TEXT) DELETE FROM t WHERE at BETWEEN v AND v; CREATE PROCEDURE b(v TEXT) DELETE FROM t WHERE at >= v AND at <= v",
 			"CALL a('2024-02-30')", "CALL b('2024-02-30')"},
-		{"invalid date beside a unique key", "SET @v = ''", "SELECT id FROM t WHERE id = 1 AND at = @v", "SELECT id FROM t IGNORE INDEX (PRIMARY) WHERE id = 1 AND at = @v"},
 		{"invalid date in a semi join", "SET @v = ''",
 			"SELECT id FROM t WHERE @v IN (SELECT at FROM t)", "SELECT id FROM t WHERE @v IN (SELECT /*+ NO_SEMIJOIN() */ at FROM t)"},
 		{"upsert after ADD UNIQUE", "CREATE TABLE u (id INT PRIMARY KEY, a INT, b INT NOT NULL, n INT, UNIQUE (a)); ALTER TABLE u ADD UNIQUE (b); " +

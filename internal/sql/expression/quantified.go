@@ -87,6 +87,9 @@ func (q *Quantified) Eval(ctx *Context) (sqlvalue.Datum, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(set.values) == 0 && set.overflow == nil { // As in MySQL, value is not converted, which could fail in a strict write.
+		return sqlvalue.NewBoolean(false), nil
+	}
 	if q.Comparison != Equal {
 		return set.searchAll(ctx, q.Comparison, value)
 	}

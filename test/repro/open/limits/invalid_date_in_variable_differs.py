@@ -1,4 +1,4 @@
-"""A variable with an invalid date has another outcome than in MySQL's usual plan, beside a unique key or in a semi join.
+"""A variable with an invalid date has another outcome than in MySQL's usual plan, in a semi join.
 
 TestMySQLContradictsItself shows that MySQL gives the cluster's outcome under another plan.
 
@@ -8,7 +8,7 @@ import pymysql
 
 from harness import IS_CONTROL, Cluster, MySQL, Server, expect, run_scenario
 
-CONDITIONS = "id = 1 AND day = @v", "@v IN (SELECT day FROM t)"
+CONDITIONS = ["@v IN (SELECT day FROM t)"]
 
 
 def select_rows(server: Server, condition: str) -> list[tuple] | int:

@@ -1,4 +1,4 @@
-"""K7: if a constant target cascades to a later table of a joined DELETE, the count can be that of no plan of MySQL. The rows are right.
+"""K7: if a constant target cascades to a later table of a joined DELETE, the count must be that of a plan of MySQL.
 
 Control: that table is no target.
 """
