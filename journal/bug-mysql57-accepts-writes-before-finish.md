@@ -16,9 +16,11 @@ They test `@@server_uuid`, so a dump of the old source stays usable, and `@@sql_
 **What failed first.** MySQL refuses to move a table with triggers to another database (error 1435), which stopped the reverse stream for good. The leader now drops the triggers at that error,
 restarts the applier, and creates them again once the source has that statement. Creating them at once would race with the restarted applier.
 
-An independent model's test of the fix found three more faults:
+An independent model's test of the fix found five more faults:
 
 - A source with [default options](bug-default-mysql57-stores-no-fence.md) got no triggers.
+- The rollback of a second migration dropped the triggers that a finished one had left on a table which the second excludes (`second_migration_rollback_lifts_first_fence.py`). It now spares excluded tables.
+- The reverse stream took error 1435 for a rejected definition, and rebuilt the table. That error now starts no rebuild (`rollback_after_rename_rebuilds_fenced_table.py`).
 - After a refused rollback or a manual repair, they stayed removed, because the leader searched again only after DDL. It now also does when the source's `Com_drop_trigger` changes.
 - A crash of MySQL 5.7 within `DROP TRIGGER` left a trigger without its name file, which no statement could drop, so every rollback was aborted. The leader now renames that table and back, which writes the file again.
   A second crash within that statement would leave the table under a name with the triggers' prefix.

@@ -199,7 +199,7 @@ func ListSchemaRestorations(ctx context.Context, conn *source.Conn, current stat
 	} else if usesTriggerFence(conn, current.Fence) {
 		var removals []tableAlteration
 		if databases, err = source.ListMigratedDatabases(ctx, conn, current.Selection); err == nil {
-			removals, err = session.listTriggerRemovals(ctx, databases)
+			removals, err = session.listTriggerRemovals(ctx, current.Selection, databases)
 		}
 		for _, removal := range removals {
 			statements = append(statements, removal.statements...)

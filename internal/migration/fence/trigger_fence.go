@@ -54,7 +54,7 @@ func (s Session) listFenceTriggers(ctx context.Context, databases []string) ([][
 }
 
 // listTriggerCreations returns what the tables lack that the cluster has in databases.
-func (s Session) listTriggerCreations(ctx context.Context, databases []string) (alterations []tableAlteration, err error) {
+func (s Session) listTriggerCreations(ctx context.Context, selection source.Selection, databases []string) (alterations []tableAlteration, err error) {
 	access, err := s.ReadOwnAccess(ctx)
 	if err != nil || len(databases) == 0 {
 		return nil, err
@@ -80,7 +80,7 @@ func (s Session) listTriggerCreations(ctx context.Context, databases []string) (
 	for _, row := range tables {
 		alteration := tableAlteration{table: ddl.Name{Database: row[0], Name: row[1]}}
 		for _, event := range fencedEvents {
-			if !isFenced[[3]string{row[0], row[1], event}] && slices.Contains(databases, row[0]) && schema.Table(row[0], row[1]) != nil {
+			if !isFenced[[3]string{row[0], row[1], event}] && slices.Contains(databases, row[0]) && selection.IncludesTable(alteration.table) && schema.Table(row[0], row[1]) != nil {
 				alteration.statements = append(alteration.statements, formatFenceTrigger(alteration.table, event, identity[0], identity[1]))
 			}
 		}
@@ -102,11 +102,13 @@ func formatFenceTrigger(table ddl.Name, event, definer, serverUUID string) strin
 		catalog.QuoteString(serverUUID), mysql.ER_OPTION_PREVENTS_STATEMENT, source.FenceTriggerPrefix)
 }
 
-// listTriggerRemovals returns what lifts the trigger fence in databases.
-func (s Session) listTriggerRemovals(ctx context.Context, databases []string) (alterations []tableAlteration, err error) {
+// listTriggerRemovals returns what lifts the trigger fence in databases. An excluded table may have that of another migration.
+func (s Session) listTriggerRemovals(ctx context.Context, selection source.Selection, databases []string) (alterations []tableAlteration, err error) {
 	triggers, err := s.listFenceTriggers(ctx, databases)
 	for _, row := range triggers {
-		if table := (ddl.Name{Database: row[0], Name: row[1]}); len(alterations) == 0 || alterations[len(alterations)-1].table != table {
+		if table := (ddl.Name{Database: row[0], Name: row[1]}); !selection.IncludesTable(table) {
+			continue
+		} else if len(alterations) == 0 || alterations[len(alterations)-1].table != table {
 			alterations = append(alterations, tableAlteration{table: table, isRemoval: true})
 		}
 		last := &alterations[len(alterations)-1]
@@ -116,12 +118,12 @@ func (s Session) listTriggerRemovals(ctx context.Context, databases []string) (a
 }
 
 // listAlterations is listTriggerCreations or listTriggerRemovals.
-type listAlterations func(ctx context.Context, databases []string) ([]tableAlteration, error)
+type listAlterations func(ctx context.Context, selection source.Selection, databases []string) ([]tableAlteration, error)
 
 // alterTables runs the alterations of list in batches, and starts none after timeout. It returns source.ErrRetry if one remains.
 func (s Session) alterTables(ctx context.Context, current state.Record, databases []string, list listAlterations, mayEndSessions bool, timeout time.Duration) error {
 	const maxBlockedCount = 3 // Each costs MaintenanceLockTimeout.
-	alterations, err := list(ctx, databases)
+	alterations, err := list(ctx, current.Selection, databases)
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,8 @@ func (s *Stream) readRejection(ctx context.Context, channel fence.Channel) (*rej
 	hasError := func(numbers []uint16) bool {
 		return slices.ContainsFunc(numbers, func(number uint16) bool { return slices.Contains(slices.Concat(rows...), fmt.Sprint(number)) })
 	}
-	if err != nil || hasError(resourceErrors) {
+	// The fence's own triggers cause ER_TRG_IN_WRONG_SCHEMA, and it lifts them.
+	if err != nil || hasError(resourceErrors) || hasError([]uint16{mysql.ER_TRG_IN_WRONG_SCHEMA}) {
 		return nil, err
 	}
 	executed, err := channel.Conn.ReadExecutedGTIDSet(ctx)
