@@ -17,4 +17,6 @@ Deleting orphans at the rollback cannot tell a changed key from a deleted one.
 **Test.** The script. It was an expected failure, and now requires the refusals.
 
 **Cost.** One round trip to the old source for each removed key of such a parent, on one connection for each node. While that source is unreachable, those writes fail until `migrate finish`.
-Foreign keys that the migration's account cannot see stay unchecked.
+
+**Hidden children** (`limited_account_misses_external_children.py`). An independent model's test showed that an account with grants on only the migrated databases sees no other foreign key.
+The cutover now finds those in InnoDB's own list, and asks for `SELECT` on the child. It misses one if a database's name has characters that InnoDB encodes.

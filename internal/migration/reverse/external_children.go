@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -36,6 +37,38 @@ func ReadExternalReferences(ctx context.Context, conn *source.Conn, selection so
 		}
 	}
 	return references, err
+}
+
+// RejectHiddenReferences fails if InnoDB has a foreign key to a migrated table that references omits, because the account cannot see its table.
+func RejectHiddenReferences(ctx context.Context, conn *source.Conn, selection source.Selection, references []ddl.ExternalReference) error {
+	if len(selection.Databases) == 0 {
+		return nil
+	}
+	table := "INNODB_FOREIGN"
+	if conn.Dialect() == source.MySQL57 {
+		table = "INNODB_SYS_FOREIGN"
+	}
+	rows, err := conn.Query(ctx, "SELECT FOR_NAME, REF_NAME FROM information_schema."+table)
+	if source.IsRejection(err) {
+		return nil
+	}
+	for _, row := range rows {
+		var child, parent ddl.Name
+		child.Database, child.Name, _ = strings.Cut(row[0], "/")
+		parent.Database, parent.Name, _ = strings.Cut(row[1], "/")
+		// InnoDB encodes unusual characters with @, and a running ALTER TABLE has a name with #.
+		if !selection.IncludesTable(parent) || selection.IncludesDatabase(child.Database) || strings.Contains(child.Database, "@") {
+			continue
+		}
+		if !slices.ContainsFunc(references, func(reference ddl.ExternalReference) bool {
+			return reference.Child == child || reference.Child.Database == child.Database && strings.ContainsAny(child.Name, "@#")
+		}) {
+			return fmt.Errorf("table %s has a foreign key to %s, and the source account cannot read it, so a rollback could leave orphans in it. "+
+				"Grant SELECT on that table to the account, or give up rollback with --no-reverse-stream",
+				catalog.QuoteQualifiedName(child.Database, child.Name), catalog.QuoteQualifiedName(parent.Database, parent.Name))
+		}
+	}
+	return err
 }
 
 // ChildChecker looks up child rows on the old source. Its callers share one connection.
