@@ -188,11 +188,10 @@ func TestRollbackIsRefusedWhileTheSourceCannotApply(t *testing.T) {
 	pool := k.connect(k.Nodes[0])
 
 	// The applier waits for this lock, so the rollback's drain times out.
-	blocker := k.openSession(k.source)
-	clustertest.Execute(t, blocker, "LOCK TABLES entries READ")
+	releaseLock := k.blockReverseApplier()
 	k.writeEntries(pool, 3)
 	k.requireRejection("the cluster accepts writes again", "migrate", "rollback", "--timeout", "2s")
-	clustertest.Execute(t, blocker, "UNLOCK TABLES")
+	releaseLock()
 	k.requireOnlyClusterWritable()
 
 	k.waitForStatus(func(status migration.Status) bool {

@@ -39,12 +39,30 @@ func (k *takeover) interruptRollback(failpointName string, interrupt func()) {
 	require.Contains(k.t, output, "migrate promote")
 }
 
+// blockReverseApplier locks the source's table entries in a session that is not idle, because a rollback ends an idle holder.
+func (k *takeover) blockReverseApplier() (releaseLock func()) {
+	k.t.Helper()
+	const sleep = "DO SLEEP(600)"
+	const holder = " FROM information_schema.PROCESSLIST WHERE INFO = '" + sleep + "'"
+	blocker, sleepEnd := k.openSession(k.source), make(chan struct{})
+	clustertest.Execute(k.t, blocker, "LOCK TABLES entries READ")
+	go func() {
+		defer close(sleepEnd)
+		_ = sqlclient.Execute(k.t.Context(), blocker, sleep) // MySQL may report the interruption.
+	}()
+	k.waitForCondition(k.source, "COUNT(*) = 1"+holder)
+	return func() {
+		k.execute("KILL QUERY " + queryValue(k.t, k.source, "SELECT ID"+holder))
+		<-sleepEnd
+		clustertest.Execute(k.t, blocker, "UNLOCK TABLES")
+	}
+}
+
 func TestSQLCannotLiftRollbackFence(t *testing.T) {
 	k, server := newRestartableTakeover(t, 1)
 	k.follow()
 	k.RunCLI("migrate", "cutover")
-	pool, blocker := k.connect(k.Nodes[0]), k.openSession(k.source)
-	clustertest.Execute(t, blocker, "LOCK TABLES entries READ")
+	pool, releaseLock := k.connect(k.Nodes[0]), k.blockReverseApplier()
 	k.writeEntries(pool, 1)
 	clustertest.Execute(t, pool, "SET GLOBAL super_read_only = ON")
 	wait := k.startCLI("migrate", "rollback", "--timeout", "1m")
@@ -55,7 +73,7 @@ func TestSQLCannotLiftRollbackFence(t *testing.T) {
 	require.Error(t, err)
 	require.EqualValues(t, errorReadOnly, tryWrite(t, pool), "the abort lifted the operator's super_read_only")
 	clustertest.Execute(t, pool, "SET GLOBAL read_only = OFF")
-	clustertest.Execute(t, blocker, "UNLOCK TABLES")
+	releaseLock()
 	k.requireOnlyClusterWritable()
 
 	k.RunCLI("migrate", "rollback")

@@ -2,6 +2,7 @@
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, TRANSLOAD, Cluster, MySQL, expect, query, run_scenario, wait_until
 
@@ -17,6 +18,7 @@ def scenario() -> None:
     time.sleep(1)
     reader = source.connect()
     query(reader, "LOCK TABLES d.orders READ")  # Makes the source lag by one transaction.
+    ThreadPoolExecutor().submit(query, reader, "DO SLEEP(600)")  # A rollback ends an idle holder.
     leader.query("INSERT INTO d.orders VALUES (2)")
     with subprocess.Popen([TRANSLOAD, "migrate", "rollback", "--cluster", cluster.addresses]) as rollback:
         try:

@@ -1,5 +1,6 @@
 """After `recover` has interrupted a rollback, the statements that `migrate rollback` prints make the source's events run again."""
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import TRANSLOAD, Cluster, MySQL, cleanup, expect, query, run_scenario, wait_until
 
@@ -13,6 +14,8 @@ def scenario() -> None:
     cluster.run("migrate", "cutover")
     with source.connect() as connection:
         query(connection, "LOCK TABLES d.t READ")  # Keeps the phase at rolling_back.
+        holder_id = connection.thread_id()
+        sleep = ThreadPoolExecutor().submit(query, connection, "DO SLEEP(600)")  # A rollback ends an idle holder.
         node.query("INSERT INTO d.t VALUES (1)")
         wait_until(lambda: source.query("SELECT 1 FROM performance_schema.metadata_locks WHERE LOCK_STATUS = 'PENDING'"), "the applier")
         rollback = subprocess.Popen([TRANSLOAD, "migrate", "rollback", "--timeout", "60s", "--cluster", cluster.addresses])
@@ -20,6 +23,8 @@ def scenario() -> None:
         wait_until(lambda: cluster.get_status()["migration"]["phase"] == "rolling_back", "the rollback")
         rollback.kill()
         node.kill()
+        source.query(f"KILL QUERY {holder_id}")
+        sleep.exception()
     wait_until(lambda: source.query("TABLE d.t"), "the last transaction")
     subprocess.run([TRANSLOAD, "recover", "--accept-data-loss", *node.command[2:]], check=True, capture_output=True)
     cluster.start()
