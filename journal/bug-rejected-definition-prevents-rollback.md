@@ -21,6 +21,8 @@ Once the source is current, the leader locks the tables, recreates the objects u
 **What failed first.** MySQL 5.7 has one filter for all channels, which silently skipped the rebuild's own `DROP` and `CREATE`. The comparison refused that rollback. The filter is now removed first.
 A rejection in a short backlog came only in the freeze, and aborted it. A rollback now waits for that backlog first, for an eighth of its timeout and at most 5 s.
 
+Two regressions of this fix are in [their own entry](bug-rebuild-deletes-rows-of-source.md).
+
 **Limits.** The rollback is refused, with the object's name, while the source rejects the present definition too. That includes a stale view whose table is gone. A rejected statement on a database is not skipped, and one on an [account](bug-account-statement-stops-reverse-stream.md) is not repaired.
 
 **Tests.** `rejected_generated_ddl_prevents_rollback.py` runs generated DDL on MySQL 8.4 and 5.7, each with a replica. It passed with 37 seeds of 50 to 150 statements on 8.4, 15 on 8.0.28 and 52 on 5.7; the cluster refuses most of that DDL for 5.7.

@@ -222,6 +222,12 @@ func summarizeChecks(applied *statemachine.State, current *state.Record) (summar
 	return summary, err
 }
 
+// ListDifferingTables returns the tables in which the last comparison or verification has found a difference.
+func ListDifferingTables(applied *statemachine.State, current *state.Record) (source.TableNames, error) {
+	summary, err := summarizeChecks(applied, current)
+	return summary.listDifferingNames(), err
+}
+
 func (s *checkSummary) listDifferingNames() source.TableNames {
 	return s.verifiedTables.Union(ListTableNames(s.differingTables)...)
 }

@@ -29,7 +29,7 @@ func (s *Stream) WaitUntilReady(ctx context.Context, checked state.Record, timeo
 			giveUp(errors.New("the rebuild has failed"))
 			return s.checkResyncHasEnded()
 		} else if err := checkReverseStatus(s.status.Load()); err != nil {
-			return err
+			return s.rebuilds.addRefusal(err)
 		}
 		// A transaction of a short backlog that the source rejects would otherwise abort the freeze.
 		const maxBacklogWait = 5 * time.Second

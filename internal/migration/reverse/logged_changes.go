@@ -36,6 +36,8 @@ type loggedChange struct {
 	targets []catalog.ObjectKey
 	// inputNames include the names, in lower case, of the tables from which the statement derives a definition or a privilege.
 	inputNames []string
+	// mayChangeChildren is true if the statement renames a table or a column, which foreign keys follow.
+	mayChangeChildren bool
 	// grant is the statement if it is a GRANT or a REVOKE.
 	grant *binlog.Statement
 	// changesAccounts is true for any account statement with USER or ROLE as its second word. altersAccounts is true if the first is ALTER.
@@ -67,6 +69,8 @@ func newLoggedChange(statement *binlog.Statement, nameCase catalog.NameCase) (ch
 			change.targets = append(change.targets, catalog.NewObjectKey(classification.Object, name.Database, name.Name))
 		}
 	}
+	change.mayChangeChildren = classification.RenamesColumns || classification.Action == ddl.ActionRename ||
+		classification.Action == ddl.ActionAlter && len(classification.Targets) > 1
 	mode := lexer.ParseMode(session.SQLMode)
 	cursor := lexer.NewCursor(statement.SQL, mode)
 	if cursor.IsAt("GRANT", "REVOKE") {
@@ -85,7 +89,7 @@ func newLoggedChange(statement *binlog.Statement, nameCase catalog.NameCase) (ch
 
 // listAffectedObjects returns the objects, other than stale, that changes may have made stale too. The filter skips a whole
 // statement that names one stale table, and a statement that reads a stale definition may succeed with another result.
-func listAffectedObjects(changes []loggedChange, stale []catalog.ObjectKey) []catalog.ObjectKey {
+func listAffectedObjects(schema *catalog.Catalog, changes []loggedChange, stale []catalog.ObjectKey) []catalog.ObjectKey {
 	all := slices.Clone(stale)
 	for index := 0; index < len(all); index++ {
 		key := all[index]
@@ -93,7 +97,13 @@ func listAffectedObjects(changes []loggedChange, stale []catalog.ObjectKey) []ca
 			if !slices.Contains(change.targets, key) && !change.hasInput(key) {
 				continue
 			}
-			for _, target := range change.targets {
+			targets := slices.Clip(change.targets)
+			if parent := schema.Table(key.Database, key.Name); parent != nil && change.mayChangeChildren {
+				for _, reference := range schema.ReferencingForeignKeys(parent) {
+					targets = append(targets, newTableKey(ddl.GetTableName(reference.Child)))
+				}
+			}
+			for _, target := range targets {
 				if !slices.Contains(all, target) {
 					all = append(all, target)
 				}

@@ -41,6 +41,8 @@ type rebuildState struct {
 	requestCount, attemptCount atomic.Int32
 	// failure is the error of the last rebuild, or nil.
 	failure atomic.Pointer[error]
+	// refusal says why the applier was not made to skip a transaction, or is nil.
+	refusal atomic.Pointer[error]
 	// These belong to the goroutine of the session.
 	retriedID gtid.GTID
 	log       changeLog
@@ -53,9 +55,18 @@ func (r *rebuildState) isAllowed() bool {
 // hasGivenUp reports whether the last attempt for a request has failed.
 func (r *rebuildState) hasGivenUp() bool { return !r.isAllowed() && r.failure.Load() != nil }
 
+// addRefusal adds refusal to err, which says that the applier has stopped.
+func (r *rebuildState) addRefusal(err error) error {
+	if refusal := r.refusal.Load(); refusal != nil && err != nil {
+		return fmt.Errorf("%w; %w", err, *refusal)
+	}
+	return err
+}
+
 // AllowRebuilds lets the leader replace the objects whose changes the old source has rejected, until end is called.
 func (s *Stream) AllowRebuilds() (end func()) {
 	s.rebuilds.attemptCount.Store(0)
+	s.rebuilds.refusal.Store(nil)
 	s.rebuilds.requestCount.Add(1)
 	return func() { s.rebuilds.requestCount.Add(-1) }
 }
@@ -111,7 +122,7 @@ func (r *rebuilder) addAffectedObjects(ctx context.Context, expected, current st
 	if err := s.extendChangeLog(ctx, current, &s.rebuilds.log, stale.GTIDNumber, s.store.Machine.State().LastClientGTID().Number); err != nil {
 		return false, err
 	}
-	keys := listAffectedObjects(s.rebuilds.log.changes, stale.Keys)
+	keys := listAffectedObjects(s.store.Machine.State().Catalog, s.rebuilds.log.changes, stale.Keys)
 	if len(keys) == 0 {
 		return true, nil
 	}

@@ -3,6 +3,7 @@ package reverse
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -24,6 +25,8 @@ const ignoreTableFilter = "REPLICATE_IGNORE_TABLE"
 
 var (
 	failedGTIDPattern = regexp.MustCompile(`failed executing transaction '([0-9a-f-]+:\d+)'`)
+	// MySQL 5.7 omits the table's name.
+	primaryKeyDuplicatePattern = regexp.MustCompile(`for key '([^']*\.)?PRIMARY'`)
 	// resourceErrors do not depend on a definition, so a rebuild would not end them.
 	resourceErrors = []uint16{
 		mysql.ER_LOCK_WAIT_TIMEOUT, mysql.ER_LOCK_DEADLOCK, mysql.ER_DISK_FULL, mysql.ER_RECORD_FILE_FULL, mysql.ER_ERROR_ON_WRITE, mysql.ER_OUTOFMEMORY,
@@ -39,6 +42,8 @@ type rejection struct {
 	message string
 	// isConflict says that the error is one of conflictErrors.
 	isConflict bool
+	// isPrimaryKeyDuplicate is a kind of conflict. isExistingTable says that the new name of a table or view is in use.
+	isPrimaryKeyDuplicate, isExistingTable bool
 }
 
 // readRejection returns nil unless the applier has stopped at a transaction of this cluster, and not for one of resourceErrors.
@@ -47,7 +52,7 @@ func (s *Stream) readRejection(ctx context.Context, channel fence.Channel) (*rej
 	if err != nil || threads.ApplierError == "" || threads.IsApplying {
 		return nil, err
 	}
-	rows, err := channel.Conn.Query(ctx, "SELECT LAST_ERROR_NUMBER FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = "+catalog.QuoteString(channel.Name))
+	rows, err := channel.Conn.Query(ctx, "SELECT LAST_ERROR_NUMBER, LAST_ERROR_MESSAGE FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = "+catalog.QuoteString(channel.Name))
 	hasError := func(numbers []uint16) bool {
 		return slices.ContainsFunc(numbers, func(number uint16) bool { return slices.Contains(slices.Concat(rows...), fmt.Sprint(number)) })
 	}
@@ -68,7 +73,11 @@ func (s *Stream) readRejection(ctx context.Context, channel fence.Channel) (*rej
 		}
 	}
 	for origin, interval := range missing.Intervals() {
-		return &rejection{id: gtid.GTID{Source: origin, Number: interval.First}, message: threads.ApplierError, isConflict: hasError(conflictErrors)}, nil
+		return &rejection{
+			id: gtid.GTID{Source: origin, Number: interval.First}, message: threads.ApplierError, isConflict: hasError(conflictErrors),
+			isPrimaryKeyDuplicate: slices.ContainsFunc(slices.Concat(rows...), primaryKeyDuplicatePattern.MatchString),
+			isExistingTable:       hasError([]uint16{mysql.ER_TABLE_EXISTS_ERROR}),
+		}, nil
 	}
 	return nil, nil
 }
@@ -96,7 +105,13 @@ func (r *rebuilder) passRejection(ctx context.Context, expected state.Record) (n
 		event = state.AccountStatementSkipped{}
 	} else if err != nil || len(keys) == 0 {
 		return false, err
+	} else if err := r.checkRebuildLosesNoRows(ctx, current, rejected, keys); errors.Is(err, errSourceMayHaveOwnRows) {
+		s.rebuilds.refusal.Store(&err)
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
+	s.rebuilds.refusal.Store(nil)
 	if err := s.store.CommitEvent(&expected, event); err != nil {
 		return false, err
 	}
@@ -137,13 +152,6 @@ func (s *Stream) listRejectedObjects(ctx context.Context, current state.Record, 
 	})
 	if len(keys) == 0 {
 		keys = changedKeys
-	}
-	// No definition explains a conflict in a table that is unaltered and computes nothing. Only `migrate resend` overwrites its rows.
-	if rejected.isConflict && !slices.ContainsFunc(keys, func(key catalog.ObjectKey) bool {
-		table := schema.Table(key.Database, key.Name)
-		return table == nil || table.Version > 1 || ddl.FindRowDependencies(table).HasExpressions || slices.Contains(current.Reverse.Stale.Keys, key)
-	}) {
-		return nil, nil, nil
 	}
 	return keys, nil, nil
 }

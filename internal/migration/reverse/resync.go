@@ -72,7 +72,7 @@ func (s *Stream) WaitForResync(ctx context.Context) error {
 		if status != nil && status.Running {
 			lastRunningTime = time.Now()
 		} else if time.Since(lastRunningTime) > 2*fence.StepTimeout {
-			return fmt.Errorf("%w, but %w", err, checkReverseStatus(status))
+			return fmt.Errorf("%w, but %w", err, s.rebuilds.addRefusal(checkReverseStatus(status)))
 		}
 		if err := poll.Sleep(ctx, poll.MinimumRetryDelay); err != nil {
 			return err

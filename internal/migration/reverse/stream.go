@@ -46,6 +46,8 @@ type Config struct {
 	ListPeerSQLAddresses func() []string
 	// NewReplicaRules serves the rows that are logged again.
 	NewReplicaRules func(*catalog.Catalog) *replicarules.Rules
+	// ListDifferingTables returns the tables in which a comparison has found a difference.
+	ListDifferingTables func(*state.Record) (source.TableNames, error)
 	// ReportRetry gets an error that does not end the session.
 	ReportRetry func(error)
 }
