@@ -2,22 +2,18 @@ package migration
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 )
 
 // Resend replaces the rows of some tables on the old source with the cluster's, and their definitions if those differ. It returns once the source has them.
 // It is never automatic, because the source's rows may be the only correct copy.
 func (m *Manager) Resend(ctx context.Context, request RecopyRequest) (Status, error) {
-	names, err := source.ParseTableNames(request.Tables)
+	names, err := request.parseTableNames()
 	if err != nil {
-		return m.Status(), fmt.Errorf("--tables: %w", err)
-	} else if len(names) == 0 {
-		return m.Status(), errors.New("--tables is empty")
+		return m.Status(), err
 	}
 	return m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) error {
 		current, err := c.store.Read()
