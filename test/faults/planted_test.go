@@ -168,8 +168,10 @@ func TestPlantedOldDiskVotes(t *testing.T) {
 }
 
 func TestPlantedLocalReadBeforeCatchingUp(t *testing.T) {
+	skipsCheck := mutation{"internal/store/commit/pipeline.go", "err := p.log.ConfirmCaughtUp(ctx)", "err := error(nil)"}
+	requireTestFails(t, "internal/store/commit", "TestLocalViewFailsUntilTheNodeHasCaughtUp", skipsCheck)
 	// The confirmation of the login would also delay the read until the node has caught up.
-	useMutatedBinary(t, mutation{"internal/store/commit/pipeline.go", "err := p.log.ConfirmCaughtUp(ctx)", "err := error(nil)"},
+	useMutatedBinary(t, skipsCheck,
 		mutation{"internal/server/login_confirmation.go", "server := c.server\n\tif c.unconfirmedAccount == nil {", "server := c.server\n\tif true {"})
 	requireViolation(t, "went back", "old disk while cut off")
 }

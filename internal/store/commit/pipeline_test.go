@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/commit/committest"
@@ -58,6 +59,19 @@ func listKeys(t *testing.T, reader storage.Reader, lower, upper []byte, reverse 
 	}
 	require.NoError(t, iterator.Close())
 	return lines
+}
+
+func TestLocalViewFailsUntilTheNodeHasCaughtUp(t *testing.T) {
+	node := committest.Start(t)
+	node.Log.IsBehind.Store(true)
+	_, err := node.Pipeline.LocalView(t.Context())
+	require.ErrorIs(t, err, consensus.ErrBehind)
+
+	node.Log.IsBehind.Store(false)
+	node.Log.SetIsolated(true)
+	view, err := node.Pipeline.LocalView(t.Context())
+	require.NoError(t, err)
+	view.Close()
 }
 
 func TestReaderEqualsModelOfAllSubmissions(t *testing.T) {

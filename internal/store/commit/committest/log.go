@@ -23,6 +23,8 @@ type Log struct {
 	worker        sync.WaitGroup
 	// HasOldMember simulates a member with logentry.MinimumFormatVersion, which supports no logentry.Feature.
 	HasOldMember atomic.Bool
+	// IsBehind makes ConfirmCaughtUp fail, as on a node that has not caught up since its start.
+	IsBehind atomic.Bool
 
 	// applyMutex is held while entries are applied. It is locked before mutex.
 	applyMutex sync.Mutex
@@ -232,7 +234,12 @@ func (l *Log) ReadIndex(context.Context) error {
 }
 
 // ConfirmCaughtUp implements commit.Log.
-func (l *Log) ConfirmCaughtUp(context.Context) error { return nil }
+func (l *Log) ConfirmCaughtUp(context.Context) error {
+	if l.IsBehind.Load() {
+		return consensus.ErrBehind
+	}
+	return nil
+}
 
 // GetCommonFormatVersion implements commit.Log.
 func (l *Log) GetCommonFormatVersion() byte {
