@@ -28,6 +28,8 @@ var (
 	recopySeedCount = flag.Uint64("differential.recopy-seed-count", 1, "number of seeds of TestDifferentialRecopy")
 )
 
+const concurrentSessionCount = 3
+
 // Random DML and DDL run on MySQL while leaders crash during the load and during the stream.
 func TestDifferentialMigration(t *testing.T) {
 	t.Parallel()
@@ -50,6 +52,23 @@ func TestSerialTrafficNeedsNoRecopy(t *testing.T) {
 	require.Zero(t, k.Status().Migration.RecopyCount)
 }
 
+// The same holds for a load under traffic, and across the leader crashes of TestDifferentialMigration.
+func TestSerialTrafficNeedsNoRecopyAfterLeaderCrashes(t *testing.T) {
+	k, waitForTransactions, stopTraffic := startRandomTraffic(t, *firstSeed, 1)
+	k.migrateWithLeaderCrashes(waitForTransactions, nil, k.requireNoRecopy)
+	stopTraffic()
+	k.requireCaughtUp()
+	k.requireNoRecopy()
+	k.RunCLI("migrate", "verify")
+}
+
+// requireNoRecopy waits for the pending confirmations and recopies, and requires that the current leader has completed no recopy.
+func (k *takeover) requireNoRecopy() {
+	k.t.Helper()
+	k.RunCLI("migrate", "wait")
+	require.Zero(k.t, k.Status().Migration.RecopyCount)
+}
+
 // Random tables are invalidated under the same traffic, by writes in statement format and by the operator.
 func TestDifferentialRecopy(t *testing.T) {
 	t.Parallel()
@@ -59,7 +78,7 @@ func TestDifferentialRecopy(t *testing.T) {
 }
 
 func runDifferentialRecopy(t *testing.T, seed uint64) {
-	k, waitForTransactions, stopTraffic := startRandomTraffic(t, seed)
+	k, waitForTransactions, stopTraffic := startRandomTraffic(t, seed, concurrentSessionCount)
 	k.follow()
 	k.RunCLI("migrate", "throttle", "--max-rate", "300KiB")
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -81,7 +100,7 @@ func runDifferentialRecopy(t *testing.T, seed uint64) {
 	require.Positive(t, k.Status().Migration.RecopyCount)
 }
 
-func startRandomTraffic(t *testing.T, seed uint64, mysqldOptions ...string) (k *takeover, waitForTransactions func(count int64), stop func()) {
+func startRandomTraffic(t *testing.T, seed uint64, sessionCount int, mysqldOptions ...string) (k *takeover, waitForTransactions func(count int64), stop func()) {
 	// Durability of the source plays no part here, and its syncs would dominate the run time.
 	k = newMySQLTakeover(t, 3, append(mysqldOptions, "--innodb-flush-log-at-trx-commit=0")...)
 	generator, err := randomdb.Create(t.Context(), clustertest.Connect(t, k.sourceEndpoint, database),
@@ -96,7 +115,7 @@ func startRandomTraffic(t *testing.T, seed uint64, mysqldOptions ...string) (k *
 	var isStopped atomic.Bool
 	result := make(chan error, 1)
 	go func() {
-		result <- generator.Run(t.Context(), 3, func() bool {
+		result <- generator.Run(t.Context(), sessionCount, func() bool {
 			transactionCount.Add(1)
 			return !isStopped.Load()
 		})
@@ -118,7 +137,17 @@ func startRandomTraffic(t *testing.T, seed uint64, mysqldOptions ...string) (k *
 }
 
 func runDifferentialMigration(t *testing.T, seed uint64, mysqldOptions, startArguments []string) {
-	k, waitForTransactions, stopTraffic := startRandomTraffic(t, seed, mysqldOptions...)
+	k, waitForTransactions, stopTraffic := startRandomTraffic(t, seed, concurrentSessionCount, mysqldOptions...)
+	k.migrateWithLeaderCrashes(waitForTransactions, startArguments, func() {})
+	stopTraffic()
+	// An unchecked write during a cascade makes the leader copy the child again.
+	k.requireRecopied()
+	k.RunCLI("migrate", "verify")
+	t.Logf("%d transactions", readExecutedSet(t, k.source).Count())
+}
+
+// migrateWithLeaderCrashes kills leaders during the load and during the stream. It calls checkStream before each kill of the stream.
+func (k *takeover) migrateWithLeaderCrashes(waitForTransactions func(count int64), startArguments []string, checkStream func()) {
 	// Each leader dies after one chunk. Its successor is paused before it commits another, and until the source has moved on.
 	const blockFailpoint = "load-block-chunks"
 	k.armFailpoint("load-after-chunk", failpoint.WaitAction)
@@ -129,7 +158,7 @@ func runDifferentialMigration(t *testing.T, seed uint64, mysqldOptions, startArg
 		k.KillLeader()
 		k.disarmFailpoint("load-after-chunk" + failpoint.WaitingSuffix) // An election may have preceded the kill.
 		k.RunCLI("migrate", "pause")
-		require.Equal(t, migration.PhaseLoading, k.Status().Migration.Phase)
+		require.Equal(k.t, migration.PhaseLoading, k.Status().Migration.Phase)
 		k.StartNodes()
 		waitForTransactions(200)
 		if remainingCount > 0 {
@@ -142,15 +171,11 @@ func runDifferentialMigration(t *testing.T, seed uint64, mysqldOptions, startArg
 	k.RunCLI("migrate", "wait")
 	for range 2 {
 		waitForTransactions(500)
+		checkStream()
 		k.KillLeader()
 		k.StartNodes()
 	}
 	waitForTransactions(500)
-	stopTraffic()
-	// An unchecked write during a cascade makes the leader copy the child again.
-	k.requireRecopied()
-	k.RunCLI("migrate", "verify")
-	t.Logf("%d transactions", readExecutedSet(t, k.source).Count())
 }
 
 // logDefinitions logs the DDL that the source has executed.
