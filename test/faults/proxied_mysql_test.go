@@ -47,11 +47,10 @@ type proxiedRun struct {
 }
 
 // isInterruptedBySwitch reports whether the fence may have interrupted a request, or ended its connection.
-// Only an extended run requires that the request overlaps a switch.
+// The request must overlap a switch.
 func (r *proxiedRun) isInterruptedBySwitch(err error, start time.Duration) bool {
 	const errorSessionEnded = 1152
-	return slices.Contains([]uint16{errorSessionEnded, sqlerror.QueryInterrupted}, sqlclient.GetErrorNumber(err)) &&
-		(*extendedSeedCount == 0 || int64(start) < r.switchEnd.Load())
+	return slices.Contains([]uint16{errorSessionEnded, sqlerror.QueryInterrupted}, sqlclient.GetErrorNumber(err)) && int64(start) < r.switchEnd.Load()
 }
 
 // endSwitch is called once every node serves again after a switch.

@@ -43,11 +43,16 @@ func (s *sampler) run(ctx context.Context, endpoint sqlclient.Endpoint, consiste
 			s.violation = fmt.Errorf("%s showed a state that never existed, at %s: %w", sample.Address, sample.GTIDSet, err)
 		} else if err == nil {
 			s.samples = append(s.samples, sample)
-		} else if s.violation == nil && !errors.Is(ctx.Err(), context.DeadlineExceeded) && (isLoaded || !isMissingObjectError(err)) {
+		} else if s.violation == nil && !isRunTimeout(ctx, err) && (isLoaded || !isMissingObjectError(err)) {
 			s.violation = checkErrorIsAllowed(sample.Address, err)
 		}
 		s.mutex.Unlock()
 	}
+}
+
+// isRunTimeout reports whether err is the expiry of ctx, which fails the run by itself. Any error from a node is still checked.
+func isRunTimeout(ctx context.Context, err error) bool {
+	return errors.Is(ctx.Err(), context.DeadlineExceeded) && errors.Is(err, context.DeadlineExceeded)
 }
 
 func (s *sampler) takeSample(ctx context.Context, pool *sql.DB, consistency string) (sample history.Sample, err error) {

@@ -55,14 +55,15 @@ func TestRegression(t *testing.T) {
 	runScripts(t, "regression/*.py", func(t *testing.T, output string, err error) { require.NoError(t, err, output) })
 }
 
-// Many open bugs depend on timing, so an unexpected pass is only reported. A script that cannot run fails the test,
-// unless it has timingMarker.
+// A script that passes or cannot run fails the test, unless it has timingMarker.
 func TestOpenBug(t *testing.T) {
 	runScripts(t, "open/*/*.py", func(t *testing.T, output string, err error) {
 		_, violation, isViolated := strings.Cut("\n"+output, "\nBUG: ")
 		switch {
-		case err == nil:
+		case err == nil && dependsOnTiming(t):
 			t.Skip("unexpected pass")
+		case err == nil:
+			t.Error("unexpected pass: move the script to regression/, and remove its known issue from README.md")
 		case isViolated:
 			t.Skipf("expected failure: %.300s", violation)
 		case dependsOnTiming(t):

@@ -34,9 +34,22 @@ def insert_rows(cluster: Cluster, seed: int, issued_ids: list[int], committed_id
             time.sleep(0.05)
 
 
+def get_term(cluster: Cluster) -> int:
+    return wait_until(lambda: cluster.get_status().get("reporter", {}).get("term"), "a term")
+
+
 def wait_for_ids(committed_ids: list[int]) -> None:
     expected_count = len(committed_ids) + 2000
     wait_until(lambda: len(committed_ids) >= expected_count, f"{expected_count} IDs")
+
+
+def check_ids_of_one_term(cluster: Cluster, issued_ids: list[int], committed_ids: list[int]) -> None:
+    """Waits for further IDs. Unless an election intervenes, they must be distinct, including those that were rolled back."""
+    term = get_term(cluster)
+    first_index = len(issued_ids)
+    wait_for_ids(committed_ids)
+    term_ids = issued_ids[first_index:]
+    expect(len(set(term_ids)) == len(term_ids) or get_term(cluster) != term, f"the leader of term {term} issued an ID twice")
 
 
 def check_scenario() -> None:
@@ -49,7 +62,7 @@ def check_scenario() -> None:
             first_leader_ids = issued_ids.copy()
             expect(len(set(first_leader_ids)) == len(first_leader_ids), "one leader issued an ID twice")
             for _ in range(3):
-                wait_for_ids(committed_ids)
+                check_ids_of_one_term(cluster, issued_ids, committed_ids)
                 cluster.get_leader().kill()
                 wait_for_ids(committed_ids)
                 cluster.start()

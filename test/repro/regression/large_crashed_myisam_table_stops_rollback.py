@@ -2,8 +2,6 @@
 
 Trigger: the old source is killed with unwritten keys. Control: the table is small.
 """
-import contextlib
-
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until
 
 TABLE_MIB = 1 if IS_CONTROL else 65
@@ -19,10 +17,10 @@ def scenario() -> None:
     source.kill()
     cluster.nodes[0].query("INSERT INTO d.t (id) VALUES (3)")
     source.start()
-    with contextlib.suppress(TimeoutError):
-        wait_until(lambda: source.query("SELECT id FROM d.t WHERE id = 3"), "the repair")
-    result = cluster.run("migrate", "rollback", "--timeout", "1m", check=False)
+    result = cluster.run("migrate", "rollback", "--timeout", "2m", check=False, timeout=180)
     expect(result.returncode == 0, result.stderr[:300])
+    row_count = source.query("SELECT COUNT(*) FROM d.t")[0][0]
+    expect(row_count == TABLE_MIB + 3, f"the source has {row_count} rows, expected {TABLE_MIB + 3}")
 
 
 run_scenario(scenario)

@@ -4,7 +4,6 @@
 --control loses the primary without a resend.
 """
 import subprocess
-import time
 
 from harness import IS_CONTROL, TRANSLOAD, Cluster, Link, MySQL, cleanup, expect, run_scenario, wait_until
 
@@ -22,18 +21,16 @@ def check_promotion() -> None:
     standby.run("migrate", "start", "--source", primary.nodes[0].url.replace(str(link.target_port), str(link.port)))
     standby.run("migrate", "wait")
     standby.run("migrate", "verify")
-    link.delay_seconds = 0.05  # About 5 MB/s.
 
     def count_rows() -> int:
         return standby.nodes[0].query("SELECT COUNT(*) FROM shop.orders")[0][0]
 
     if not IS_CONTROL:
-        executed = primary.nodes[0].query("SELECT @@gtid_executed")
+        link.remaining_byte_count = 4 << 20  # The rows have 20 MB.
         resend = subprocess.Popen([TRANSLOAD, "migrate", "resend", "--tables", "shop.orders", "--cluster", primary.addresses],
                                   stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         cleanup.callback(resend.kill)
-        wait_until(lambda: primary.nodes[0].query("SELECT @@gtid_executed") != executed, "the commit of the resend")
-        time.sleep(1.5)  # The rows take four seconds to arrive.
+        wait_until(lambda: link.remaining_byte_count <= 0, "a part of the resent rows")
     link.cut()
     primary.nodes[0].kill()
     standby.run("migrate", "promote", "--external-fence", "--accept-data-loss", "--accept-differences")
