@@ -1,6 +1,6 @@
 # A rollback's rebuild deleted rows that only the old source had
 
-Both bugs are regressions of [the rebuild](bug-rejected-definition-prevents-rollback.md).
+These bugs are regressions of [the rebuild](bug-rejected-definition-prevents-rollback.md).
 
 - **Found by:** An independent model's test.
 - **Symptom:** After an unlogged insert on the source and a duplicate key, `migrate rollback` dropped the table there, and then refused because of the rows that it had deleted. It also dropped an unlogged table whose name the cluster had used.
@@ -18,3 +18,10 @@ Both bugs are regressions of [the rebuild](bug-rejected-definition-prevents-roll
 - **Cause:** The skipped statement would also have changed the children.
 - **Fix:** The children of such a table become stale too. A child that the migration excludes is not rebuilt.
 - **Test:** `rebuild_of_renamed_parent_fails.py`.
+
+## An encrypted table came back unencrypted
+
+- **Symptom:** The rebuilt table had neither `ENCRYPTION='Y'` nor its `DATA DIRECTORY`, so the source stored its rows in plain text.
+- **Cause:** The cluster's definition has neither option.
+- **Fix:** The leader records both before the `DROP`, and adds them to the `CREATE`. Encryption also follows renames. The directory of a partition or of a renamed table is still lost.
+- **Test:** `rebuild_decrypts_table_of_source.py`.

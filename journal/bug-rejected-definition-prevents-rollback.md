@@ -21,7 +21,7 @@ Once the source is current, the leader locks the tables, recreates the objects u
 **What failed first.** MySQL 5.7 has one filter for all channels, which silently skipped the rebuild's own `DROP` and `CREATE`. The comparison refused that rollback. The filter is now removed first.
 A rejection in a short backlog came only in the freeze, and aborted it. A rollback now waits for that backlog first, for an eighth of its timeout and at most 5 s.
 
-Two regressions of this fix are in [their own entry](bug-rebuild-deletes-rows-of-source.md).
+Three regressions of this fix are in [their own entry](bug-rebuild-deletes-rows-of-source.md).
 
 **Limits.** The rollback is refused, with the object's name, while the source rejects the present definition too. That includes a stale view whose table is gone. A rejected statement on a database is not skipped, and one on an [account](bug-account-statement-stops-reverse-stream.md) is not repaired.
 

@@ -98,8 +98,8 @@ func listAffectedObjects(schema *catalog.Catalog, changes []loggedChange, stale 
 				continue
 			}
 			targets := slices.Clip(change.targets)
-			if parent := schema.Table(key.Database, key.Name); parent != nil && change.mayChangeChildren {
-				for _, reference := range schema.ReferencingForeignKeys(parent) {
+			if change.mayChangeChildren && schema.Table(key.Database, key.Name) != nil {
+				for _, reference := range schema.ReferencingForeignKeys(schema.Table(key.Database, key.Name)) {
 					targets = append(targets, newTableKey(ddl.GetTableName(reference.Child)))
 				}
 			}

@@ -187,11 +187,15 @@ func (r *rebuilder) replaceDefinitions(ctx context.Context, expected, current st
 	s, channel, keys := r.stream, r.getChannel(), current.Reverse.Stale.Keys
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(1+len(keys))*fence.StepTimeout)
 	defer cancel()
+	current, err := r.recordStorageOptions(ctx, expected, current)
+	if err != nil {
+		return err
+	}
 	if err := s.stopApplier(ctx, channel); err != nil {
 		return err
 	}
 	// On MySQL 5.7, the filter would also skip the statements of the rebuild.
-	err := setIgnoredTables(ctx, channel, nil)
+	err = setIgnoredTables(ctx, channel, nil)
 	if err == nil {
 		err = recreation{session: r.session, current: current, uuid: getRebuildUUID(s.store.Machine.State().ServerUUID)}.recreateObjects(ctx, schema, s.rebuilds.log.changes)
 	}

@@ -56,7 +56,7 @@ func (r recreation) recreateObjects(ctx context.Context, schema *catalog.Catalog
 		table, object := schema.Table(key.Database, key.Name), schema.Object(key.Kind, key.Database, key.Name)
 		switch {
 		case key.Kind == ddl.ObjectTable && table != nil:
-			tables, triggerTables = append(tables, newTableCreation(table)), append(triggerTables, table)
+			tables, triggerTables = append(tables, newTableCreation(addStorageOptions(table, r.current.Reverse.Stale.StorageOptions, changes))), append(triggerTables, table)
 		case key.Kind == ddl.ObjectTable:
 			if view := schema.Object(catalog.ObjectView, key.Database, key.Name); view != nil {
 				views = append(views, r.newObjectCreation(view))

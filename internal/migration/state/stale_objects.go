@@ -14,6 +14,34 @@ type StaleObjects struct {
 	GTIDNumber uint64 `json:"gtid_number"`
 	// Cause is the source's first error.
 	Cause string `json:"cause"`
+	// StorageOptions outlast a rebuild that ends between its DROP and CREATE.
+	StorageOptions []StorageOptions `json:"storage_options,omitempty"`
+}
+
+// StorageOptions are the options of a table on the source that the cluster's definition lacks.
+type StorageOptions struct {
+	Key         catalog.ObjectKey `json:"key"`
+	IsEncrypted bool              `json:"is_encrypted,omitempty"`
+	// DataDirectory is a quoted string, or empty.
+	DataDirectory string `json:"data_directory,omitempty"`
+}
+
+// StorageOptionsFound precedes the DROP of stale tables. The first options of each table are kept.
+type StorageOptionsFound struct{ Options []StorageOptions }
+
+func (e StorageOptionsFound) apply(t *transition) error {
+	if !t.HasStaleObjects() {
+		return ErrSuperseded
+	}
+	stale := &t.Reverse.Stale
+	added := slices.DeleteFunc(slices.Clone(e.Options), func(options StorageOptions) bool {
+		return slices.ContainsFunc(stale.StorageOptions, func(recorded StorageOptions) bool { return recorded.Key == options.Key })
+	})
+	if len(added) == 0 {
+		return ErrNoChange
+	}
+	stale.StorageOptions = slices.Concat(stale.StorageOptions, added)
+	return nil
 }
 
 // HasStaleObjects reports whether a rollback must wait for a rebuild. The source's applier may have a filter meanwhile.
