@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	optionFileQuery = "performance_schema.variables_info"
+	optionFileQuery = "SELECT 1 FROM performance_schema.variables_info"
 	namedLockQuery  = "USER LEVEL LOCK"
 	fenceStatement  = "^SET PERSIST super_read_only = ON"
 	eventStatuses   = "SELECT STATUS FROM information_schema.EVENTS WHERE EVENT_NAME = 'nightly'"

@@ -40,19 +40,21 @@ var defaultVariables = map[string]string{
 	"max_binlog_cache_size": "18446744073709547520", "max_binlog_stmt_cache_size": "1073741824",
 	"replica_max_allowed_packet": "1073741824", "replica_exec_mode": "STRICT", "replica_preserve_commit_order": "1", "replica_parallel_workers": "4",
 	"slave_max_allowed_packet": "1073741824", "slave_exec_mode": "STRICT", "slave_preserve_commit_order": "0", "slave_parallel_workers": "0",
-	"slave_parallel_type": "DATABASE", "master_info_repository": "TABLE", "relay_log_info_repository": "TABLE",
+	"slave_transaction_retries": "10", "slave_parallel_type": "DATABASE", "master_info_repository": "TABLE", "relay_log_info_repository": "TABLE",
 }
 
 // defaultRules describe an idle server.
 var defaultRules = []*rule{
 	newRule(`performance_schema\.|information_schema\.INNODB_|mysql\.(password_history|global_grants|component|func|servers)\b|information_schema\.PLUGINS|^XA RECOVER|^SHOW (REPLICA|SLAVE)|^FLUSH NO_WRITE_TO_BINLOG .*LOGS|^SET (SESSION )?sql_log_bin`, Return()),
 	newRule(`^SELECT 1 FROM performance_schema\.(variables_info|setup_instruments)`, Return([]string{"1"})),
+	newRule(`^SELECT \(SELECT SET_TIME FROM performance_schema\.variables_info`, Return([]string{""})),
 	newRule(`performance_schema\.persisted_variables WHERE VARIABLE_NAME = 'super_read_only'`, Return([]string{"1", ""})),
 	newRule(`performance_schema\.keyring_keys`, Return([]string{"0"})),
 	newRule(`^SELECT UPPER\(@@global.disabled_storage_engines`, Return([]string{"", "0", "1"})),
 	newRule(`^SELECT LOWER\(Host\) FROM mysql\.user WHERE User = 'root'`, Return([]string{"localhost"})),
 	newRule(`^SELECT \* FROM mysql\.`, Return()),
 	newRule(`^SHOW GLOBAL STATUS LIKE 'Com_xa_start'`, Return([]string{"Com_xa_start", "0"})),
+	newRule(`^SHOW GLOBAL STATUS LIKE 'Com_drop_trigger'`, Return([]string{"Com_drop_trigger", "0"})),
 	newRule(`^SELECT .*'Uptime'$`, func(s *State, _ []string) string { return FormatRows([]string{strconv.Itoa(s.StartTime)}) }),
 	newRule(`^SET (GLOBAL|PERSIST) .*`, (*State).setVariables),
 	newRule(`^RESET PERSIST|^SET GLOBAL read_only = @@`, Return()),
