@@ -17,7 +17,7 @@ An application is any account but `root` that lacks `SUPER` and `CONNECTION_ADMI
 
 ## Cost
 
-An application's log no longer names the cause. One that runs as an administrator behaves as before. So do a login without a database, which needs no quorum, and the statements of a proxied session.
+An application's log no longer names the cause. One that runs as an administrator behaves as before. So do a login without a database, which needs no quorum, and a proxied statement that waits for a cutover.
 
 ## Tests
 

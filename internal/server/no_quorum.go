@@ -31,7 +31,7 @@ func isQuorumMissing(err error) bool {
 // closeWithoutQuorum returns err, after closing an application's connection if err says that the request lacked a quorum.
 // parsed is nil for a login, COM_INIT_DB or COM_FIELD_LIST.
 func (c *connection) closeWithoutQuorum(parsed *statement, err error) error {
-	if isQuorumMissing(err) && c.proxied == nil && !c.isAdministrator() && (parsed == nil || c.isWithoutWrite(parsed)) {
+	if isQuorumMissing(err) && !c.isRunningProxyCommand && !c.isAdministrator() && (parsed == nil || c.isWithoutWrite(parsed)) {
 		c.close()
 	}
 	return err

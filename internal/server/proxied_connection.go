@@ -24,6 +24,8 @@ type proxyState struct {
 	credential *proxy.Credential
 	// owesFastAuthSuccess says that the client's scramble was valid, and that the source may yet ask for the password.
 	owesFastAuthSuccess bool
+	// isRunningProxyCommand is true while the response goes to the proxy instead of the client.
+	isRunningProxyCommand bool
 }
 
 // isProxiedAccount is false for the cluster's own accounts, which the source may lack.
@@ -164,9 +166,9 @@ func storeTimeout(destination *atomic.Int64, seconds string) {
 }
 
 func (c *proxiedConnection) RunCommand(ctx context.Context, payload []byte, output *wire.Writer) error {
-	client := c.writer
-	defer func() { c.writer = client }()
-	c.writer = output
+	client, wasRunningProxyCommand := c.writer, c.isRunningProxyCommand
+	defer func() { c.writer, c.isRunningProxyCommand = client, wasRunningProxyCommand }()
+	c.writer, c.isRunningProxyCommand = output, wasRunningProxyCommand || output != client
 	return c.runCommand(ctx, payload)
 }
 
