@@ -40,16 +40,24 @@ func (b *binder) convertTextBesideNumbers(operands []plan.Expression) {
 
 // padRoundedNumber gives a DECIMAL or DOUBLE from ROUND or TRUNCATE the requested number of fractional digits, also if its operand has fewer.
 func (b *binder) padRoundedNumber(rounded plan.Expression) plan.Expression {
-	t, digits := rounded.Type(), rounded.(*expression.Call).Function.Arguments()[1].Known
+	call := rounded.(*expression.Call)
+	t, digits := rounded.Type(), call.Function.Arguments()[1].Known
 	if t.Class() == sqlvalue.ClassInteger || digits == nil {
 		return rounded
 	}
-	scale, _ := digits.Datum.(int64)
-	if t.Kind == catalog.KindDouble && scale > 0 && scale <= sqlvalue.MaxScale {
-		return b.newCall("fixed double", rounded, newInteger(scale))
-	}
-	if scale = min(scale, sqlvalue.MaxScale); scale <= int64(t.Scale) || int64(t.GetIntegerDigits())+scale > sqlvalue.MaxPrecision {
+	var scale int64
+	if digits.IsNull() || !b.ctx.Try(func(dryRun *sqlvalue.Context) { scale = int64(dryRun.ToInteger(*digits).Bits) }) {
 		return rounded
 	}
-	return b.newCall("cast as decimal", rounded, newInteger(int64(t.GetIntegerDigits())+scale), newInteger(scale))
+	if t.Kind == catalog.KindDouble && scale <= sqlvalue.MaxScale {
+		return b.newCall("fixed double", rounded, newInteger(max(scale, 0)))
+	}
+	integerDigits := int64(call.Operands()[0].Type().GetIntegerDigits())
+	widestScale := min(sqlvalue.MaxScale, sqlvalue.MaxPrecision-integerDigits)
+	if scale = min(scale, sqlvalue.MaxScale); t.Kind != catalog.KindDecimal || scale <= int64(t.Scale) || scale > widestScale {
+		return rounded
+	}
+	// A quotient has more digits than its type, and MySQL rounds those.
+	widened := b.newCall("cast as decimal", call.Operands()[0], newInteger(integerDigits+widestScale), newInteger(widestScale))
+	return b.newCall(call.Name, widened, newInteger(scale))
 }

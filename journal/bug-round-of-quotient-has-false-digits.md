@@ -1,0 +1,13 @@
+# `ROUND(a/b, 6)` had false digits after a takeover from MySQL 5.7 or 8.0.21
+
+**Found by** an independent model's test of [an earlier fix](bug-mysql57-groups-are-not-sorted.md).
+
+**Showed.** `ROUND(5/3, 6)` returned and stored 1.666700, where the source has 1.666667.
+
+**Cause.** Before 8.0.22, MySQL rounds the digits that a quotient has beyond its type. The cluster rounded to the type's scale as 8.4 does, and then padded the result.
+
+**Fix.** The operand is widened first. A digit count that is a text or a decimal counts too.
+
+**Siblings.** 280 forms were compared with 5.7.20 and 8.0.21. The remaining differences need more than 65 digits, as in `ROUND(DECIMAL(60,2), 12)`. A digit count in a variable is not padded.
+
+**Test.** `TestGroupsAndNumbersFollowMySQL57`. **Cost.** One cast.
