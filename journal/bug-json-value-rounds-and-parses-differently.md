@@ -21,4 +21,9 @@ but over 30 statements of about 110 then differed, among them every `GROUP BY`.
 A condition keeps the truncated value if an index has the expression, as MySQL does under the default collation. Of 194 statements, 133 differed before, and about 50 do now.
 The tests are `temporal_operands.txt` and `json_value_truncates_hidden_fraction.py`.
 
-**Remaining** (`open/answers/json_value_loses_fraction_in_functions.py`). The results of `COALESCE`, `IF`, `MAX`, `NULLIF`, `TIMEDIFF`, `ADDTIME` and intervals, rows, merged views, `ROLLUP`, and the keys of functional indexes.
+**The third attempt** covers `COALESCE`, `IF`, `CASE`, `GREATEST`, intervals, `ADDTIME`, `TIMEDIFF`, `CONVERT_TZ`, `TIME_FORMAT` and `TO_SECONDS`. They compute with all fields, and only their result is truncated.
+Truncating the operand to the result's scale was tried first. It failed for negative differences and nested calls.
+`CASE v WHEN v` also restored the fields on one side only, and found no match.
+
+**Remaining** (`open/answers/json_value_loses_fraction_in_functions.py`). `MAX`, `UNIX_TIMESTAMP` of a `DATE`, rows, merged views, `ROLLUP`, and a table's own expressions, whose values may be in an index.
+MySQL rounds the hidden fraction of an interval's result in a temporary table.

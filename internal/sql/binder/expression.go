@@ -136,7 +136,7 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 	case "case of":
 		s.convertTemporalCase(operands)
 		s.convertTimeCase(operands)
-		return s.newCall(e.Name, operands...)
+		return s.readHiddenFields(e.Operands, s.newCall(e.Name, operands...))
 	case "char as text":
 		call := s.newCall(e.Name, operands...)
 		if len(s.views) > 0 { // MySQL stores the view without USING, so the result conflicts with no collation.
@@ -144,7 +144,7 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 		}
 		return call
 	default:
-		return s.newCall(e.Name, operands...)
+		return s.readHiddenFields(e.Operands, s.newCall(e.Name, operands...))
 	}
 }
 
@@ -212,9 +212,10 @@ func (s *scope) bindCall(call *ast.Call) plan.Expression {
 	case call.Name == "grouping":
 		return s.bindGrouping(call)
 	case call.Name == "if" && len(call.Arguments) == 3:
-		return s.newCall(call.Name, s.bindTruthTest(call.Arguments[0]), s.bindExpression(call.Arguments[1]), s.bindExpression(call.Arguments[2]))
+		operands := []plan.Expression{s.bindTruthTest(call.Arguments[0]), s.bindExpression(call.Arguments[1]), s.bindExpression(call.Arguments[2])}
+		return s.readHiddenFields(call.Arguments, s.newCall(call.Name, operands...))
 	case builtin.IsFunction(call.Name):
-		return s.newVersionedCall(call.Name, s.bindOperands(call.Name, call.Arguments))
+		return s.readHiddenFields(call.Arguments, s.newVersionedCall(call.Name, s.bindOperands(call.Name, call.Arguments)))
 	}
 	return must(s.environment.BindFunction(ast.Name{Database: call.Database, Name: call.Name}, s.bindExpressions(call.Arguments), s.views))
 }

@@ -68,6 +68,11 @@ func (s *scope) bindOperands(name string, trees []ast.Expression) []plan.Express
 		if read != readStored {
 			operands[i] = s.convertTemporalOperand(tree, operands[i], read)
 		}
+		if name == "case of" && read == readCompared && !s.isTableDefinition && operands[0].Type().Kind.IsTemporal() {
+			for when := 1; when < len(trees)-1; when += 2 {
+				operands[when] = s.convertTemporalOperand(trees[when], operands[when], readDateAndTime)
+			}
+		}
 	}
 	return operands
 }
@@ -98,6 +103,9 @@ func (s *scope) convertTemporalOperand(tree ast.Expression, operand plan.Express
 	if !isCall || !call.Type().Kind.IsTemporal() {
 		return operand
 	}
+	if call.Name == "truncated temporal" && listWrittenOperands(tree) != nil {
+		return s.restoreHiddenFields(call, call.Operands()[0], read)
+	}
 	trees, operands := listWrittenOperands(tree), slices.Clone(call.Operands())
 	switch {
 	case len(trees) != len(operands):
@@ -121,6 +129,60 @@ func (s *scope) convertTemporalOperand(tree ast.Expression, operand plan.Express
 	return operand
 }
 
+// readHiddenFields returns bound, a call whose operands are written as trees. If MySQL passes the hidden fields of a JSON_VALUE among them
+// on to the result, only that result is truncated. Table definitions are exempt, because existing index entries may hold their values.
+func (s *scope) readHiddenFields(trees []ast.Expression, bound plan.Expression) plan.Expression {
+	call, isCall := bound.(*expression.Call)
+	if !isCall || len(trees) != len(call.Operands()) || s.isTableDefinition || s.ctx.IsIndexKey || s.block != nil && s.block.hasRollup {
+		return bound
+	}
+	readOperands := listOperandsWithHiddenFields(call)
+	if len(readOperands) == 0 {
+		return bound
+	}
+	operands := slices.Clone(call.Operands())
+	for i, operand := range operands {
+		if slices.Contains(readOperands, operand) {
+			operands[i] = s.convertTemporalOperand(trees[i], operand, readDateAndTime)
+		}
+	}
+	if slices.Equal(operands, call.Operands()) {
+		return bound
+	}
+	untruncated := s.newCall(call.Name, operands...)
+	if !untruncated.Type().Kind.IsTemporal() {
+		return untruncated
+	}
+	return s.newCall("truncated temporal", untruncated, &expression.Constant{Value: sqlvalue.Value{Type: call.Type()}})
+}
+
+// listOperandsWithHiddenFields returns the operands whose hidden fields can change the result of call.
+func listOperandsWithHiddenFields(call *expression.Call) []plan.Expression {
+	t, operands := call.Type(), call.Operands()
+	switch call.Name {
+	case "time_format":
+		if operands[0].Type().Kind != catalog.KindDate {
+			return operands[:1]
+		}
+	case "+ interval", "- interval", "convert_tz", "to_seconds":
+		if t.Kind != catalog.KindDate {
+			return operands[:1]
+		}
+	case "addtime", "subtime", "timediff":
+		return operands
+	}
+	if !t.Kind.IsTemporal() || !expression.ReturnsOperand(call) {
+		return nil
+	}
+	peers := expression.ListPeerOperands(call.Name, operands)
+	if !slices.ContainsFunc(peers, func(peer plan.Expression) bool {
+		return (peer.Type().Scale < t.Scale || peer.Type().Kind != t.Kind) && peer.Type().Kind.IsTemporal()
+	}) {
+		return nil
+	}
+	return peers
+}
+
 func listWrittenOperands(tree ast.Expression) []ast.Expression {
 	switch tree := tree.(type) {
 	case *ast.Operation:
@@ -132,13 +194,18 @@ func listWrittenOperands(tree ast.Expression) []ast.Expression {
 }
 
 func (s *scope) restoreJSONValueFields(call *expression.Call, read temporalRead) plan.Expression {
-	t := call.Type()
-	if t.Scale == sqlvalue.MaxTemporalScale || t.Kind == catalog.KindDate && read >= readFraction ||
-		(read == readCompared || read == readRounded) && s.mayBeReadFromIndex(call) {
+	if call.Type().Scale == sqlvalue.MaxTemporalScale || (read == readCompared || read == readRounded) && s.mayBeReadFromIndex(call) {
 		return call
 	}
-	untruncated := s.newCall("untruncated json_value", call.Operands()...)
-	if read == readRounded || read == readRoundedDateTime {
+	return s.restoreHiddenFields(call, s.newCall("untruncated json_value", call.Operands()...), read)
+}
+
+// restoreHiddenFields returns what read gets from truncated, whose value with all fields is untruncated.
+func (s *scope) restoreHiddenFields(truncated, untruncated plan.Expression, read temporalRead) plan.Expression {
+	switch t := truncated.Type(); {
+	case t.Kind == catalog.KindDate && read >= readFraction:
+		return truncated
+	case read == readRounded || read == readRoundedDateTime:
 		return s.newCall("cast as "+untruncated.Type().Kind.String(), untruncated, newInteger(int64(t.Scale)))
 	}
 	return untruncated

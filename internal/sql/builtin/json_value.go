@@ -40,6 +40,18 @@ func bindUntruncatedJSONValue(b *binder) *Function {
 	return function
 }
 
+// bindTruncatedTemporal binds the truncation of a DATETIME or TIME to the type of the second argument, a NULL.
+func bindTruncatedTemporal(b *binder) *Function {
+	resultType := b.types[1]
+	return newLazy(resultType, func(c *Call) datum {
+		if c.get(0).IsNull() {
+			return nil
+		}
+		result, _ := convertJSONTemporal(&c.Context, c.get(0), resultType.Kind, resultType)
+		return result
+	})
+}
+
 // getReturnedKind returns the kind in RETURNING, which decides the texts that a temporal JSON_VALUE accepts.
 func (c *Call) getReturnedKind() catalog.Kind { return c.function.arguments[returningIndex].Type.Kind }
 
