@@ -18,10 +18,11 @@ That costs an administrator one more statement before a repair on the old source
 
 An independent model's test then found that one reader aborted every rollback to a source that hides its metadata locks (`reader_of_source_with_hidden_locks_aborts_rollback.py`).
 The leader now ends all direct sessions of such a source while `ALTER SCHEMA` waits.
-It also found that the cutover announced this fence although the account could not set it (`cutover_reports_read_only_databases_that_it_cannot_set.py`). The note now names the missing privileges.
+It also found that the cutover announced this fence although the account could not set it (`cutover_reports_read_only_databases_that_it_cannot_set.py`). Such a cutover is now refused before it changes anything, with the missing grants, also `TRIGGER` for a trigger fence.
+That costs `--no-reverse-stream` two privileges that only the reverse stream needed. A note in the result was the first fix, and left the source unprotected.
 
 Earlier versions, and databases with excluded tables, get [triggers](bug-mysql57-accepts-writes-before-finish.md).
 
-**Still open.** An account without those privileges stores nothing; the preflight names them. A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback.
+**Still open.** A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback.
 
 **Tests.** The scripts, and `TestFinishTakesOnlyACompletelyMigratedSourceOffline`. **Cost.** One statement per database in `finish`. Dropping the old databases needs the printed statement first.
