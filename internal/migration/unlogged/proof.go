@@ -64,7 +64,7 @@ type counterProof struct {
 	writeCounts map[ddl.Name]string
 	// cachedTables are in the source's table cache, which every write uses, also while an instrument is disabled.
 	cachedTables map[ddl.Name]bool
-	// cacheDigest covers the statements that remove a table from that cache or create one outside it.
+	// cacheDigest covers the evictions from that cache, and the statements that remove a table from it or create one outside it.
 	cacheDigest string
 }
 
@@ -73,6 +73,7 @@ func readCounterProof(ctx context.Context, conn *source.Conn) (counterProof, err
 		processQuery, formatStatementCountQuery("alter_table", "rename_table", "truncate"), uncountedWritesQuery,
 		"SELECT OBJECT_SCHEMA, OBJECT_NAME, COUNT_WRITE FROM performance_schema.table_io_waits_summary_by_table",
 		"SHOW OPEN TABLES", formatStatementCountQuery("create_table", "flush", "analyze", "optimize", "repair", "create_index", "drop_index", "create_trigger", "drop_trigger"),
+		"SHOW GLOBAL STATUS LIKE 'Table_open_cache_overflows'",
 	})
 	if source.IsRejection(err) {
 		return counterProof{}, nil

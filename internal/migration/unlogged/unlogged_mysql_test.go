@@ -19,7 +19,7 @@ import (
 )
 
 func TestSnapshotReadsAgainWhateverMayHaveChanged(t *testing.T) {
-	config, err := source.ParseURL(mysqltest.Start(t, "--innodb-file-per-table=OFF", "--innodb-flush-log-at-trx-commit=0", "--sync-binlog=0").FormatURL())
+	config, err := source.ParseURL(mysqltest.Start(t, "--innodb-file-per-table=OFF", "--innodb-flush-log-at-trx-commit=0", "--sync-binlog=0", "--table-open-cache-instances=1").FormatURL())
 	require.NoError(t, err)
 	connect := func() *source.Conn {
 		conn, err := source.Connect(t.Context(), config)
@@ -42,6 +42,13 @@ func TestSnapshotReadsAgainWhateverMayHaveChanged(t *testing.T) {
 	}
 	require.NoError(t, application.Execute(t.Context(), "USE d", "INSERT INTO t1 VALUES (1, 1)", "INSERT INTO t2 VALUES (1, 1)", "CREATE USER clerk",
 		"CREATE TRIGGER copy AFTER INSERT ON t3 FOR EACH ROW INSERT INTO t4 VALUES ()"))
+	const minDefinitionCacheSize = 400
+	evictTables := fmt.Sprintf("SET GLOBAL table_open_cache = 16, GLOBAL table_definition_cache = %d; DO (SELECT 1 FROM t13 LIMIT 1)", minDefinitionCacheSize)
+	for index := range minDefinitionCacheSize {
+		require.NoError(t, application.Execute(t.Context(), fmt.Sprintf("CREATE VIEW v%d AS SELECT 1", index)))
+		evictTables += fmt.Sprintf("; SELECT * FROM v%d", index)
+	}
+	evictTables += "; SET GLOBAL table_open_cache = DEFAULT, GLOBAL table_definition_cache = 2000"
 	var snapshot Snapshot
 	readAfter := func(script string) int {
 		results, err := application.QueryPipelined(t.Context(), strings.Split(script, "; "))
@@ -76,6 +83,7 @@ func TestSnapshotReadsAgainWhateverMayHaveChanged(t *testing.T) {
 		{"CREATE TEMPORARY TABLE scratch (id INT)", "t9", 5000, 0},
 		{fmt.Sprintf(setInstrument+"; BEGIN; INSERT INTO t10 VALUES (); ROLLBACK; "+setInstrument, "NO", "YES"), "t10", 2, 0},
 		{fmt.Sprintf(setInstrument+"; BEGIN; INSERT INTO t11 VALUES (); ROLLBACK; FLUSH TABLES; "+setInstrument, "NO", "YES"), "t11", 2, 0},
+		{fmt.Sprintf(setInstrument+"; BEGIN; INSERT INTO t12 VALUES (); ROLLBACK; "+evictTables+"; "+setInstrument, "NO", "YES"), "t12", 2, 0},
 		{fmt.Sprintf(setInstrument+"; BEGIN; INSERT INTO Parted VALUES (); ROLLBACK; "+setInstrument, "NO", "YES"), "Parted", 3, 0},
 		{fmt.Sprintf(setInstrument, "NO") + "; INSERT INTO t7 VALUES ()", "t7", 2, all},
 		{"INSERT INTO t7 VALUES (); " + fmt.Sprintf(setInstrument, "YES"), "t7", 3, all},
