@@ -8,8 +8,8 @@
 An account with a pattern in its grants, a global privilege, a role or a proxy is left alone, because it may serve the other data. So is any account after `--keep-source-readable`.
 
 **Accounts with other data** (`mixed_account_reads_stale_rows_after_finish.py`). `finish` revokes `SELECT` from those accounts and from roles, where a grant covers only migrated tables, and prints the statements that undo that.
-It then ends the sessions whose default database is migrated, because those keep their privileges on it.
+It then ends the sessions whose default database is migrated, because those keep their privileges on it. Grants on columns are revoked too (`column_reader_gets_stale_rows_after_finish.py`).
 
-**Still open** (`global_reader_gets_stale_rows_after_finish.py`). A global `SELECT`, a grant on columns, or one that also covers other data reads stale rows. Only dropping or renaming the old tables would stop them, and they are the operator's last copy.
+**Still open** (`global_reader_gets_stale_rows_after_finish.py`). A global `SELECT`, or a grant that also covers other data reads stale rows. Only dropping or renaming the old tables would stop them, and they are the operator's last copy.
 
 **Test.** `TestFinishLocksTheStaleReadersOfASourceThatStaysReadable`. **Cost.** A locked account needs the printed statement before it can read the old databases.

@@ -13,8 +13,8 @@ import (
 
 // An account or role that also serves the source's other data cannot be locked. Finish revokes its SELECT on the migrated data instead.
 
-// listStaleGrants returns the object and the account of each grant of SELECT that covers only migrated tables. It omits the
-// accounts of lockedQuery, unless that is "", and the grants on columns.
+// listStaleGrants returns the privilege with its object, and the account, of each grant of SELECT that covers only migrated tables.
+// It omits the accounts of lockedQuery, unless that is "".
 func (s Session) listStaleGrants(ctx context.Context, current state.Record, lockedQuery string) (grants [][2]string, err error) {
 	databases, err := s.listCompletelyMigratedDatabases(ctx, current)
 	if err != nil {
@@ -24,9 +24,12 @@ func (s Session) listStaleGrants(ctx context.Context, current state.Record, lock
 	if lockedQuery != "" {
 		accountCondition += " AND (User, Host) NOT IN (" + lockedQuery + ")"
 	}
-	query := "SELECT User, Host, Db, Table_name FROM mysql.tables_priv WHERE FIND_IN_SET('Select', Table_priv) AND " + accountCondition
+	// A REVOKE on a table includes its columns, so another one for those would fail.
+	query := fmt.Sprintf("SELECT User, Host, Db, Table_name, '' FROM mysql.tables_priv WHERE FIND_IN_SET('Select', Table_priv) AND %s "+
+		"UNION ALL SELECT User, Host, Db, Table_name, Column_name FROM mysql.columns_priv c JOIN mysql.tables_priv USING (User, Host, Db, Table_name) "+
+		"WHERE FIND_IN_SET('Select', c.Column_priv) AND NOT FIND_IN_SET('Select', Table_priv) AND %[1]s", accountCondition)
 	if len(databases) > 0 {
-		query += fmt.Sprintf(" UNION ALL SELECT User, Host, Db, '' FROM mysql.db WHERE Select_priv = 'Y' AND %s "+
+		query += fmt.Sprintf(" UNION ALL SELECT User, Host, Db, '', '' FROM mysql.db WHERE Select_priv = 'Y' AND %s "+
 			"AND CAST(REPLACE(Db, CONCAT(CHAR(92 USING ascii), '_'), '_') AS BINARY) IN (%s) AND NOT EXISTS (SELECT 1 FROM information_schema.SCHEMATA "+
 			"WHERE CAST(SCHEMA_NAME AS BINARY) LIKE CAST(Db AS BINARY) ESCAPE x'5C' AND CAST(SCHEMA_NAME AS BINARY) NOT IN (%[2]s))", accountCondition, source.FormatStringList(databases))
 	}
@@ -34,10 +37,14 @@ func (s Session) listStaleGrants(ctx context.Context, current state.Record, lock
 	schema := s.store.Machine.State().Catalog
 	for _, row := range rows {
 		account := catalog.QuoteIdentifier(row[0]) + "@" + catalog.QuoteIdentifier(row[1])
+		privilege := "SELECT ON "
+		if row[4] != "" {
+			privilege = "SELECT (" + catalog.QuoteIdentifier(row[4]) + ") ON "
+		}
 		if row[3] == "" {
-			grants = append(grants, [2]string{catalog.QuoteIdentifier(row[2]) + ".*", account})
+			grants = append(grants, [2]string{privilege + catalog.QuoteIdentifier(row[2]) + ".*", account})
 		} else if current.IncludesDatabase(row[2]) && schema.Table(row[2], row[3]) != nil {
-			grants = append(grants, [2]string{catalog.QuoteQualifiedName(row[2], row[3]), account})
+			grants = append(grants, [2]string{privilege + catalog.QuoteQualifiedName(row[2], row[3]), account})
 		}
 	}
 	return grants, err
@@ -51,8 +58,8 @@ func (s Session) revokeStaleGrants(ctx context.Context, current state.Record, lo
 	}
 	var revocations, restorations []string
 	for _, grant := range grants {
-		revocations = append(revocations, "REVOKE SELECT ON "+grant[0]+" FROM "+grant[1])
-		restorations = append(restorations, "GRANT SELECT ON "+grant[0]+" TO "+grant[1])
+		revocations = append(revocations, "REVOKE "+grant[0]+" FROM "+grant[1])
+		restorations = append(restorations, "GRANT "+grant[0]+" TO "+grant[1])
 	}
 	for batch := range slices.Chunk(revocations, MaintenanceBatchSize) {
 		if err == nil {
