@@ -22,8 +22,7 @@ func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status
 	}
 	var warnings []string
 	status, err := m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) error {
-		// The wait for the source and the comparisons each have timeout.
-		checkContext, cancel := context.WithTimeoutCause(ctx, 2*timeout-request.ElapsedTime, fmt.Errorf("timeout of %s expired", timeout))
+		checkContext, cancel := newRollbackCheckContext(ctx, timeout, request.ElapsedTime)
 		defer cancel()
 		defer c.spareConnections.closeAll()
 		if err := c.beginRollback(ctx, checkContext, timeout, request.AttemptNumber); err != nil {
@@ -54,26 +53,22 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 	defer c.reverse.AllowRebuilds()()
 	throttle := c.reverse.StartCommitThrottle(ctx, checked.Source, timeout)
 	defer throttle.Stop()
-	for isRepeated := true; isRepeated; {
-		err = c.reverse.WaitUntilReady(checkContext, checked, timeout, throttle)
-		if errors.Is(err, state.ErrSuperseded) {
-			return nil // A concurrent request began an attempt, and this one joins it.
-		} else if err != nil {
-			break
-		}
-		err = c.comparer.CheckTablesBeforeFreeze(checkContext, checked, timeout)
-		// The leader restarts such an applier, or rebuilds what it has rejected.
-		current, _ := c.store.Read() // WaitUntilReady reports this error.
-		isRepeated = (errors.Is(err, reverse.ErrApplierFailed) || current.HasStaleObjects()) && poll.Sleep(checkContext, poll.MinimumRetryDelay) == nil
+	waitUntilReady := func(ctx context.Context) error { return c.reverse.WaitUntilReady(ctx, checked, timeout, throttle) }
+	if err = c.checkRollback(checkContext, checked, timeout, waitUntilReady); err == nil {
+		defer c.reverse.BeginFenceLift()()
 	}
-	if err == nil {
-		err = c.reverse.ValidateSettingsForSource(checkContext, checked)
+	// The freeze must not lift the fence of a large schema. The checks are repeated after each part, and its time does not count.
+	for err == nil && c.reverse.PrepareFenceLift(ctx, checked, timeout) {
+		var cancel context.CancelFunc
+		checkContext, cancel = newRollbackCheckContext(ctx, timeout, 0)
+		defer cancel()
+		err = c.checkRollback(checkContext, checked, timeout, waitUntilReady)
+	}
+	if errors.Is(err, state.ErrSuperseded) && c.store.HasAttemptAfter(checked) {
+		return nil // A concurrent request began an attempt, and this one joins it.
 	}
 	var resumeEvents func()
 	if err == nil {
-		c.reverse.PrepareCounters(checkContext, checked)
-		defer c.reverse.BeginFenceLift()()
-		c.reverse.PrepareFenceLift(checkContext, checked)
 		resumeEvents, err = c.pauseEvents(ctx, checkContext)
 	}
 	if err != nil {
@@ -89,6 +84,31 @@ func (c *leaderController) beginRollback(ctx, checkContext context.Context, time
 	return c.store.CommitEvent(nil, state.RollbackBegan{
 		CheckedAttemptNumber: checked.AttemptNumber, Time: time.Now(), Timeout: timeout, ClusterIsReadOnly: c.epoch.State().AccessPolicy.Mode == logentry.AccessReadOnly,
 	})
+}
+
+// newRollbackCheckContext gives timeout to both the wait for the source and the comparisons.
+func newRollbackCheckContext(ctx context.Context, timeout, elapsedTime time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, 2*timeout-elapsedTime, fmt.Errorf("timeout of %s expired", timeout))
+}
+
+// checkRollback makes every check that is possible without a freeze, and then prepares the counters.
+func (c *leaderController) checkRollback(ctx context.Context, checked state.Record, timeout time.Duration, waitUntilReady func(context.Context) error) (err error) {
+	for isRepeated := true; isRepeated; {
+		if err := waitUntilReady(ctx); err != nil {
+			return err
+		}
+		err = c.comparer.CheckTablesBeforeFreeze(ctx, checked, timeout)
+		// The leader restarts such an applier, or rebuilds what it has rejected.
+		current, _ := c.store.Read() // waitUntilReady reports this error.
+		isRepeated = (errors.Is(err, reverse.ErrApplierFailed) || current.HasStaleObjects()) && poll.Sleep(ctx, poll.MinimumRetryDelay) == nil
+	}
+	if err == nil {
+		err = c.reverse.ValidateSettingsForSource(ctx, checked)
+	}
+	if err == nil {
+		c.reverse.PrepareCounters(ctx, checked)
+	}
+	return err
 }
 
 // pauseEvents waits, until checkContext ends, for the event runs that have committed. The fence would end such a body, and neither side would

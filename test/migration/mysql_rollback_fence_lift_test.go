@@ -5,12 +5,14 @@ package migration_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
 func TestLateReaderLeavesOnlyItsDatabaseToTheRollbackFreeze(t *testing.T) {
@@ -36,4 +38,35 @@ func TestLateReaderLeavesOnlyItsDatabaseToTheRollbackFreeze(t *testing.T) {
 	output, err := wait()
 	require.NoError(t, err, output)
 	require.Equal(t, []string{busyDatabase}, readOnlyDatabases)
+}
+
+func TestRollbackLiftsASlowFenceBeforeItsFreeze(t *testing.T) {
+	const batchCount, timeout = 8, 8 * time.Second
+	const triggerCount = "(SELECT COUNT(*) FROM information_schema.TRIGGERS WHERE TRIGGER_SCHEMA = 'slow')"
+	const tableCount = batchCount * (fence.MaintenanceBatchSize / 3)
+	k := newMySQLTakeover(t, 1, mysqltest.MySQL57)
+	k.execute("CREATE DATABASE slow")
+	for index := range tableCount {
+		k.execute(fmt.Sprintf("CREATE TABLE slow.t%d (id INT PRIMARY KEY)", index))
+	}
+	k.follow()
+	k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+	k.waitForCondition(k.source, fmt.Sprintf("%s = %d AND @@init_slave = ''", triggerCount, 3*tableCount))
+	k.armFailpoint("during-maintenance", failpoint.WaitAction)
+	k.armFailpoint("rollback-before-drain", failpoint.WaitAction)
+	wait := k.startCLI("migrate", "rollback", "--timeout", timeout.String())
+	// Together, these delays exceed the two timeouts of the checks.
+	for range batchCount - 2 {
+		k.waitForFailpoint("during-maintenance")
+		time.Sleep(timeout * 3 / batchCount)
+		k.releaseFailpoint("during-maintenance")
+		k.armFailpoint("during-maintenance", failpoint.WaitAction)
+	}
+	k.waitForFailpoint("during-maintenance")
+	k.releaseFailpoint("during-maintenance")
+	k.waitForFailpoint("rollback-before-drain")
+	require.Equal(t, "0", queryValue(t, k.source, "SELECT "+triggerCount))
+	k.releaseFailpoint("rollback-before-drain")
+	output, err := wait()
+	require.NoError(t, err, output)
 }

@@ -84,7 +84,7 @@ func (f *SupplementaryFence) Extend(ctx context.Context, session Session, expect
 		extend = f.extendTriggerFence
 	}
 	err := extend(ctx, session, expected)
-	if f.HasRemainingWork = errors.Is(err, errAlterationsRemain); f.HasRemainingWork {
+	if f.HasRemainingWork = errors.Is(err, ErrAlterationsRemain); f.HasRemainingWork {
 		return nil
 	}
 	if errors.Is(err, source.ErrRetry) || errors.Is(err, errMissingTriggerPrivileges) || source.GetErrorNumber(err) != 0 {
@@ -101,7 +101,7 @@ func (f *SupplementaryFence) extendTriggerFence(ctx context.Context, session Ses
 		return err
 	}
 	err = f.triggers.extend(ctx, session, current, !f.blockedSince.IsZero() && time.Since(f.blockedSince) > proxiedReadTimeout)
-	if err == nil || errors.Is(err, errAlterationsRemain) {
+	if err == nil || errors.Is(err, ErrAlterationsRemain) {
 		f.blockedSince = time.Time{}
 	} else if f.blockedSince.IsZero() {
 		f.blockedSince = time.Now()
@@ -136,7 +136,7 @@ func (f *SupplementaryFence) extendSchemaFence(ctx context.Context, session Sess
 	}
 	err = session.alterSchemaBatch(ctx, current, databases[:min(len(databases), MaintenanceBatchSize)], true, mayEndSessions)
 	if err == nil && len(databases) > MaintenanceBatchSize {
-		return errAlterationsRemain
+		return ErrAlterationsRemain
 	}
 	return err
 }
@@ -175,21 +175,26 @@ func (s Session) listSupplementaryFence(ctx context.Context) (current state.Reco
 }
 
 // LiftUnusedSupplementaryFence precedes the freeze of a rollback. It ends no session, and skips the databases that are in use.
-func (s Session) LiftUnusedSupplementaryFence(ctx context.Context) error {
+// It returns ErrAlterationsRemain after about timeout.
+func (s Session) LiftUnusedSupplementaryFence(ctx context.Context, timeout time.Duration) error {
 	current, databases, err := s.listSupplementaryFence(ctx)
 	if err == nil {
-		err = s.liftTriggerFence(ctx, current, false)
+		err = s.liftTriggerFence(ctx, current, false, timeout)
 	}
 	// A session can take a lock after the check of its batch. Each such failure costs a lock timeout.
 	const maxFailureCount = 4
+	startTime, hasAdvanced := time.Now(), false
 	for failureCount := 0; err == nil && len(databases) > 0; {
+		if hasAdvanced && time.Since(startTime) > timeout {
+			return ErrAlterationsRemain
+		}
 		batchSize := min(len(databases), MaintenanceBatchSize)
 		var unused []string
 		if unused, err = s.omitDatabasesInUse(ctx, slices.Clone(databases[:batchSize])); err == nil {
 			err = s.alterSchemaBatch(ctx, current, unused, false, false)
 		}
 		if !errors.Is(err, source.ErrRetry) {
-			databases = databases[batchSize:]
+			databases, hasAdvanced = databases[batchSize:], hasAdvanced || len(unused) > 0
 		} else if failureCount++; failureCount < maxFailureCount {
 			err = nil
 		}
@@ -203,7 +208,7 @@ func (s Session) LiftSupplementaryFence(ctx context.Context) error {
 	for attemptCount := 1; ; attemptCount++ {
 		current, databases, err := s.listSupplementaryFence(ctx)
 		if err == nil {
-			err = cmp.Or(s.alterSchemasInBatches(ctx, current, databases, false, true), s.liftTriggerFence(ctx, current, true))
+			err = cmp.Or(s.alterSchemasInBatches(ctx, current, databases, false, true), s.liftTriggerFence(ctx, current, true, storedFenceTimeout))
 		}
 		if !errors.Is(err, source.ErrRetry) {
 			return err

@@ -130,6 +130,7 @@ func (s Session) alterTables(ctx context.Context, current state.Record, database
 	// In a fixed order, the same blocked tables would end each call.
 	mathrand.Shuffle(len(alterations), reflect.Swapper(alterations))
 	var blocked []ddl.Name
+	initialCount := len(alterations)
 	for startTime := time.Now(); len(alterations) > 0 && len(blocked) < maxBlockedCount && time.Since(startTime) < timeout; {
 		batch := alterations[:min(len(alterations), MaintenanceBatchSize/len(fencedEvents))]
 		unchanged, err := s.alterTableBatch(ctx, current, batch, mayEndSessions)
@@ -146,16 +147,19 @@ func (s Session) alterTables(ctx context.Context, current state.Record, database
 		}
 		alterations = append(unchanged, alterations[len(batch):]...)
 	}
-	if len(blocked) > 0 {
+	if hasAdvanced := len(alterations)+len(blocked) < initialCount; hasAdvanced && len(alterations) > 0 {
+		return ErrAlterationsRemain
+	} else if len(blocked) > 0 {
 		return fmt.Errorf("the fence triggers of %s could not be changed on the old source; end the backup or the sessions that hold metadata locks there: %w",
 			catalog.QuoteQualifiedName(blocked[0].Database, blocked[0].Name), source.ErrRetry)
 	} else if len(alterations) > 0 {
-		return errAlterationsRemain
+		return fmt.Errorf("no fence trigger was changed on the old source within %s: %w", timeout, source.ErrRetry)
 	}
 	return nil
 }
 
-var errAlterationsRemain = fmt.Errorf("some databases or tables of the old source are not yet altered: %w", source.ErrRetry)
+// ErrAlterationsRemain means that a call has altered some databases or tables, and that the next one continues.
+var ErrAlterationsRemain = fmt.Errorf("some databases or tables of the old source are not yet altered: %w", source.ErrRetry)
 
 // alterTableBatch returns the alterations of batch that have not succeeded.
 func (s Session) alterTableBatch(ctx context.Context, current state.Record, batch []tableAlteration, mayEndSessions bool) (unchanged []tableAlteration, err error) {
@@ -221,7 +225,7 @@ func usesTriggerFence(conn *source.Conn, method state.Fence) bool {
 }
 
 // liftTriggerFence does not depend on the source's version, which may have been upgraded since the cutover.
-func (s Session) liftTriggerFence(ctx context.Context, current state.Record, mayEndSessions bool) error {
+func (s Session) liftTriggerFence(ctx context.Context, current state.Record, mayEndSessions bool, timeout time.Duration) error {
 	if current.Fence.IsExternal || !s.Capabilities().HasReplication {
 		return nil
 	}
@@ -229,7 +233,7 @@ func (s Session) liftTriggerFence(ctx context.Context, current state.Record, may
 	if err != nil {
 		return err
 	}
-	return s.alterTables(ctx, current, databases, s.listTriggerRemovals, mayEndSessions, storedFenceTimeout)
+	return s.alterTables(ctx, current, databases, s.listTriggerRemovals, mayEndSessions, timeout)
 }
 
 // liftTriggerFenceForRename returns an error if it has lifted the fence, because only a new session restarts the applier.
@@ -237,7 +241,7 @@ func (s Session) liftTriggerFenceForRename(ctx context.Context, current state.Re
 	if statements, err := ListSchemaRestorations(ctx, s.Conn, current); err != nil || len(statements) == 0 {
 		return err
 	}
-	return cmp.Or(s.liftTriggerFence(ctx, current, true), errors.New("the old source's applier must restart after the removal of the fence triggers"))
+	return cmp.Or(s.liftTriggerFence(ctx, current, true, storedFenceTimeout), errors.New("the old source's applier must restart after the removal of the fence triggers"))
 }
 
 // storeTriggerFence completes the fence in databases for Finish.
@@ -260,7 +264,7 @@ type triggerFence struct {
 	renameGTIDSet gtid.Set
 }
 
-// extend returns errAlterationsRemain after a time that lets the other duties run.
+// extend returns ErrAlterationsRemain after a time that lets the other duties run.
 func (f *triggerFence) extend(ctx context.Context, session Session, current state.Record, mayEndSessions bool) error {
 	const maxDuration = 2 * time.Second
 	applied := session.store.Machine.State()

@@ -66,10 +66,13 @@ func (s *Stream) BeginFenceLift() (end func()) {
 func (s *Stream) IsLiftingFence() bool { return s.fenceLiftCount.Load() > 0 }
 
 // PrepareFenceLift leaves to the freeze only the read-only databases that are in use. The freeze reports any error.
-func (s *Stream) PrepareFenceLift(ctx context.Context, checked state.Record) {
-	_ = s.runBeforeFreeze(ctx, checked, func(ctx context.Context, session fence.Session) error {
-		return session.LiftUnusedSupplementaryFence(ctx)
-	})
+// If it must be called again, it has advanced for about half of timeout.
+func (s *Stream) PrepareFenceLift(ctx context.Context, checked state.Record, timeout time.Duration) (needsRepetition bool) {
+	ctx, cancel := context.WithTimeout(ctx, 2*timeout)
+	defer cancel()
+	return errors.Is(s.runBeforeFreeze(ctx, checked, func(ctx context.Context, session fence.Session) error {
+		return session.LiftUnusedSupplementaryFence(ctx, timeout/2)
+	}), fence.ErrAlterationsRemain)
 }
 
 // runBeforeFreeze runs step on the stream's session, unless an attempt follows checked first.
