@@ -35,7 +35,6 @@ func (s *scope) bindConditions(condition ast.Expression, position clause) (conju
 	if position == clauseHaving {
 		return conjuncts
 	}
-	s.roundRangeParameters(conjuncts, s.visible.tables)
 	if s.roundSimplifiedJoins(conjuncts); s.block.isQuery {
 		s.roundLookupTimes(conjuncts, s.visible.tables)
 		s.dropUniqueRowDateChecks(conjuncts, s.visible.tables)

@@ -114,7 +114,6 @@ func (s scope) bindJoin(node *ast.Join) joinOperand {
 		s.block.outerJoins = append(s.block.outerJoins, join)
 		s.roundOuterJoinEqualities(join.Conditions)
 	}
-	s.roundRangeParameters(join.Conditions, innerTables)
 	join.Conditions = s.addLookupConditions(join.Conditions, innerTables)
 	return joinOperand{s.visible, join}
 }

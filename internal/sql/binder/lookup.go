@@ -329,47 +329,6 @@ func (l lookupScope) isReadByEqualityLookup(key *column, value plan.Expression) 
 	return isFound
 }
 
-// roundRangeParameters rounds the placeholders of each BETWEEN in conditions to the fractional seconds of its date column, if MySQL estimates
-// a range for that column. That estimate overwrites the parameters, whichever plan is selected.
-func (s *scope) roundRangeParameters(conditions []plan.Expression, tables []*table) {
-	if !s.ctx.DerivesParameterTypes() {
-		return
-	}
-	l := lookupScope{s, tables, slices.Clone(conditions)}
-	for i, condition := range conditions {
-		conditions[i] = l.roundBounds(condition)
-	}
-}
-
-func (l lookupScope) roundBounds(condition plan.Expression) plan.Expression {
-	if !isCallOf(condition, ast.OperatorAnd, ast.OperatorOr, ast.OperatorNot, ast.OperatorBetween) {
-		return condition
-	}
-	name, operands := condition.(*expression.Call).Name, slices.Clone(condition.Operands())
-	for i, operand := range operands {
-		if name != ast.OperatorBetween {
-			operands[i] = l.roundBounds(operand)
-		} else if parameter, isParameter := operand.(*expression.Parameter); isParameter && parameter.IsPlaceholder {
-			if key := l.findColumn(operands[0]); key != nil && key.Type.Class() == sqlvalue.ClassDateTime &&
-				min(operand.Type().Scale, sqlvalue.MaxTemporalScale) > key.Type.Scale && l.isRangeEstimated(key) {
-				operands[i] = expression.RoundToColumn(operand, key.Type)
-			}
-		}
-	}
-	if slices.Equal(operands, condition.Operands()) {
-		return condition
-	}
-	return l.newCall(name, operands...)
-}
-
-// isRangeEstimated reports whether MySQL's range optimizer considers an index with key. A join needs a restriction of the first part of that index.
-func (l lookupScope) isRangeEstimated(key *column) bool {
-	return (!l.block.isQuery || !l.isReadByOtherUniqueKey(key)) && slices.ContainsFunc(key.listUsableIndexes(), func(index *catalog.Index) bool {
-		return slices.ContainsFunc(index.Parts, key.isIndexPart) && (len(l.block.tables) == 1 || key.isIndexPart(index.Parts[0]) || l.isRestricted(key, index.Parts[0],
-			ast.OperatorEqual, ast.OperatorNullSafeEqual, ast.OperatorLess, ast.OperatorLessOrEqual, ast.OperatorGreater, ast.OperatorGreaterOrEqual, ast.OperatorIn, ast.OperatorBetween))
-	})
-}
-
 // dropUniqueRowDateChecks lets each equality among the conditions of a query accept a variable that is no date, if a unique key selects the row
 // of its column. MySQL reads that row before it rebuilds the equalities.
 func (s *scope) dropUniqueRowDateChecks(conditions []plan.Expression, tables []*table) {

@@ -29,6 +29,12 @@ func TestMySQLContradictsItself(t *testing.T) {
 		{"scaled DOUBLE", "DO 0", "SELECT id FROM t WHERE amount = -0.211", "SELECT id FROM t WHERE amount + 0 = -0.211"},
 		{"BETWEEN equal literals", "DO 0", "SELECT n FROM t WHERE at BETWEEN '2024-01-01 23:59:59.6' AND '2024-01-01 23:59:59.6'",
 			"SELECT n FROM t WHERE at >= '2024-01-01 23:59:59.6' AND at <= '2024-01-01 23:59:59.6'"},
+		{"fraction in a parameter of BETWEEN", "SET @a = '2024-01-01', @b = '2024-01-01 23:59:59.999999'; " +
+			"PREPARE a FROM 'SELECT n FROM t WHERE at BETWEEN ? AND ?'; PREPARE b FROM 'SELECT n FROM t WHERE at >= ? AND at <= ?'",
+			"EXECUTE a USING @a, @b", "EXECUTE b USING @a, @b"},
+		{"fraction in a parameter of BETWEEN under another plan", "SET @a = '2024-01-01', @b = '2024-01-01 23:59:59.999999'; " +
+			"PREPARE a FROM 'SELECT n FROM t WHERE at BETWEEN ? AND ?'; PREPARE b FROM 'SELECT n FROM t IGNORE INDEX (at) WHERE at BETWEEN ? AND ?'",
+			"EXECUTE a USING @a, @b", "EXECUTE b USING @a, @b"},
 		{"BETWEEN of a date and a number that is no date", "ALTER TABLE t ADD day DATE DEFAULT '2024-01-02'",
 			"SELECT id FROM t WHERE day BETWEEN 20240101 AND 99999999", "SELECT id FROM t WHERE day >= 20240101 AND day <= 99999999"},
 		{"TIME BETWEEN with NULL", "DO 0",
