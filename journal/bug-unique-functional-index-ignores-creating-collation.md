@@ -12,6 +12,6 @@ While the cluster follows, a different collation is a difference of definitions.
 
 **Cost.** No query uses such an index unless its key has the default collation or an explicit `COLLATE`. Until `finish`, `CREATE TABLE ... SELECT` with one is refused, since the old source would get the printed text.
 
-**The scale** of a `DECIMAL` key is kept in the same way, as from the `div_precision_increment` of its creation. The quotient is computed with the increment that gives that scale, which the key records. A key of `a400a097` lacks it and keeps nine digits, until an `ALTER TABLE` rebuilds it.
+**The scale** of a `DECIMAL` key is kept in the same way, as from the `div_precision_increment` of its creation. The quotient is computed with the increment that gives that scale, derived from the key's type. A key of `a400a097` has nine digits, and the upgrade rebuilds it.
 A source's binlog omits a session's own increment; the comparison then reports the definition. An upgrade checks such keys, because `96ea947` rounds them to the expression's scale.
 Test: `functional_key_ignores_division_scale.py`.

@@ -176,8 +176,6 @@ type ComputedKey struct {
 	Type Type
 	// Inputs has the positions of the columns that the expression reads. None is virtual.
 	Inputs []int
-	// DivisionScaleIncrement is the div_precision_increment that gives a quotient the scale of Type, or nil for the default.
-	DivisionScaleIncrement *int `json:",omitempty"`
 	// Compiled caches the bound expression. Tables share a ComputedKey only if their Inputs have the same names and types.
 	Compiled atomic.Value `json:"-"`
 }

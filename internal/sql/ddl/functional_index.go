@@ -89,8 +89,7 @@ func (b *tableBuilder) hasSameComputedKey(old, part *catalog.IndexPart) bool {
 	if old.Key == nil || part.Key == nil {
 		return old.Key == part.Key
 	}
-	return !b.session.RecomputesKeys && b.old.Collation == b.table.Collation && old.Expression == part.Expression && old.Key.Type.Equal(&part.Key.Type) &&
-		(old.Key.DivisionScaleIncrement == nil) == (part.Key.DivisionScaleIncrement == nil) && slices.EqualFunc(old.Key.Inputs, part.Key.Inputs, func(source, columnIndex int) bool {
+	return !b.session.RecomputesKeys && b.old.Collation == b.table.Collation && old.Expression == part.Expression && old.Key.Type.Equal(&part.Key.Type) && slices.EqualFunc(old.Key.Inputs, part.Key.Inputs, func(source, columnIndex int) bool {
 		return b.sources[columnIndex] == source && b.old.Columns[source].Type.Equal(&b.table.Columns[columnIndex].Type)
 	})
 }

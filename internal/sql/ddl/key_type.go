@@ -18,9 +18,6 @@ import (
 // under its collation_connection and div_precision_increment, and keeps it. Only CONVERT TO CHARACTER SET changes the collation.
 // SHOW CREATE TABLE omits the type. It affects results only in a unique index, whose catalog.ComputedKey has it.
 
-// DefaultDivisionScaleIncrement is the div_precision_increment under which rowcodec.DescribeKey derives a type.
-const DefaultDivisionScaleIncrement = 4
-
 // TypeResolver returns the type of tree, which reads a row of table, under the settings of session, or nil if tree does not bind.
 type TypeResolver func(table *catalog.Table, tree ast.Expression, session *Session) *sqlvalue.Type
 
@@ -140,11 +137,7 @@ func (b *tableBuilder) applyKeyTypes(index *catalog.Index, types []KeyType) (has
 		if index.Parts[partIndex].Key == nil && !b.resolveComputedKeys(index) {
 			return false
 		}
-		part := &index.Parts[partIndex]
-		if t := &part.Key.Type; expected.IsDecimal {
-			if increment := DefaultDivisionScaleIncrement + expected.Scale - t.Scale; increment >= 0 && hasTokens(part.Expression, "/") {
-				part.Key.DivisionScaleIncrement = &increment
-			}
+		if t := &index.Parts[partIndex].Key.Type; expected.IsDecimal {
 			t.Precision, t.Scale = min(t.Precision-t.Scale+expected.Scale, sqlvalue.MaxPrecision), expected.Scale
 		} else {
 			t.Collation = expected.Collation
@@ -153,7 +146,7 @@ func (b *tableBuilder) applyKeyTypes(index *catalog.Index, types []KeyType) (has
 	return true
 }
 
-// HasRescaledKey reports whether part has another scale than its expression, in which case release 96ea947 computes other keys.
+// HasRescaledKey reports whether part has another scale than its expression, in which case releases 96ea947 and a400a097 compute other keys.
 func HasRescaledKey(table *catalog.Table, part *catalog.IndexPart) bool {
 	if part.Key == nil || part.Key.Type.Kind != catalog.KindDecimal {
 		return false

@@ -54,13 +54,14 @@ var functionChanges = []functionChange{
 	// A date from GREATEST or LEAST that sql_mode rejects is compared as NULL.
 	{3, []string{"=", "<>", "<=>", "<", "<=", ">", ">=", "between", "in", "case of", "nullif", "row =", "row <", "row <=", "row >", "row >="},
 		func(operands []expression.Expression) bool { return slices.ContainsFunc(operands, isExtremeDate) }},
-	{3, []string{"valid date"}, func([]expression.Expression) bool { return true }},
 	// JSON_VALUE keeps the digits that its type does not show, and accepts other texts as dates and times.
-	{3, []string{"json_value", "untruncated json_value"}, matchAnyOperand(func(t *sqlvalue.Type) bool { return t.Kind == catalog.KindDecimal || t.Kind.IsTemporal() })},
+	{3, []string{"json_value"}, matchAnyOperand(func(t *sqlvalue.Type) bool { return t.Kind == catalog.KindDecimal || t.Kind.IsTemporal() })},
 	// A pattern with that many % matched nothing.
 	{3, []string{"like"}, func(operands []expression.Expression) bool {
 		return mayHaveText(func(pattern string) bool { return strings.Count(pattern, "%") >= 32 })(operands[1])
 	}},
+	// An enclosing function reads the fields that the type of JSON_VALUE lacks, and NULL for an invalid date from a nested GREATEST or LEAST.
+	{4, []string{"untruncated json_value", "valid date"}, func([]expression.Expression) bool { return true }},
 }
 
 func matchAnyOperand(isChanged func(*sqlvalue.Type) bool) func([]expression.Expression) bool {
@@ -138,7 +139,7 @@ func (b definitionBinder) readsUCA400Weights(table *catalog.Table, text string) 
 	return isFound
 }
 
-// isStoredAsText is expression.IsStoredAsText for a generated column. Release 96ea947 stored the value by its type.
+// isStoredAsText is expression.IsStoredAsText for a generated column. Before functions version 4, it stored the value by its type.
 func (b definitionBinder) isStoredAsText(table *catalog.Table, column *catalog.Column) (isText bool) {
 	_ = b.run(func() error { // As in hasChangedSince.
 		bound, err := b.session.bindRowExpression(b.ctx, table, column.Generated.Expression)
@@ -229,14 +230,14 @@ func (b definitionBinder) listKeysOfExpressions(version int, table *catalog.Tabl
 	}
 	for columnIndex, column := range table.Columns {
 		if column.IsVirtual() && (hasChanged(column.Generated.Expression) || version < 2 && column.Type.Collation.IsSwe7() ||
-			version < 3 && (isSJIS(column.Type.Collation) || b.isStoredAsText(table, &column))) {
+			version < 3 && isSJIS(column.Type.Collation) || version < 4 && b.isStoredAsText(table, &column)) {
 			changedColumns = append(changedColumns, columnIndex)
 		}
 	}
 	for _, index := range table.Indexes {
 		if slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool {
 			if part.Expression != "" {
-				return hasChanged(part.Expression) || version < 3 && ddl.HasRescaledKey(table, &part)
+				return hasChanged(part.Expression) || version < 4 && ddl.HasRescaledKey(table, &part)
 			}
 			return slices.Contains(changedColumns, part.Column)
 		}) {

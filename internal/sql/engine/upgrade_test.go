@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -85,6 +86,37 @@ func TestOnlyIndexesOnChangedFunctionsAreAvoided(t *testing.T) {
 			require.Equal(t, !isChanged, u.usesIndex("SELECT n FROM t FORCE INDEX (by_value) WHERE v = 1", "by_value"))
 		})
 	}
+}
+
+func TestKeysOfFunctionsVersion3AreChecked(t *testing.T) {
+	for key, isChanged := range map[string]bool{
+		"v DATETIME AS (CAST(JSON_VALUE(j, '$.t' RETURNING DATE) AS DATETIME)), UNIQUE (v)": true,
+		"v DATE AS (JSON_VALUE(j, '$.t' RETURNING DATE)), UNIQUE (v)":                       false,
+		"v INT AS (COALESCE(GREATEST(day, day), day) = day), UNIQUE (v)":                    true,
+		"v BIGINT AS (COALESCE(day, day)), UNIQUE (v)":                                      true,
+		"UNIQUE ((n / 3))": true, "UNIQUE ((n * 1.5))": false,
+	} {
+		t.Run(key, func(t *testing.T) {
+			const insert = "INSERT INTO t (n) VALUES (1)"
+			u := startUpgrade(t, 3, "SET div_precision_increment = 12; CREATE TABLE t (j JSON, day DATE, n INT, "+key+")")
+			if isChanged {
+				u.client.RequireError(insert, sqlerror.LockWaitTimeout)
+				u.finish()
+			}
+			u.client.MustExecute(insert)
+		})
+	}
+}
+
+func TestQuotientKeyDependsOnlyOnFieldsOfEarlierCatalogs(t *testing.T) {
+	u := startUpgrade(t, statemachine.FunctionsVersion, "SET div_precision_increment = 12; CREATE TABLE t (a INT, b INT, UNIQUE ((a / b))); INSERT INTO t VALUES (1, 3)")
+	schema := u.epoch.State().Catalog
+	table, index := *schema.AllTables()[0], *schema.AllTables()[0].Indexes[0]
+	table.Indexes, index.Parts = slices.Clone(table.Indexes), slices.Clone(index.Parts)
+	table.Indexes[0], index.Parts[0].Key = &index, &catalog.ComputedKey{Type: index.Parts[0].Key.Type, Inputs: index.Parts[0].Key.Inputs}
+	u.commit(&logentry.Transaction{Catalog: &catalog.Change{BaseVersion: schema.Version, PutTables: []*catalog.Table{&table}}})
+	u.client.RequireError("INSERT INTO t VALUES (1, 3)", sqlerror.DuplicateEntry)
+	u.client.MustExecute("INSERT INTO t VALUES (333333333, 1000000000)")
 }
 
 func TestStaleKeysAreNotUsedBeforeTheirRebuild(t *testing.T) {

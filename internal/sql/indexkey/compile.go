@@ -28,7 +28,7 @@ var (
 	// defaultSettings give the value of a key.
 	defaultSettings = sqlvalue.Settings{
 		Mode: sqlvalue.ParseMode(sqlvalue.DefaultSQLMode), TimeZone: time.UTC, Collation: catalog.CollationDefault,
-		DivisionScaleIncrement: ddl.DefaultDivisionScaleIncrement, MaxPacketSize: 64 << 20,
+		DivisionScaleIncrement: 4, MaxPacketSize: 64 << 20,
 	}
 	// lenientMode accepts the most values. A key is unknown if this mode gives another.
 	lenientMode = sqlvalue.Mode{AllowInvalidDates: true}
@@ -46,6 +46,7 @@ type compiledKey struct {
 	hasDates, dependsOnTimeZone, extractsWeek bool
 	// mayRoundKey says that the result is a DECIMAL from JSON_VALUE, of which a query may compute more digits than the entries have.
 	mayRoundKey bool
+	hasQuotient bool
 	// resultType is that of the expression in a session, from which MySQL derives the type of the key.
 	resultType *sqlvalue.Type
 	// dependsOnTableCollation says that the same expression in a query may have another value.
@@ -93,7 +94,20 @@ func compileKey(table *catalog.Table, text string) *compiledKey {
 	// A date function may also read a number or a string as a date, but then warns of each value that a mode rejects.
 	key.hasDates = key.hasClass(sqlvalue.ClassDateTime)
 	key.mayRoundKey = key.resultType.Kind == catalog.KindDecimal && expression.Contains(key.Value, func(e plan.Expression) bool { return e.Type().HasHiddenDigits })
+	key.hasQuotient = expression.Contains(key.Value, func(e plan.Expression) bool {
+		call, isCall := e.(*expression.Call)
+		return isCall && call.Name == "/"
+	})
 	return key
+}
+
+// getDivisionScaleIncrement returns the div_precision_increment that gives a quotient the scale of keyType. See ddl.KeyType.
+func (k *compiledKey) getDivisionScaleIncrement(keyType *catalog.Type) int {
+	increment := defaultSettings.DivisionScaleIncrement + keyType.Scale - k.resultType.Scale
+	if !k.hasQuotient || keyType.Kind != catalog.KindDecimal || increment < 0 {
+		return defaultSettings.DivisionScaleIncrement
+	}
+	return increment
 }
 
 // resolveType implements ddl.TypeResolver.

@@ -56,7 +56,7 @@ func (evaluator) EvaluateKey(table *catalog.Table, part *catalog.IndexPart, row 
 			isKnown = false
 		}
 	}()
-	e.DivisionScaleIncrement = *cmp.Or(part.Key.DivisionScaleIncrement, &defaultSettings.DivisionScaleIncrement)
+	e.DivisionScaleIncrement = key.getDivisionScaleIncrement(&part.Key.Type)
 	value, isKnown := e.evaluateInMode(defaultSettings.Mode, key, &part.Key.Type, row)
 	if isKnown && (e.hasWarned || key.hasDates) {
 		if other, isOtherKnown := e.evaluateInMode(lenientMode, key, &part.Key.Type, row); !isOtherKnown || !rowcodec.Equal(&part.Key.Type, value, other) {
