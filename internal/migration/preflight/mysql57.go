@@ -77,6 +77,21 @@ func (c *checker) checkSessionCollations(ctx context.Context, schema *catalog.Ca
 	}
 }
 
+// checkVersionedVirtualColumns reports values that would change at the cutover, because the cluster computes a virtual column as MySQL 8.4 does.
+func (c *checker) checkVersionedVirtualColumns(ctx context.Context, schema *catalog.Catalog) {
+	tables := slices.DeleteFunc(slices.Clone(schema.AllTables()), func(table *catalog.Table) bool {
+		return !slices.Contains(c.report.Databases, table.Database) || !c.options.IncludesTable(ddl.GetTableName(table))
+	})
+	columnNames := c.options.Definitions.ListVirtualColumnsDifferingInVersion(ctx, schema, tables, c.conn.VersionNumber())
+	for _, table := range tables {
+		for _, columnName := range columnNames[table] {
+			c.addError("generated column "+table.Database+"."+table.Name+"."+columnName,
+				"its ROUND, TRUNCATE, GREATEST or LEAST has other values in MySQL 8.4, which the cluster follows",
+				"on the source, CAST the rounded value to a DECIMAL with the requested scale, or the text of GREATEST and LEAST to a number")
+		}
+	}
+}
+
 // checkLostCascades refuses a defect that the binlog does not show, so that the stream would execute a cascade that the source has skipped.
 func (c *checker) checkLostCascades(schema *catalog.Catalog) {
 	// The oldest version whose source code is known to execute a cascade within the change of the parent row.

@@ -105,6 +105,7 @@ type Options struct {
 type DefinitionChecker interface {
 	FindUnsupportedDefinitions(ctx context.Context, schema *catalog.Catalog, report func(kind, database, name string, cause error))
 	ListColumnsComparingByDefaultCollation(ctx context.Context, schema *catalog.Catalog, tables []*catalog.Table) map[*catalog.Table][]string
+	ListVirtualColumnsDifferingInVersion(ctx context.Context, schema *catalog.Catalog, tables []*catalog.Table, mysqlVersion int) map[*catalog.Table][]string
 }
 
 type checker struct {

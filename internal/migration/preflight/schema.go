@@ -73,6 +73,7 @@ func (c *checker) checkDefinitions(ctx context.Context, schema *catalog.Catalog)
 		c.options.Definitions.FindUnsupportedDefinitions(ctx, schema, c.reportUnsupportedDefinition)
 		c.checkProgramsOfExcludedTables(schema)
 		c.checkSessionCollations(ctx, schema)
+		c.checkVersionedVirtualColumns(ctx, schema)
 	}
 }
 
