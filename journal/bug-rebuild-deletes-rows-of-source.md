@@ -8,7 +8,7 @@ These bugs are regressions of [the rebuild](bug-rejected-definition-prevents-rol
 - **Fix:** `reverse/source_only_rows.go` refuses the skip after a recorded difference, for an existing table, for a duplicate primary key, and for a conflict in a table without expressions. The error names the tables for `migrate resend`, which may overwrite them.
   What earlier skips have affected is exempt, since those explain such errors.
 - **Weighed:** Renaming the table instead of dropping it keeps every row. But foreign keys follow the rename, and the stream after the rollback would find a table that the cluster lacks. It was not tried.
-- **Remaining:** A rebuild for another cause still drops unlogged rows that no comparison has found. The source is behind the cluster then, so the two cannot be compared.
+- **Remaining:** A rebuild for another cause still drops unlogged rows that no comparison has found. The source is behind the cluster then, so the two cannot be compared. `open/loss/rebuild_drops_undetected_rows_of_source.py` shows it.
 - **Test:** `refused_rollback_deletes_rows_of_source.py`.
 - **Cost:** A conflict that only an `ALTER TABLE` explains now needs `migrate resend` before the rollback.
 
