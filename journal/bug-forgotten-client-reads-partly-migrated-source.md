@@ -12,4 +12,7 @@ It then ends the sessions whose default database is migrated, because those keep
 
 **Still open** (`global_reader_gets_stale_rows_after_finish.py`). A global `SELECT`, or a grant that also covers other data reads stale rows. Only dropping or renaming the old tables would stop them, and they are the operator's last copy.
 
+**A failed attempt** for a global `SELECT`. A build turned `partial_revokes` on at `finish`, and revoked the migrated databases from those accounts. The script passed, but the source's other data was harmed twice.
+`mysqldump --all-databases` of a backup account failed with error 1142, and an account with a grant on `my\_other` lost that database, because the setting ends patterns in grants. It was undone.
+
 **Test.** `TestFinishLocksTheStaleReadersOfASourceThatStaysReadable`. **Cost.** A locked account needs the printed statement before it can read the old databases.

@@ -19,4 +19,7 @@ The relay log now joins the parts, and is also written once the oldest transacti
 **Still open.** No design saves a transaction between its receipt and its replication: the source waits for no acknowledgement, so a leader that dies in that time is equal to one that has received nothing.
 That time is up to 500 ms in a stall, and about 2 s otherwise. Beyond 32 MiB the leader stops reading, but a larger transaction that it is applying is only on its own disk. `promote` requires `--accept-data-loss` then.
 
+**A failed attempt** for that size (`leader_crash_discards_transaction_over_32_mib.py`). With a limit of 512 MiB, a transaction of 80 MB was still lost: its record exceeds the 64 MiB of a log entry.
+Records with parts of a transaction would pass that, but every member keeps its records in memory, so a limit would remain. A fix needs a relay log in replicated files, which was not built.
+
 **Tests.** The script, and `leader_stop_discards_received_transactions.py`. **Cost.** One login to the source before a planned change under load.

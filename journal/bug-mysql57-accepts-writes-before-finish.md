@@ -28,6 +28,9 @@ An independent model's test of the fix found five more faults:
 **Still open** (`mysql57_without_its_option_accepts_ddl.py`, `restart_behind_long_reader_accepts_writes.py`). Triggers do not stop `TRUNCATE` or other DDL, nor writes to a table that is created on the restarted source. A table waits for its triggers while a session keeps it in use, for at most a minute.
 No trigger is created before every member runs this release, because an earlier leader would not drop it.
 
+**A failed attempt** for DDL. A build gave each fenced table an empty child table with a foreign key to it. The restarted source then refused `TRUNCATE` (1701) and `DROP TABLE` (1217).
+It still accepted `ALTER TABLE ... DROP`, `CREATE TABLE`, and `TRUNCATE` of a table without a key. A `TRUNCATE` on the cluster stopped the reverse stream with error 1701, so it was undone.
+
 **Tests.** The two scripts, and `fence_triggers_follow_ddl_and_end_at_rollback.py`.
 
 **Cost.** Three statements for each table after a cutover and before a rollback. A rename into another database makes the rollback compare every table. Lifting the fence by hand takes one more step.

@@ -25,4 +25,9 @@ Earlier versions, and databases with excluded tables, get [triggers](bug-mysql57
 
 **Still open.** A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback.
 
+**A failed attempt** for that minute (`restart_behind_long_reader_accepts_writes.py`). Without a proxy, a build killed the holders directly after the freeze, and the script passed.
+A transaction that was open at the fence then lost its connection at `COMMIT` instead of getting error 1290, so its client could not know the outcome (`TestTransactionOpenAtTheFenceCannotCommitOnMySQL`).
+It also ended every running report on the source. That hits most cutovers under traffic, while the bug needs a restart with other options and no leader within that minute, so it was undone.
+Triggers need the same exclusive lock. Killing only idle readers was not built: it leaves the window open behind any other holder.
+
 **Tests.** The scripts, and `TestFinishTakesOnlyACompletelyMigratedSourceOffline`. **Cost.** One statement per database in `finish`. Dropping the old databases needs the printed statement first.
