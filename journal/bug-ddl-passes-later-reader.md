@@ -11,9 +11,13 @@ DDL that has worked under its table lock must keep it, so a reader that writes g
 
 **Rejected.** Blocking reads from the start, as MySQL does, lets one idle transaction stop a table. Waiting without ever blocking never ends under load.
 
-**Remaining.** DDL passes the readers of a silent node. It also passes those that it was queued with behind `LOCK TABLES ... WRITE`: it must keep its place before the writers, or gh-ost loses writes,
-and waiting under that lock would give each of these transactions error 1213.
+**Queued DDL.** Behind `LOCK TABLES ... WRITE`, DDL must keep its position before the writers, or gh-ost loses writes, so it cannot wait for readers. It holds one more key instead, for which the reads behind that lock wait.
 
-**Tests.** `ddl_passes_readers_under_load.py`, and `later_readers` in `TestPlainReadsTakeMetadataLocks`, which replaces the open script.
+**Passed readers.** DDL still passes the readers of a silent node, and so does the stream. In READ COMMITTED, the next read then returned the rows of a swapped table. A session now keeps the catalog of each read lock,
+and gets error 1412 if the name has other rows, columns or text (`ddl_passes_read_committed_on_silent_node.py`).
+
+**Remaining.** Those catalogs stay on the node of the read. A transaction that is passed on a follower and then continues on the leader, as after a write, sees the new definition.
+
+**Tests.** `ddl_passes_readers_under_load.py`, and `later_readers` and `queued_ddl` in `TestPlainReadsTakeMetadataLocks`, which replaces the open script.
 
 **Cost.** One more round trip to all nodes for each statement, and one to the leader for each node's next read of the table. A plain read waits for DDL's commit, and under load for the end of the open readers.

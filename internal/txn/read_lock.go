@@ -104,6 +104,7 @@ func (s *Session) truncateReadLocks(lockCount int) {
 	}
 	s.manager.reads.mutex.Lock()
 	defer s.manager.reads.mutex.Unlock()
+	s.readCatalogs = slices.Delete(s.readCatalogs, min(lockCount, len(s.readCatalogs)), len(s.readCatalogs))
 	if s.readNames = s.readNames[:lockCount]; lockCount == 0 {
 		delete(s.manager.reads.sessions, s)
 	}

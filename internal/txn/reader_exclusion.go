@@ -17,8 +17,11 @@ const initialReadBlockTimeout = 250 * time.Millisecond
 // LockWithoutReaders follows WaitForReaders. It is LockForSchemaChange, and also excludes the plain reads of names until release.
 func (s *Session) LockWithoutReaders(ctx context.Context, names []TableLock, timeout time.Duration) (release func(), err error) {
 	scope, err := s.newScope()
-	if err != nil || scope.ignoresReaders(names) {
-		return s.LockForSchemaChange(ctx, names, timeout)
+	if err != nil {
+		return nil, ConvertError(err)
+	}
+	if scope.ignoresReaders(names) {
+		return scope.lockBeforeWaitingReads(ctx, names, timeout)
 	}
 	var unlockTables func()
 	lockTables := func(timeout time.Duration) (err error) {
@@ -46,6 +49,25 @@ func (s *Session) LockWithoutReaders(ctx context.Context, names []TableLock, tim
 	return func() {
 		scope.release() // The next holder of the table locks must find the read keys free.
 		unlockTables()
+	}, nil
+}
+
+// lockBeforeWaitingReads is LockForSchemaChange for DDL that ignoresReaders. As in MySQL, the reads that wait for the same LOCK TABLES follow it.
+func (s *lockScope) lockBeforeWaitingReads(ctx context.Context, names []TableLock, timeout time.Duration) (release func(), err error) {
+	s.changeCount.Store(math.MaxInt32)
+	for _, name := range names {
+		if s.table.findWriteLock(name) != nil {
+			_, _ = s.acquire(ctx, name.getQueuedDDLKey(), modeIntentExclusive, 0) // It fails only if that lock has just ended.
+		}
+	}
+	unlockTables, err := s.session.LockForSchemaChange(ctx, names, timeout)
+	if err != nil {
+		s.release()
+		return nil, err
+	}
+	return func() {
+		unlockTables()
+		s.release()
 	}, nil
 }
 

@@ -43,6 +43,9 @@ type ReadGrant struct {
 
 func (l TableLock) getReadKey() []byte { return append(l.getKey(), 0, 0) }
 
+// getQueuedDDLKey returns the key that DDL holds from its wait behind LOCK TABLES ... WRITE until its end.
+func (l TableLock) getQueuedDDLKey() []byte { return append(l.getReadKey(), 0) }
+
 // AcquireReadLocks serves a session of another node.
 func (m *Manager) AcquireReadLocks(ctx context.Context, request ReadLockRequest) (ReadGrant, error) {
 	table, err := m.getLockTable()
@@ -90,7 +93,9 @@ func (s *Session) acquireReadKeys(ctx context.Context, request ReadLockRequest) 
 func (s *lockScope) acquireReadKey(ctx context.Context, name TableLock, timeout time.Duration) error {
 	err := s.table.epoch.RunWithAuthority(ctx, []string{name.Database}, func(ctx context.Context) (err error) {
 		if period := s.table.findWriteLock(name); period == nil || period.CheckAuthority(name.Database) == nil {
-			_, err = s.acquire(ctx, name.getReadKey(), modeShared, timeout)
+			if _, err = s.acquire(ctx, name.getReadKey(), modeShared, timeout); err == nil {
+				_, err = s.acquire(ctx, name.getQueuedDDLKey(), modeShared, timeout)
+			}
 		}
 		return err
 	})

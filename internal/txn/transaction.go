@@ -220,6 +220,9 @@ func (t *Transaction) EndStatement(ctx context.Context, statementErr error) erro
 	if err != nil {
 		t.RollbackTo(t.statement.start)
 	}
+	if statementErr == nil {
+		t.recordReadCatalog()
+	}
 	t.endTemporaryStatement()
 	t.DiscardUnreadSnapshot()
 	if t.options.Isolation == ReadCommitted {

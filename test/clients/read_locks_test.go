@@ -50,7 +50,7 @@ func TestPlainReadsTakeMetadataLocks(t *testing.T) {
 		for name, check := range map[string]func(*testing.T, readLockFixture){
 			"ddl": checkDDLWaitsForReader, "release": checkReadLockRelease, "lock_tables": checkReaderWaitsForTableLock,
 			"deadlock": checkReadLockDeadlocks, "contention": checkReadsSeeNoPartialWork, "first_read": checkFirstReadAfterRename,
-			"replaced_object": checkReadOfReplacedObject, "later_readers": checkDDLWaitsForLaterReaders,
+			"replaced_object": checkReadOfReplacedObject, "later_readers": checkDDLWaitsForLaterReaders, "queued_ddl": checkWaitingReadFollowsQueuedDDL,
 		} {
 			t.Run(placement.name+"/"+name, func(t *testing.T) {
 				endpoint := placement.endpoint
@@ -108,6 +108,18 @@ func checkDDLWaitsForLaterReaders(t *testing.T, f readLockFixture) {
 	}
 	current.execute("COMMIT")
 	require.NoError(t, <-result)
+}
+
+func checkWaitingReadFollowsQueuedDDL(t *testing.T, f readLockFixture) {
+	f.reader.execute("SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED")
+	f.observer.execute("LOCK TABLES t WRITE")
+	f.reader.execute(f.beginStatements...)
+	read := f.startBlocked(f.reader, "SELECT SUM(n) INTO @sum FROM t")
+	rename := f.startBlocked(f.other, "RENAME TABLE t TO old, u TO t")
+	f.observer.execute("UNLOCK TABLES")
+	require.NoError(t, <-read)
+	require.NoError(t, <-rename)
+	f.reader.requireRows("0,1", "SELECT COUNT(*), @sum IS NULL FROM t")
 }
 
 func checkFirstReadAfterRename(_ *testing.T, f readLockFixture) {

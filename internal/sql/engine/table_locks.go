@@ -222,6 +222,9 @@ func (s *Session) lockForRead(ctx *expression.Context, planned *queryPlan) error
 	if !s.statement.hasBegun || s.settings.ReadsLocally && !s.locks.IsUsingSnapshot() && (s.current.Autocommit || s.current.ReadOnly) {
 		return nil
 	}
+	if err := s.transaction.CheckEarlierReads(planned.tables, planned.objects); err != nil {
+		return err
+	}
 	names := make([]txn.TableLock, 0, 4)
 	for _, table := range planned.tables {
 		if !table.IsTemporary() && !slices.Contains(planned.targets, table) && !slices.Contains(planned.lockedTables, table) {
