@@ -8,6 +8,8 @@
 
 **Fix.** A list that is older than 350 ms gets the new events before it is used.
 
-**Limit.** The list is renewed three times at most, or a steady creation of events would keep the scheduler off. An event that is created after the last listing can still miss a time.
+That is done three times at most, or a steady creation of events would keep the scheduler off. One more listing follows the scheduler's start, and gives the remaining events their late runs.
 
-**Test.** `event_created_at_end_of_rollback_skips_first_run.py`. **Cost.** Up to three more listings.
+**Limit.** That last step skips an event whose last time has passed too, which MySQL may or may not run, and it is not repeated after a fault.
+
+**Test.** `event_created_at_end_of_rollback_skips_first_run.py`, `TestEventsThatAreCreatedJustBeforeTheSchedulerStartsRunOnce`. **Cost.** Up to four more listings.

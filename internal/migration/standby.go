@@ -18,6 +18,7 @@ import (
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/events"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
@@ -45,6 +46,8 @@ type StandbyRelation struct {
 	IsCopy bool `json:"is_copy,omitempty"`
 	// WillSupersede means that the cluster follows a source, and has transactions that its cutover or promotion will supersede.
 	WillSupersede bool `json:"will_supersede,omitempty"`
+	// Events is the result of events.ReadHandovers. Earlier releases omit it.
+	Events map[string]events.Handover `json:"events,omitempty"`
 }
 
 // hasSourceData reports whether a follower with position has the data with which the cluster began to accept writes.
@@ -121,6 +124,9 @@ func ReadStandbyRelation(applied *statemachine.State) (StandbyRelation, error) {
 		if current.SupersededGTIDSet.IsEmpty() && (current.TakeoverUUID == "" || current.IsPartial()) {
 			relation.SupersededBefore = current.StartedAt
 		}
+	}
+	if err == nil {
+		relation.Events, err = events.ReadHandovers(applied)
 	}
 	return relation, err
 }
@@ -233,6 +239,18 @@ func readPrimaryRelation(ctx context.Context, conn *source.Conn) (StandbyRelatio
 		err = fmt.Errorf("%w: %s", errRelationWithheld, result.Error)
 	}
 	return result.Response, err
+}
+
+// readEventHandovers returns nil for a source that tells only the last start of each event.
+func readEventHandovers(ctx context.Context, conn *source.Conn) (map[string]events.Handover, error) {
+	if conn.Dialect() != source.Transload {
+		return nil, nil
+	}
+	primary, err := readPrimaryRelation(ctx, conn)
+	if errors.Is(err, errRelationWithheld) {
+		return nil, nil
+	}
+	return primary.Events, err
 }
 
 // errRelationWithheld means that the account lacks the privilege for StandbyRelationOperation, which is SUPER up to release 96ea947,

@@ -169,7 +169,7 @@ func (s *switchSession) readAndDrain(ctx context.Context, final gtid.Set) error 
 	if err := c.readServerState(ctx, s.Conn, s.current, &s.snapshot); err != nil {
 		return err
 	}
-	if err := s.snapshot.ReadEvents(ctx, s.Conn); err != nil {
+	if err := s.snapshot.ReadEvents(ctx, s.Conn, readEventHandovers); err != nil {
 		return err
 	}
 	s.handoverEnd = time.Now()

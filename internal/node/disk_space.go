@@ -169,7 +169,7 @@ func (n *node) transferToAmpleVoter(ctx context.Context) error {
 	if status.Role != consensus.RoleLeader || !hasAmpleQuorum(status.Members) {
 		return nil
 	}
-	return n.consensus.TransferLeadership(ctx, "")
+	return n.transferAfterEvents(ctx, "")
 }
 
 // releasePinnedSpace ends the backups, snapshot transfers and old transactions that keep much obsolete data on disk.

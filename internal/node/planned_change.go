@@ -25,6 +25,18 @@ func (n *node) transferLeadership(ctx context.Context, address string) error {
 	return n.sqlServer.Load().PauseMember(ctx, leader, server.PauseEvents, transfer)
 }
 
+// transferAfterEvents waits for events as transferLeadership does, but is not refused, because this node cannot do a leader's work.
+func (n *node) transferAfterEvents(ctx context.Context, address string) error {
+	ctx, resume := context.WithCancel(ctx)
+	defer resume()
+	if sqlServer := n.sqlServer.Load(); sqlServer != nil {
+		if err := sqlServer.PauseLocalEvents(ctx); err != nil {
+			n.Logger.Warn("handing leadership over during the run of an event", "error", err)
+		}
+	}
+	return n.consensus.TransferLeadership(ctx, address)
+}
+
 // applyReceivedTransactions precedes a leader change that cannot be refused.
 func (n *node) applyReceivedTransactions(ctx context.Context) {
 	if err := n.migration.ApplyReceivedTransactions(ctx); err != nil {

@@ -41,7 +41,7 @@ func (n *node) monitorSourcePath(ctx context.Context) {
 			continue
 		}
 		n.Logger.Warn("handing leadership over, because a quorum reaches the source and this node does not", "successor", successor.PeerAddress)
-		if err := n.consensus.TransferLeadership(ctx, successor.PeerAddress); err != nil {
+		if err := n.transferAfterEvents(ctx, successor.PeerAddress); err != nil {
 			n.Logger.Warn("leadership handover failed", "error", err)
 		} else {
 			delay = sourceHandoverDelay

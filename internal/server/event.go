@@ -45,7 +45,7 @@ func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook
 	err := session.engine.RunEvent(ctx, event, func(epoch *commit.Epoch) ([]logentry.RecordWrite, error) {
 		// A run registers before it reads the pause, and PauseLocalEvents sets the pause before it reads the runs.
 		_, hasCommitted := e.server.committedEvents.LoadOrStore(p, event)
-		if pause := e.server.eventPause.Load(); !hasCommitted && pause != nil && (*pause).Err() == nil {
+		if !hasCommitted && e.server.eventPauseCount.Load() > 0 {
 			e.server.committedEvents.Delete(p)
 			return nil, txn.ErrLeaderChanged
 		}
@@ -58,13 +58,14 @@ func (e EventExecutor) RunEvent(ctx context.Context, event *catalog.Object, hook
 	return err
 }
 
-// eventDrainTimeout bounds the wait of a planned leader change or a rollback for the events that it would cut short.
+// eventDrainTimeout bounds the wait of a planned leader change, a switchover or a rollback for the events that it would cut short.
 const eventDrainTimeout = 10 * time.Second
 
 // PauseLocalEvents waits for the runs that have committed, which no leader could repeat, and fails if one is still running after
 // eventDrainTimeout. Until ctx ends, any other run is interrupted at its first commit, so that it is repeated whole.
 func (s *Server) PauseLocalEvents(ctx context.Context) error {
-	s.eventPause.Store(&ctx)
+	s.eventPauseCount.Add(1)
+	context.AfterFunc(ctx, func() { s.eventPauseCount.Add(-1) })
 	wait, cancel := context.WithTimeout(ctx, eventDrainTimeout)
 	defer cancel()
 	for _, p := range waitForProcesses(wait, s.processes.list(), func(p *process) bool {
@@ -73,7 +74,7 @@ func (s *Server) PauseLocalEvents(ctx context.Context) error {
 	}) {
 		if stored, isRunning := s.committedEvents.Load(p); isRunning {
 			event := stored.(*catalog.Object)
-			return fmt.Errorf("event %s has committed a part of its body, and a leader change or rollback would skip the rest; wait for it, or end it with KILL %d",
+			return fmt.Errorf("event %s has committed a part of its body, and a leader change, switchover or rollback would skip the rest; wait for it, or end it with KILL %d",
 				catalog.QuoteQualifiedName(event.Database, event.Name), p.ConnectionID)
 		}
 	}

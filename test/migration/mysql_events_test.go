@@ -373,6 +373,23 @@ func TestLastTimeRunsAfterACrashBetweenItsLateRunAndItsCompletion(t *testing.T) 
 	require.Equal(t, "1", queryValue(t, k.source, "SELECT COUNT(*) FROM charges"))
 }
 
+func TestEventsThatAreCreatedJustBeforeTheSchedulerStartsRunOnce(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE charges (id SERIAL)")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	const name = "after-last-event-listing"
+	k.armFailpoint(name, failpoint.WaitAction)
+	waitForRollback := k.startCLI("migrate", "rollback")
+	k.waitForFailpoint(name)
+	k.execute("CREATE EVENT charge ON SCHEDULE EVERY 1 DAY DO INSERT INTO charges VALUES ()", "DO SLEEP(1.1)")
+	k.releaseFailpoint(name)
+	_, err := waitForRollback()
+	require.NoError(t, err)
+	k.waitForCondition(k.source, "COUNT(*) = 1 FROM information_schema.EVENTS")
+	k.waitForCondition(k.source, "COUNT(*) = 1 FROM charges")
+}
+
 func TestLateRunsSurviveALeaderCrash(t *testing.T) {
 	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
 		k.execute("SET GLOBAL event_scheduler = ON", "CREATE TABLE charges (id SERIAL, event_number INT)")

@@ -26,7 +26,7 @@ import (
 // PlanEventSchedulerStop reports whether the cutover must stop the source's scheduler. That does not depend on the present
 // events, because one can be created until the fence. It waits for those that are running now, which would otherwise prolong the attempt.
 func PlanEventSchedulerStop(ctx context.Context, conn *source.Conn, current state.Record, method state.Fence) (bool, error) {
-	if !conn.Capabilities().HasServerOptions { // The fence of a Transload server stops its events.
+	if !conn.Capabilities().HasServerOptions { // The fence of a Transload server waits for its events, and stops them.
 		return false, nil
 	}
 	isOn, err := isEventSchedulerOn(ctx, conn)
@@ -37,13 +37,16 @@ func PlanEventSchedulerStop(ctx context.Context, conn *source.Conn, current stat
 		return isOn || method.StopsEventScheduler, waitForRunningEvents(ctx, conn)
 	}
 	databases, err := source.ListMigratedDatabases(ctx, conn, current.Selection)
-	if err != nil || !isOn {
+	if err != nil {
 		return false, err
 	}
-	if enabled, err := listEnabledEvents(ctx, conn, databases); err != nil || len(enabled) == 0 {
+	enabled, err := listEnabledEvents(ctx, conn, databases)
+	mayStartRuns := isOn && len(enabled) > 0
+	// A body outlasts its scheduler and its definition, and an external fence need not stop its writes.
+	if err != nil || !mayStartRuns && method.WasSuperReadOnly {
 		return false, err
 	}
-	if !method.WasSuperReadOnly {
+	if mayStartRuns && !method.WasSuperReadOnly {
 		return false, errors.New("the source's events could write after the cutover, and would run on both sides; " +
 			"set super_read_only on the source, or set event_scheduler to OFF there and to ON on the cluster after the cutover")
 	}
@@ -62,15 +65,16 @@ func listEnabledEvents(ctx context.Context, conn *source.Conn, databases []strin
 
 // listEventSessions returns the connection IDs of the running events.
 func listEventSessions(ctx context.Context, conn *source.Conn) ([]string, error) {
-	query := "SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE NAME = 'thread/sql/event_worker'"
 	if isInstrumented, err := conn.ReadVariable(ctx, "performance_schema"); err != nil {
 		return nil, err
-	} else if isInstrumented != "1" {
-		// An event has the host of its definer. A client has a port too, unless it uses the Unix socket.
-		query = "SELECT ID FROM information_schema.PROCESSLIST WHERE DB IS NOT NULL AND (INFO IS NOT NULL OR COMMAND <> 'Sleep') " +
-			"AND CAST(CONCAT(USER, '@', HOST) AS BINARY) IN (SELECT CAST(DEFINER AS BINARY) FROM information_schema.EVENTS)"
+	} else if isInstrumented == "1" {
+		if rows, err := conn.Query(ctx, "SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE NAME = 'thread/sql/event_worker'"); !source.IsAccessDenied(err) {
+			return slices.Concat(rows...), err
+		}
 	}
-	rows, err := conn.Query(ctx, query)
+	// An event has the host of its definer. A client has a port too, unless it uses the Unix socket.
+	rows, err := conn.Query(ctx, "SELECT ID FROM information_schema.PROCESSLIST WHERE DB IS NOT NULL AND (INFO IS NOT NULL OR COMMAND <> 'Sleep') "+
+		"AND CAST(CONCAT(USER, '@', HOST) AS BINARY) IN (SELECT CAST(DEFINER AS BINARY) FROM information_schema.EVENTS)")
 	return slices.Concat(rows...), err
 }
 

@@ -48,7 +48,11 @@ type recurringEvent struct {
 
 // ResumeSourceEvents starts the source's scheduler, and returns a sentence for each missed time that cannot run.
 func (s Session) ResumeSourceEvents(ctx context.Context, current state.Record) (warnings []string, err error) {
-	recurring, warnings, err := s.listRecurringEvents(ctx, current)
+	mayHaveMissedTimes, err := s.mayHaveMissedTimes(ctx, current)
+	var recurring []recurringEvent
+	if mayHaveMissedTimes {
+		recurring, warnings, err = s.listRecurringEvents(ctx, current)
+	}
 	// The source is writable, so the list ages. A steady creation of events must not keep the scheduler off.
 	const maxListAge, maxListCount = 350 * time.Millisecond, 4
 	listTime, listCount := time.Now(), 1
@@ -58,9 +62,10 @@ func (s Session) ResumeSourceEvents(ctx context.Context, current state.Record) (
 		if len(recurring) > 0 {
 			now, err = s.readStableTime(ctx, recurring)
 		}
-		if err == nil && time.Since(listTime) > maxListAge && listCount < maxListCount {
-			recurring, err = s.addNewRecurringEvents(ctx, current, recurring)
-			listTime, listCount = time.Now(), listCount+1
+		if err == nil && mayHaveMissedTimes && time.Since(listTime) > maxListAge && listCount < maxListCount {
+			var added []recurringEvent
+			added, err = s.listNewRecurringEvents(ctx, current, recurring)
+			recurring, listTime, listCount = append(recurring, added...), time.Now(), listCount+1
 			continue
 		}
 		hasCreated = false
@@ -72,8 +77,7 @@ func (s Session) ResumeSourceEvents(ctx context.Context, current state.Record) (
 			}
 			event.cursor, event.hasLateRun, hasCreated = missedTime, true, true
 			if err = s.replaceMissedRun(ctx, current, *event, missedTime); source.IsRejection(err) {
-				warnings, err = append(warnings, fmt.Sprintf("Event %s has skipped its run of %s (%s)", catalog.QuoteQualifiedName(event.Database, event.Name),
-					time.Unix(missedTime, 0).UTC(), state.DescribeError(err))), nil
+				warnings, err = append(warnings, event.describeSkippedRun(missedTime, err)), nil
 			}
 		}
 		if err == nil {
@@ -85,17 +89,61 @@ func (s Session) ResumeSourceEvents(ctx context.Context, current state.Record) (
 	if err != nil {
 		return nil, err
 	}
-	return warnings, s.setEventScheduler(ctx, current, "ON")
+	if !mayHaveMissedTimes {
+		return warnings, s.setEventScheduler(ctx, current, "ON")
+	}
+	failpoint.Trigger("after-last-event-listing")
+	rejections, err := s.startSchedulerWithNewEvents(ctx, current, recurring)
+	return append(warnings, rejections...), err
 }
 
-// addNewRecurringEvents keeps the cursors of known.
-func (s Session) addNewRecurringEvents(ctx context.Context, current state.Record, known []recurringEvent) ([]recurringEvent, error) {
+// startSchedulerWithNewEvents starts the scheduler, and then creates the late runs of the events that clients have created since known was listed.
+func (s Session) startSchedulerWithNewEvents(ctx context.Context, current state.Record, known []recurringEvent) (warnings []string, err error) {
+	row, err := s.QueryRow(ctx, "SELECT UNIX_TIMESTAMP()", 1)
+	if err != nil {
+		return nil, err
+	}
+	startTime, err := strconv.ParseInt(row[0], 10, 64)
+	if err = cmp.Or(err, s.setEventScheduler(ctx, current, "ON")); err != nil {
+		return nil, err
+	}
+	added, err := s.listNewRecurringEvents(ctx, current, known)
+	if err != nil {
+		return nil, err
+	}
+	hasCreated := false
+	for _, event := range added {
+		// MySQL itself may run a time in the second of its start, and the last time of an event.
+		missedTime, exists := events.FindMissedTime(event.Schedule, max(event.cursor, event.onSource.AlteredAt-1), startTime-1)
+		if !exists || event.isReplacedByNextRun() || !events.HasLaterTime(event.Schedule, missedTime) {
+			continue
+		}
+		hasCreated = true
+		if err := s.createLateRun(ctx, current, event, missedTime); source.IsRejection(err) {
+			warnings = append(warnings, event.describeSkippedRun(missedTime, err))
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if !hasCreated {
+		return nil, nil
+	}
+	rejections, err := s.enableLateRuns(ctx, current)
+	return append(warnings, rejections...), err
+}
+
+func (e recurringEvent) describeSkippedRun(missedTime int64, cause error) string {
+	return fmt.Sprintf("Event %s has skipped its run of %s (%s)", catalog.QuoteQualifiedName(e.Database, e.Name), time.Unix(missedTime, 0).UTC(), state.DescribeError(cause))
+}
+
+// listNewRecurringEvents returns those of listRecurringEvents that known lacks.
+func (s Session) listNewRecurringEvents(ctx context.Context, current state.Record, known []recurringEvent) ([]recurringEvent, error) {
 	isKnown := map[string]bool{}
 	for _, event := range known {
 		isKnown[event.onSource.QualifiedName()] = true
 	}
 	latest, _, err := s.listRecurringEvents(ctx, current)
-	return append(known, slices.DeleteFunc(latest, func(event recurringEvent) bool { return isKnown[event.onSource.QualifiedName()] })...), err
+	return slices.DeleteFunc(latest, func(event recurringEvent) bool { return isKnown[event.onSource.QualifiedName()] }), err
 }
 
 // isReplacedByNextRun reports whether the next regular run, if there is one, stands for a missed time. With an interval of one second,
@@ -115,13 +163,19 @@ func (s Session) hasSchedulerStayedOff(ctx context.Context, current state.Record
 	return start == current.Attempt.SourceStart || s.Dialect() == source.MySQL8, err
 }
 
+// mayHaveMissedTimes reports whether the attempt alone has kept the source from running its events. It is false after an error.
+func (s Session) mayHaveMissedTimes(ctx context.Context, current state.Record) (bool, error) {
+	if !current.Fence.StopsEventScheduler || current.Fence.WasSuperReadOnly {
+		return false, nil
+	}
+	hasStayedOff, err := s.hasSchedulerStayedOff(ctx, current)
+	return hasStayedOff && err == nil, err
+}
+
 // listRecurringEvents returns the events that can get a late run, in any database.
 func (s Session) listRecurringEvents(ctx context.Context, current state.Record) (recurring []recurringEvent, warnings []string, err error) {
 	latest, err := s.store.Read()
-	if err != nil || !current.Fence.StopsEventScheduler || current.Fence.WasSuperReadOnly {
-		return nil, nil, err
-	}
-	if hasStayedOff, err := s.hasSchedulerStayedOff(ctx, current); err != nil || !hasStayedOff {
+	if err != nil {
 		return nil, nil, err
 	}
 	states, schema, err := readEnabledEvents(ctx, s.Conn)

@@ -22,6 +22,8 @@ import (
 type sourceEvents struct {
 	states      []source.EventState
 	definitions *source.Schema
+	// handovers are by EventState.QualifiedName. Only a Transload source has them.
+	handovers map[string]events.Handover
 }
 
 // addToTransaction replaces the events of the migrated databases in applied. isSchedulerOn is event_scheduler there.
@@ -62,6 +64,11 @@ func (h sourceEvents) addToTransaction(transaction *logentry.Transaction, applie
 		}
 		event = applyExclusion(event, current)
 		event.Schedule.CreatedAt, event.Schedule.AlteredAt, event.Schedule.ActiveSince = onSource.CreatedAt, onSource.AlteredAt, onSource.AlteredAt
+		transaction.Catalog.PutObjects = append(transaction.Catalog.PutObjects, event)
+		if handover, exists := h.handovers[onSource.QualifiedName()]; exists {
+			transaction.Records = append(transaction.Records, handover.Encode(event)...)
+			continue
+		}
 		var progress events.Progress
 		// The source knows nothing of the runs between an earlier cutover and its rollback.
 		if previous := applied.Catalog.Object(event.Kind, event.Database, event.Name); previous != nil {
@@ -76,7 +83,7 @@ func (h sourceEvents) addToTransaction(transaction *logentry.Transaction, applie
 			progress.Cursor = max(progress.Cursor, current.LastLateRunTime)
 		}
 		progress.Cursor, progress.LastExecuted = max(progress.Cursor, onSource.LastExecuted), max(progress.LastExecuted, onSource.LastExecuted)
-		transaction.Catalog.PutObjects, transaction.Records = append(transaction.Catalog.PutObjects, event), append(transaction.Records, progress.Encode(event))
+		transaction.Records = append(transaction.Records, progress.Encode(event))
 	}
 	return nil
 }

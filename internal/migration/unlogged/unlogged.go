@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/sql/events"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -55,9 +56,12 @@ func (s *Snapshot) ReadServerState(ctx context.Context, conn *source.Conn, selec
 }
 
 // ReadEvents follows ReadServerState and the fence, before which a completed event may vanish while it is read.
-func (s *Snapshot) ReadEvents(ctx context.Context, conn *source.Conn) (err error) {
+func (s *Snapshot) ReadEvents(ctx context.Context, conn *source.Conn, readHandovers func(context.Context, *source.Conn) (map[string]events.Handover, error)) (err error) {
 	if s.events.states, err = conn.ListEvents(ctx, s.Databases); err == nil {
 		s.events.definitions, err = conn.ReadEventDefinitions(ctx, s.events.states)
+	}
+	if err == nil && len(s.events.states) > 0 {
+		s.events.handovers, err = readHandovers(ctx, conn)
 	}
 	return err
 }

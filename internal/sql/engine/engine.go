@@ -37,6 +37,8 @@ type Config struct {
 	PurgedGTIDSet func() gtid.Set
 	// CheckReadOnlyChange refuses a change of read_only in a state, or returns the conditions of its commit. It may be nil.
 	CheckReadOnlyChange func(*statemachine.State) (logentry.Conditions, error)
+	// PauseEvents waits for the event runs that have committed, and keeps the others from committing until its context ends. It may be nil.
+	PauseEvents func(context.Context) error
 	// HasMySQL57Source selects the default of transload_mysql_version in a state. It may be nil.
 	HasMySQL57Source func(*statemachine.State) bool
 	// CheckSourceSyntax refuses DDL that the old source rejects. It may be nil.

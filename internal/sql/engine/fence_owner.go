@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -17,6 +18,19 @@ const (
 	// FenceOwnerRecordName counts only in logentry.AccessReadOnly. A migration deletes it when it changes the access mode.
 	FenceOwnerRecordName = "fence_owner"
 )
+
+// pauseEventsForCutover keeps the fence of another cluster from ending a run that has committed, whose rest neither side would execute.
+// That cluster retries after the error. An administrator's fence does not wait, as in MySQL.
+func (s *Session) pauseEventsForCutover(ctx context.Context) error {
+	pauseEvents := s.engine.config.PauseEvents
+	if pauseEvents == nil || s.GetUserVariable(FenceOwnerVariable).Datum == nil {
+		return nil
+	}
+	if err := pauseEvents(ctx); err != nil {
+		return sqlerror.New(sqlerror.LockWaitTimeout, "The source's %v", err)
+	}
+	return nil
+}
 
 // recordFenceOwner completes transaction, which sets or lifts the fence of state. It returns false if that must be left as it is.
 func (s *Session) recordFenceOwner(transaction *logentry.Transaction, state *statemachine.State) (mayCommit bool, err error) {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"cmp"
 	"errors"
 	"fmt"
@@ -188,6 +189,13 @@ func (s *Session) setReadOnly(ctx *expression.Context, name string, isOn bool) e
 	epoch, err := s.engine.config.Pipeline.Epoch()
 	if err != nil {
 		return err
+	}
+	if isOn {
+		pause, resume := context.WithCancel(ctx)
+		defer resume()
+		if err := s.pauseEventsForCutover(pause); err != nil {
+			return err
+		}
 	}
 	state := epoch.State()
 	if mode := state.AccessPolicy.Mode; mode != logentry.AccessOpen && mode != logentry.AccessReadOnly {
