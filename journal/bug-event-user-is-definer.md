@@ -6,4 +6,6 @@
 
 **Fix.** Both have MySQL's values. The process list and the privileges still use the definer.
 
+**Regression.** The first fix replaced the client's address, so an event got the database grants of `NAME@localhost` instead of those of its definer's host. An independent model's test found that. Only `USER()` has the other value now.
+
 **Test.** `event_user_is_definer.py`. **Cost.** None.

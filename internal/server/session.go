@@ -97,9 +97,6 @@ func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.
 		ListProcesses: created.listVisibleProcesses, Monitor: created, AdmitLeaderWork: created.admitLeaderWork,
 		RecordCompletion: created.recordCompletion, ClientLifetime: owner.getClientLifetime(),
 	}
-	if owner.cancelEvent != nil { // USER() is MySQL's scheduler, whoever the definer is.
-		options.Client.User, options.Client.Address = "event_scheduler", "localhost"
-	}
 	if !created.isRoot() {
 		options.RefreshAccounts = s.config.Cluster.ReadIndex
 	}

@@ -79,6 +79,9 @@ func newSessionFunctions() map[string]*expression.FunctionDefinition {
 	define("version", 0, 0, text, func(*expression.Context, *Session, []string) (any, error) { return sysvar.ServerVersion, nil })
 	functions["current_user"] = newCurrentUser(nil)
 	define("user session_user system_user", 0, 0, text, func(_ *expression.Context, s *Session, _ []string) (any, error) {
+		if s.runningSchedule != nil { // The client of an event is its definer, whose host selects the privileges.
+			return "event_scheduler@localhost", nil
+		}
 		return s.options.Client.User + "@" + s.options.Client.Address, nil
 	})
 	// As in MySQL with secure_file_priv=NULL, no file is readable.
