@@ -230,13 +230,13 @@ func readPrimaryRelation(ctx context.Context, conn *source.Conn) (StandbyRelatio
 		Error    string          `json:"error"`
 	}
 	row, err := conn.QueryRow(ctx, fmt.Sprintf("TRANSLOAD ADMIN %s %x", StandbyRelationOperation, "{}"), 1)
-	if source.IsRejection(err) {
+	if source.IsRejection(err) && !source.IsTransient(err) { // Error 1290 and result.Error mean that the primary has no quorum.
 		return result.Response, fmt.Errorf("%w: %w", errRelationWithheld, err)
 	} else if err == nil {
 		err = json.Unmarshal([]byte(row[0]), &result)
 	}
 	if err == nil && result.Error != "" {
-		err = fmt.Errorf("%w: %s", errRelationWithheld, result.Error)
+		err = fmt.Errorf("the primary cannot describe its migration: %s: %w", result.Error, source.ErrRetry)
 	}
 	return result.Response, err
 }
