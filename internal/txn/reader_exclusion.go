@@ -11,11 +11,16 @@ import (
 // DDL commits only while no transaction has read its names. Unlike MySQL's, it blocks new reads only for bounded attempts, between which
 // it holds no read key. An idle reader therefore does not stop the other reads of its table.
 
-// initialReadBlockTimeout bounds the first attempt. It doubles with each further one, because readers may overlap without end.
-const initialReadBlockTimeout = 250 * time.Millisecond
+const (
+	// initialReadBlockTimeout bounds the first attempt. It at least doubles with each further one, because readers may overlap without end.
+	initialReadBlockTimeout = 250 * time.Millisecond
+	// maxEstimatedReadBlockTimeout bounds the timeout that the duration of the last readers suggests, since one of them may have been idle.
+	maxEstimatedReadBlockTimeout = 3 * time.Second
+)
 
 // LockWithoutReaders follows WaitForReaders. It is LockForSchemaChange, and also excludes the plain reads of names until release.
-func (s *Session) LockWithoutReaders(ctx context.Context, names []TableLock, timeout time.Duration) (release func(), err error) {
+// It calls afterPoll, which may be nil, periodically while it waits for readers, and holds no table lock then.
+func (s *Session) LockWithoutReaders(ctx context.Context, names []TableLock, timeout time.Duration, afterPoll func() error) (release func(), err error) {
 	scope, err := s.newScope()
 	if err != nil {
 		return nil, ConvertError(err)
@@ -26,19 +31,19 @@ func (s *Session) LockWithoutReaders(ctx context.Context, names []TableLock, tim
 	var unlockTables func()
 	lockTables := func(timeout time.Duration) (err error) {
 		if unlockTables, err = s.LockForSchemaChange(ctx, names, timeout); err == nil {
-			if err = scope.blockReads(ctx, names, 0); err != nil {
+			if err = scope.blockReads(ctx, names, 0, nil); err != nil {
 				unlockTables()
 			}
 		}
 		return err
 	}
-	err = scope.retryReadBlock(ctx, names, timeout, func(remaining, blockTimeout time.Duration) error {
+	err = scope.retryReadBlock(ctx, names, timeout, afterPoll, func(remaining, blockTimeout time.Duration) error {
 		// A long writer must not block reads, so its wait comes first.
 		if err := lockTables(remaining); unlockTables == nil || !errors.Is(err, ErrLockWaitTimeout) {
 			return err
 		}
 		// The remaining readers may still write, so their wait is without the table locks.
-		if err := scope.blockReads(ctx, names, blockTimeout); err != nil {
+		if err := scope.blockReads(ctx, names, blockTimeout, afterPoll); err != nil {
 			return err
 		}
 		return lockTables(blockTimeout)
@@ -78,16 +83,18 @@ func (s *Session) ExcludeReaders(ctx context.Context, names []TableLock, timeout
 	if err != nil {
 		return nil, ConvertError(err)
 	}
-	return scope.release, scope.retryReadBlock(ctx, names, timeout, func(_, blockTimeout time.Duration) error {
-		return scope.blockReads(ctx, names, blockTimeout)
+	return scope.release, scope.retryReadBlock(ctx, names, timeout, nil, func(_, blockTimeout time.Duration) error {
+		return scope.blockReads(ctx, names, blockTimeout, nil)
 	})
 }
 
 // retryReadBlock repeats attempt while it gives ErrLockWaitTimeout within timeout. After an error, s holds no lock.
-func (s *lockScope) retryReadBlock(ctx context.Context, names []TableLock, timeout time.Duration, attempt func(remaining, blockTimeout time.Duration) error) error {
+func (s *lockScope) retryReadBlock(ctx context.Context, names []TableLock, timeout time.Duration, afterPoll func() error,
+	attempt func(remaining, blockTimeout time.Duration) error,
+) error {
 	s.changeCount.Store(math.MaxInt32)
 	deadline := time.Now().Add(timeout)
-	for blockTimeout := initialReadBlockTimeout; ; blockTimeout *= 2 {
+	for blockTimeout := initialReadBlockTimeout; ; {
 		err := attempt(time.Until(deadline), min(blockTimeout, time.Until(deadline)))
 		if err == nil {
 			s.scheduleMarkRenewal(s.newMarkQuery(names))
@@ -96,9 +103,11 @@ func (s *lockScope) retryReadBlock(ctx context.Context, names []TableLock, timeo
 		if s.release(); !errors.Is(err, ErrLockWaitTimeout) || !time.Now().Before(deadline) {
 			return ConvertError(err)
 		}
-		if err := s.waitForReaderRounds(ctx, names, time.Until(deadline)); err != nil {
+		roundStart := time.Now()
+		if err := s.waitForReaderRounds(ctx, names, 1, time.Until(deadline), afterPoll); err != nil {
 			return ConvertError(err)
 		}
+		blockTimeout = max(2*blockTimeout, min(2*(blockTimeout+time.Since(roundStart)), maxEstimatedReadBlockTimeout))
 	}
 }
 
@@ -111,7 +120,7 @@ func (s *lockScope) newMarkQuery(names []TableLock) ReaderQuery {
 }
 
 // blockReads takes the read keys of names, and waits for timeout until no transaction has read them. It keeps the keys after an error.
-func (s *lockScope) blockReads(ctx context.Context, names []TableLock, timeout time.Duration) error {
+func (s *lockScope) blockReads(ctx context.Context, names []TableLock, timeout time.Duration, afterPoll func() error) error {
 	query := s.newMarkQuery(names)
 	for _, name := range sortTableLocks(query.Names) {
 		// An exclusive holder blocks the reads already, and may be waiting for the table locks of this statement.
@@ -122,5 +131,5 @@ func (s *lockScope) blockReads(ctx context.Context, names []TableLock, timeout t
 			return err
 		}
 	}
-	return s.pollReaders(ctx, query, timeout, func(readers []Reader) []Reader { return readers })
+	return s.pollReaders(ctx, query, timeout, afterPoll, func(readers []Reader) []Reader { return readers })
 }

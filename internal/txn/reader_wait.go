@@ -150,7 +150,7 @@ func (s *Session) WaitForReaders(ctx context.Context, names []TableLock, timeout
 		return nil
 	}
 	scope.changeCount.Store(math.MaxInt32)
-	return ConvertError(scope.waitForReaderRounds(ctx, names, timeout))
+	return ConvertError(scope.waitForReaderRounds(ctx, names, readerRoundCount, timeout, nil))
 }
 
 // ignoresReaders reports whether DDL on names has a lock already, or must queue behind LOCK TABLES at once, to precede the waiting
@@ -162,12 +162,12 @@ func (s *lockScope) ignoresReaders(names []TableLock) bool {
 	})
 }
 
-func (s *lockScope) waitForReaderRounds(ctx context.Context, names []TableLock, timeout time.Duration) error {
+func (s *lockScope) waitForReaderRounds(ctx context.Context, names []TableLock, maxRoundCount int, timeout time.Duration, afterPoll func() error) error {
 	var awaited []Reader
 	roundCount := 0
-	return s.pollReaders(ctx, ReaderQuery{Names: names}, timeout, func(readers []Reader) []Reader {
+	return s.pollReaders(ctx, ReaderQuery{Names: names}, timeout, afterPoll, func(readers []Reader) []Reader {
 		awaited = slices.DeleteFunc(awaited, func(reader Reader) bool { return !slices.Contains(readers, reader) })
-		if len(awaited) == 0 && roundCount < readerRoundCount {
+		if len(awaited) == 0 && roundCount < maxRoundCount {
 			awaited = readers
 			roundCount++
 		}
@@ -185,7 +185,7 @@ func (s *lockScope) excludeReaders(ctx context.Context, name TableLock, timeout 
 		return err
 	}
 	query := ReaderQuery{Names: []TableLock{name}, MarksNames: true}
-	err := s.pollReaders(ctx, query, timeout, func(readers []Reader) []Reader { return readers })
+	err := s.pollReaders(ctx, query, timeout, nil, func(readers []Reader) []Reader { return readers })
 	if err == nil {
 		s.scheduleMarkRenewal(query)
 	}
@@ -219,8 +219,8 @@ func (r Reader) belongsTo(session *Session) bool {
 	return r.session == session || r.session == nil && r.SessionID == session.id
 }
 
-// pollReaders returns once selectBlockers returns none of the readers of query.
-func (s *lockScope) pollReaders(ctx context.Context, query ReaderQuery, timeout time.Duration, selectBlockers func([]Reader) []Reader) error {
+// pollReaders returns once selectBlockers returns none of the readers of query. It calls afterPoll, which may be nil, between its polls.
+func (s *lockScope) pollReaders(ctx context.Context, query ReaderQuery, timeout time.Duration, afterPoll func() error, selectBlockers func([]Reader) []Reader) error {
 	admission.ReleaseSlot(ctx)
 	table := s.table
 	w := &waiter{lock: table.newUnlistedLock(tableLockPrefix), scope: s, mode: modeExclusive, result: make(chan error, 1), startedAt: time.Now()}
@@ -244,6 +244,12 @@ func (s *lockScope) pollReaders(ctx context.Context, query ReaderQuery, timeout 
 		}
 		if err := table.setBlockingReaders(w, blockers, pollTime); err != nil {
 			return err
+		}
+		if afterPoll != nil {
+			if err := afterPoll(); err != nil {
+				return err
+			}
+			admission.ReleaseSlot(ctx)
 		}
 		if backoff.Wait(ctx) != nil {
 			return context.Cause(ctx)

@@ -49,8 +49,8 @@ func (l SchemaLocks) WaitForReaders(ctx context.Context, tables []ddl.Name) erro
 }
 
 // LockWithoutReaders implements schemachange.Readers.
-func (l SchemaLocks) LockWithoutReaders(ctx context.Context, tables []ddl.Name) (release func(), err error) {
-	return l.Owner.LockWithoutReaders(ctx, newExclusiveLocks(tables), l.Timeout)
+func (l SchemaLocks) LockWithoutReaders(ctx context.Context, tables []ddl.Name, afterPoll func() error) (release func(), err error) {
+	return l.Owner.LockWithoutReaders(ctx, newExclusiveLocks(tables), l.Timeout, afterPoll)
 }
 
 // ExcludeReaders implements schemachange.Readers.
@@ -81,7 +81,7 @@ func (e *Executor) runUnderTableLocks(ctx *expression.Context, classification *d
 		if err := e.Locks.WaitForReaders(ctx, locks, e.MetadataLockTimeout); err != nil {
 			return err
 		}
-		release, err := e.Locks.LockWithoutReaders(ctx, locks, e.MetadataLockTimeout)
+		release, err := e.Locks.LockWithoutReaders(ctx, locks, e.MetadataLockTimeout, nil)
 		if err != nil {
 			return err
 		}

@@ -126,7 +126,11 @@ func (r *changeLogReader) finishStatement(ctx context.Context, listCounters coun
 
 // tryPublish excludes the writers, and commits the statement unless the log has more than maxBatchCount batches.
 func (r *changeLogReader) tryPublish(ctx context.Context, maxBatchCount int, listCounters counterFunction) (result *ddl.Result, isComplete bool, err error) {
-	release, err := r.lockWithoutReaders(ctx, r.plan)
+	// The writers continue during the wait for readers, and their backlog would make each attempt fail.
+	release, err := r.lockWithoutReaders(ctx, r.plan, func() error {
+		_, err := r.applyBatches(ctx, r.epoch.GetChangeLogBound(r.job.LogID), math.MaxInt)
+		return err
+	})
 	if err != nil {
 		return nil, false, err
 	}

@@ -366,3 +366,33 @@ func TestPartitionTruncatedDuringABuildLeavesNoEntries(t *testing.T) {
 	})))
 	require.Less(t, len(m.readLines("t")), modelRowCount)
 }
+
+// slowReaders calls write in its first wait for readers, and counts these waits.
+type slowReaders struct {
+	schemachange.Readers
+	write     func()
+	waitCount int
+}
+
+func (*slowReaders) WaitForReaders(context.Context, []ddl.Name) error { return nil }
+
+func (r *slowReaders) LockWithoutReaders(_ context.Context, _ []ddl.Name, afterPoll func() error) (release func(), err error) {
+	if r.waitCount++; r.waitCount == 1 {
+		r.write()
+	}
+	if afterPoll != nil {
+		err = afterPoll()
+	}
+	return func() {}, err
+}
+
+func TestChangesDuringTheWaitForReadersDoNotRepeatIt(t *testing.T) {
+	h := newHarness(t, "CREATE TABLE t "+keyedDefinition)
+	h.insert("t", "5000|1")
+	readers := &slowReaders{write: func() { h.insert("t", formatLines(1000, formatPair)...) }}
+	request := h.newResumableRequest("ADD KEY (a)", func() error { return nil })
+	request.Readers = readers
+	require.NoError(t, h.executeRequest(request))
+	require.Equal(t, 1, readers.waitCount)
+	require.Len(t, h.readLines("t"), 1001)
+}
