@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -173,6 +174,20 @@ func TestWritesWaitOnlyForAUniqueIndexWithStaleKeys(t *testing.T) {
 	u.finish()
 	u.client.RequireError("INSERT INTO t VALUES ('1')", sqlerror.DuplicateEntry)
 	u.client.MustExecute("INSERT INTO t VALUES ('0')")
+}
+
+func TestWaitingWriteContinuesAfterTheRebuild(t *testing.T) {
+	u := startUpgrade(t, 1, "CREATE TABLE t (j JSON, UNIQUE ((IF(j, 7001, 0)))); INSERT INTO t VALUES ('1')")
+	u.replaceInExpressions("7001", "7002")
+	u.client.MustExecute("SET innodb_lock_wait_timeout = 30")
+	var rebuild sync.WaitGroup
+	defer rebuild.Wait()
+	rebuild.Go(func() {
+		time.Sleep(200 * time.Millisecond) // The INSERT usually waits by then. Its expected result does not depend on that.
+		u.Log.HasOldMember.Store(false)
+		u.updateKeysFor(time.Minute)
+	})
+	u.client.RequireError("INSERT INTO t VALUES ('1')", sqlerror.DuplicateEntry)
 }
 
 func TestIndexStaysUnusedIfItsRebuildFindsADuplicate(t *testing.T) {
