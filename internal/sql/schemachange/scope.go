@@ -78,6 +78,10 @@ func (e *execution) checkScope(ctx context.Context, transaction *logentry.Transa
 	if err := cmp.Or(e.checkEngines(transaction.Catalog, scope.DisabledEngines), scope.CheckTimeZone(transaction.Statement.TimeZone)); err != nil {
 		return err
 	}
+	if result.HasModeDependentIndexOrder() && !strings.Contains(transaction.Statement.SQLMode, "STRICT_") {
+		return sqlerror.NewUnsupported("adding a unique index on a string function while copying a table with other expressions before `transload migrate finish`, " +
+			"because the old source would order its unique indexes differently; add the index in its own statement")
+	}
 	classification, err := ddl.Classify(e.Session, e.SQL)
 	if err != nil {
 		return err
