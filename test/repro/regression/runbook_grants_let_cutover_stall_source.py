@@ -44,7 +44,8 @@ def check_scenario() -> None:
     if not IS_CONTROL:
         result = cluster.run("migrate", "cutover", check=False)
         expect(result.returncode != 0 and "SYSTEM_USER" in result.stderr, f"the cutover printed {result.stdout + result.stderr!r}")
-        try_count = source.query("SELECT SUM_ERROR_RAISED FROM performance_schema.events_errors_summary_global_by_error WHERE ERROR_NUMBER = 1205")[0][0]
+        # The server's count of error 1205 would include each GET_LOCK that has returned 0.
+        try_count = source.query("SELECT SUM(SUM_ERRORS) FROM performance_schema.events_statements_summary_by_digest WHERE DIGEST_TEXT LIKE 'SET %read_only%'")[0][0]
         expect(try_count == 1, f"the fence has stalled the writes {try_count} times")
         source.query(runbook_grant)
     result = cluster.run("migrate", "cutover", check=False)
