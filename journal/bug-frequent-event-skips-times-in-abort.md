@@ -4,7 +4,7 @@
 
 **Cause.** The next regular run was taken to replace the missed one.
 
-**Fix.** The last missed time now runs late for every interval from 2 seconds on. Below 10 seconds an event gets only one late run, because its next time could pass during the creation of each.
+**Fix.** The last missed time now runs late for every interval from 2 seconds on. An event gets only one late run, because its next time could pass during the creation of each.
 
 **Remaining.** Such an event can still skip a time that passes during that creation. One with an interval of a second gets no late run: its next regular run starts as soon.
 

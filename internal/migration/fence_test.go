@@ -139,6 +139,22 @@ func checkEventHandover(t *testing.T, event string) {
 	require.Len(t, k.mysql.ListStatements("^ALTER .*transload_late_.* ENABLE"), 1)
 }
 
+func TestEventGetsOneLateRunIfItsNextTimePassesMeanwhile(t *testing.T) {
+	k := newFakeTakeover(t, strings.Replace(nightlyEvent, "1 DAY", "10 SECOND", 1))
+	k.startFollowing()
+	k.mysql.Handle("EVENT `shop`.`nightly` ", mysqlfake.Return())
+	k.setVariable("event_scheduler", "ON")
+	k.cutOver()
+	// Each of the first readings of the source's clock is one interval later.
+	firstTime, readCount := time.Date(2037, 1, 1, 0, 0, 5, 0, time.UTC).Unix(), int64(0)
+	k.mysql.Handle("MICROSECOND", func(*mysqlfake.State, []string) string {
+		readCount++
+		return mysqlfake.FormatRows([]string{fmt.Sprint(firstTime + 10*min(readCount, 8)), "1"})
+	})
+	runOperation(k.takeover, admin.RollBack, migration.RollbackRequest{})
+	require.Len(t, k.mysql.ListStatements("^CREATE .*transload_late_"), 1)
+}
+
 func TestEventThatCannotBeDisabledNeedsReadOnlyDatabases(t *testing.T) {
 	k := newFakeTakeover(t, nightlyEvent)
 	k.mysql.Handle("^ALTER DEFINER.* EVENT ", mysqlfake.Fail(sqlerror.SpecificAccessDenied))

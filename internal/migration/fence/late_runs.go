@@ -30,10 +30,6 @@ import (
 
 const lateRunPrefix = "transload_late_"
 
-// frequentIntervalSeconds is the interval below which an event gets only one late run. It must exceed the time that the creation of
-// the late runs takes, during which the next time could pass.
-const frequentIntervalSeconds = 10
-
 // interruptedRunSeconds is the age up to which a run that a rollback has interrupted before its first commit is repeated.
 const interruptedRunSeconds = 300
 
@@ -42,7 +38,8 @@ type recurringEvent struct {
 	*catalog.Object
 	onSource source.EventState
 	// cursor is a time after which neither side has run the event, and the attempt has kept the source from doing so.
-	cursor     int64
+	cursor int64
+	// hasLateRun means that a late run of the event waits for the scheduler.
 	hasLateRun bool
 }
 
@@ -146,11 +143,11 @@ func (s Session) listNewRecurringEvents(ctx context.Context, current state.Recor
 	return slices.DeleteFunc(latest, func(event recurringEvent) bool { return isKnown[event.onSource.QualifiedName()] }), err
 }
 
-// isReplacedByNextRun reports whether the next regular run, if there is one, stands for a missed time. With an interval of one second,
-// it starts as soon as a late run would.
+// isReplacedByNextRun reports whether a run that is still to come stands for a missed time. With an interval of one second, the next regular
+// run starts as soon as a late run would. A second late run would start together with the first, and its creation lets further times pass.
 func (e recurringEvent) isReplacedByNextRun() bool {
 	months, seconds := e.Schedule.Interval.GetLength()
-	return months == 0 && (seconds == 1 || seconds < frequentIntervalSeconds && e.hasLateRun)
+	return months == 0 && seconds == 1 || e.hasLateRun
 }
 
 // hasSchedulerStayedOff reports whether the source has started no event since the attempt stopped its scheduler. A restart starts that.
@@ -182,6 +179,10 @@ func (s Session) listRecurringEvents(ctx context.Context, current state.Record) 
 	if err != nil {
 		return nil, nil, err
 	}
+	// An interrupted call may have left late runs. One that is not enabled yet may have been refused.
+	lateRuns := slices.DeleteFunc(slices.Clone(states), func(event source.EventState) bool {
+		return !strings.HasPrefix(event.Name, formatLateRunPrefix(current)) || event.LastExecuted != 0
+	})
 	isSystemZoneUTC, err := s.IsSystemTimeZoneUTC(ctx)
 	applied, earliestTime := s.store.Machine.State(), current.Attempt.GetStartTime().Unix()
 	if current.Phase == state.PhaseRolledBack {
@@ -206,6 +207,9 @@ func (s Session) listRecurringEvents(ctx context.Context, current state.Record) 
 			cursor = max(committedCursor, inCluster.Schedule.ActiveSince-1)
 		}
 		listed := recurringEvent{Object: event, onSource: onSource, cursor: max(cursor, onSource.LastExecuted, earliestTime-1, latest.LastLateRunTime)}
+		listed.hasLateRun = slices.ContainsFunc(lateRuns, func(lateRun source.EventState) bool {
+			return lateRun.Database == event.Database && strings.HasSuffix(lateRun.Name, formatLateRunSuffix(event.Name))
+		})
 		if !listed.isReplacedByNextRun() || event.Schedule.End != 0 {
 			recurring = append(recurring, listed)
 		}
@@ -262,6 +266,11 @@ func formatLateRunPrefix(current state.Record) string {
 	return fmt.Sprint(lateRunPrefix, current.AttemptNumber, "_")
 }
 
+// formatLateRunSuffix returns the end of the names of an event's late runs.
+func formatLateRunSuffix(eventName string) string {
+	return fmt.Sprintf("_%x", xxhash.Sum64String(eventName))
+}
+
 // enableLateRuns returns a sentence for each refusal.
 func (s Session) enableLateRuns(ctx context.Context, current state.Record) (warnings []string, err error) {
 	databases, err := s.ListDatabases(ctx, nil)
@@ -300,7 +309,7 @@ func (s Session) replaceMissedRun(ctx context.Context, current state.Record, eve
 }
 
 func (s Session) createLateRun(ctx context.Context, current state.Record, event recurringEvent, missedTime int64) error {
-	name := catalog.QuoteQualifiedName(event.Database, fmt.Sprintf("%s%d_%x", formatLateRunPrefix(current), missedTime, xxhash.Sum64String(event.Name)))
+	name := catalog.QuoteQualifiedName(event.Database, fmt.Sprint(formatLateRunPrefix(current), missedTime, formatLateRunSuffix(event.Name)))
 	return s.executeWithSettings(ctx,
 		fmt.Sprintf("SET sql_mode = %s, time_zone = %s, collation_connection = %d", catalog.QuoteString(event.SQLMode), catalog.QuoteString(event.Schedule.TimeZone), event.Collation),
 		"CREATE DEFINER = "+accounts.Name{User: event.DefinerUser, Host: event.DefinerHost}.Quote()+" EVENT IF NOT EXISTS "+name+" ON SCHEDULE AT CURRENT_TIMESTAMP DISABLE DO "+event.Body)
