@@ -13,7 +13,9 @@ About 40 of the 3,000, which had matched MySQL's own choice, now match another o
 **A constant target that cascades to a later target** gave the count of no plan, because the planner chose the next table (`joined_delete_after_two_constant_targets_counts_other_rows.py`). It is now fixed like the first one.
 In 6,750 generated statements with such a target, 52 had an outcome that no `JOIN_ORDER` hint gives MySQL, and 10 do now. About 110 more equal MySQL's own choice.
 
-**Remaining.** Three of those ten also leave other rows; four did before. Each has a `LEFT JOIN`, for which MySQL may ignore the hints (`open/answers/joined_delete_beside_constant_target_leaves_other_rows.py`).
+**Remaining.** Three of those ten also leave other rows; four did before. Each has a `LEFT JOIN`, for which MySQL may ignore the hints (`open/limits/joined_delete_beside_constant_target_leaves_other_rows.py`).
+That guess was wrong for the script's statement. MySQL obeys the hints, but reads the child through an index, and so reaches a row before the cascade removes it.
+With `NO_INDEX` or `NO_RANGE_OPTIMIZATION` it leaves the cluster's rows (`TestMySQLContradictsItself`). So its costs decide, and nothing was changed. The other two were not traced.
 
 **Cost.** The forced first table may scan and lock more rows.
 

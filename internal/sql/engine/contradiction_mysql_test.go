@@ -26,6 +26,12 @@ func TestMySQLContradictsItself(t *testing.T) {
 			"CALL find('9007199254740993')", "SELECT id FROM t WHERE big = '9007199254740993'"},
 		{"invalid character in a unique key", "SET NAMES utf8mb3",
 			"SELECT n FROM t WHERE handle = 'mira🌻'", "SELECT n FROM t WHERE handle IN ('mira🌻', 'absent')"},
+		{"joined DELETE whose cascade removes an unread row", "CREATE TABLE a (id INT PRIMARY KEY); INSERT a VALUES (1), (2), (3); " +
+			"CREATE TABLE b (id INT PRIMARY KEY, v INT); INSERT b VALUES (1, 1), (2, 1), (3, 1); " +
+			"CREATE TABLE c (id INT PRIMARY KEY, v INT, a_id INT, b_id INT, KEY (a_id), FOREIGN KEY (b_id) REFERENCES b (id) ON DELETE CASCADE); " +
+			"INSERT c VALUES (1, 2, 2, 3), (2, 0, 2, 3), (3, 0, 2, 2), (4, 0, 3, 3), (5, 1, 3, 3), (6, 1, 2, 1)",
+			"BEGIN; DELETE /*+ JOIN_ORDER(c, a) INDEX(c a_id) */ b, a FROM c JOIN a ON c.a_id = a.id JOIN b ON b.v = c.v WHERE b.id = 1; SELECT SUM(id) FROM a",
+			"ROLLBACK; DELETE /*+ JOIN_ORDER(c, a) NO_INDEX(c) */ b, a FROM c JOIN a ON c.a_id = a.id JOIN b ON b.v = c.v WHERE b.id = 1; SELECT SUM(id) FROM a"},
 		{"scaled DOUBLE", "DO 0", "SELECT id FROM t WHERE amount = -0.211", "SELECT id FROM t WHERE amount + 0 = -0.211"},
 		{"BETWEEN equal literals", "DO 0", "SELECT n FROM t WHERE at BETWEEN '2024-01-01 23:59:59.6' AND '2024-01-01 23:59:59.6'",
 			"SELECT n FROM t WHERE at >= '2024-01-01 23:59:59.6' AND at <= '2024-01-01 23:59:59.6'"},

@@ -1,5 +1,7 @@
 """K7: if a target that a unique key selects cascades to a table of a converted LEFT JOIN, a joined DELETE can leave other rows than MySQL.
 
+MySQL reads c through its index on a_id. With /*+ NO_INDEX(c) */ it leaves the rows that the cluster leaves.
+
 Control: the foreign key from c to b does not exist.
 """
 from harness import IS_CONTROL, run_scenario
