@@ -21,6 +21,8 @@ The tests are three scenarios in test/isolation. `TestLockingScanBlocksInsertsOn
 
 **Not built.**
 
+- `ROLLBACK TO` a savepoint that precedes the first use of a table releases every row and gap lock in MySQL, which rolls back all of InnoDB's transaction. The cluster keeps them, now also the gap of a duplicate, so others wait longer.
+  After a later savepoint, both keep them. No fix was attempted: `open/progress/first_savepoint_keeps_locks.py`.
 - MySQL's manual permits READ UNCOMMITTED to return an earlier version of a row. Uncommitted rows are private to their transaction on the leader, so READ UNCOMMITTED cannot show them. Error 1235 would fail ordinary reports whenever a writer is open.
 
 **Tried and undone.** `SELECT DISTINCT k ... WHERE k = 5 FOR UPDATE` locks one row of the group. Locking all of them differed from MySQL, which locked one row too in the tested table.

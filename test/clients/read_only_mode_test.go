@@ -31,4 +31,15 @@ func testReadOnlyMode(t *testing.T, endpoint sqlclient.Endpoint) {
 		c.requireError(1792, "UPDATE t SET id = id + 1")
 		c.execute("SELECT * FROM t", "UPDATE t SET id = id + 1")
 	}
+	for _, listing := range []string{"SHOW TABLES", "DESCRIBE t"} {
+		c.execute("SET autocommit = 0", "START TRANSACTION READ ONLY", "SET autocommit = 1", "SHOW VARIABLES LIKE 'autocommit'", "SHOW CREATE TABLE t")
+		c.requireError(1792, "UPDATE t SET id = id + 1")
+		c.execute(listing, "UPDATE t SET id = id + 1")
+		// A listing within the transaction keeps its isolation level, so the second read sees the second row.
+		c.execute("SET TRANSACTION ISOLATION LEVEL READ COMMITTED", "BEGIN", listing, "SELECT * FROM t")
+		other := connect(t, endpoint, database)
+		other.execute("INSERT INTO t VALUES (100)")
+		c.requireError(1242, "SELECT (SELECT id FROM t)")
+		c.execute("COMMIT", "DELETE FROM t WHERE id = 100")
+	}
 }

@@ -52,6 +52,12 @@ func (s *Session) executeShow(ctx *expression.Context, f *frame, show *ast.Show)
 		return s.showConditions(f, show)
 	}
 	query, _ := systemtable.FindShowQuery(show.Kind)
+	defer func() {
+		// Under autocommit, such a listing is the transaction that SET TRANSACTION describes.
+		if err == nil && query.ReadsDataDictionary() && s.settings.Autocommit && s.transaction == nil && !s.statement.isRunning {
+			s.clearNextCharacteristics()
+		}
+	}()
 	return s.runWithoutTransaction(ctx, func() error {
 		defer func() { s.listed = ast.Name{} }()
 		if query.IsPerDatabase {

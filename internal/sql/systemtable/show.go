@@ -57,6 +57,11 @@ var showQueries = map[string]ShowQuery{
 		"information_schema.plugins", "Name", false},
 }
 
+// ReadsDataDictionary reports whether MySQL reads the listing from InnoDB tables, and so in a transaction.
+func (q ShowQuery) ReadsDataDictionary() bool {
+	return strings.HasPrefix(q.source, "information_schema.") && q.source != "information_schema.engines" && q.source != "information_schema.plugins"
+}
+
 // Build returns the query for show in databaseName.
 func (q ShowQuery) Build(show *ast.Show, databaseName string) (*ast.Query, error) {
 	completeName := func(name string) string {
