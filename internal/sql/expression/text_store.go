@@ -2,8 +2,10 @@ package expression
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -40,10 +42,26 @@ var textConversion = &FunctionDefinition{
 	},
 }
 
+// jsonNumberConversion is textConversion for a JSON value in a temporal column. Only the text of a number can be a date or time.
+var jsonNumberConversion = &FunctionDefinition{
+	Name: "json_number_to_text", MaximumCount: 1, Type: textConversion.Type, IsStable: true,
+	Evaluate: func(ctx *Context, arguments []sqlvalue.Value) (sqlvalue.Datum, error) {
+		converted, err := textConversion.Evaluate(ctx, arguments)
+		if text, isText := converted.(string); isText && err == nil && strings.IndexAny(text, "-0123456789") != 0 {
+			ctx.Warn(sqlerror.IncorrectValue, "Incorrect datetime value: '%.128s'", text)
+			return nil, ctx.TakeError()
+		}
+		return converted, err
+	},
+}
+
 // ConvertForColumn returns the text of value if IsStoredAsText, and otherwise value.
 func ConvertForColumn(value Expression, target *catalog.Type) Expression {
-	if IsStoredAsText(value, target) {
-		return &Function{operandList{value}, textConversion}
+	if !IsStoredAsText(value, target) {
+		return value
 	}
-	return value
+	if name := value.(*Call).Name; value.Type().Kind == catalog.KindJSON && name != "greatest" && name != "least" {
+		return &Function{operandList{value}, jsonNumberConversion}
+	}
+	return &Function{operandList{value}, textConversion}
 }
