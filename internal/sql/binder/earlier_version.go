@@ -61,3 +61,13 @@ func (b *binder) padRoundedNumber(rounded plan.Expression) plan.Expression {
 	widened := b.newCall("cast as decimal", call.Operands()[0], newInteger(integerDigits+widestScale), newInteger(widestScale))
 	return b.newCall(call.Name, widened, newInteger(scale))
 }
+
+// limitFixedDouble returns the type that MySQL 5.7 gives a UNION of first and second, for which later versions have merged.
+func limitFixedDouble(merged, first, second *sqlvalue.Type) *sqlvalue.Type {
+	const maxFixedLength = 17
+	length := max(first.Length-first.Scale, second.Length-second.Scale) + merged.Scale
+	if length > maxFixedLength && (first.Length != second.Length || first.Scale != second.Scale) {
+		return sqlvalue.TypeDouble
+	}
+	return merged.With(func(t *sqlvalue.Type) { t.Length = length })
+}

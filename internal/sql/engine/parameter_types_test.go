@@ -97,6 +97,7 @@ func TestGroupsAndNumbersFollowMySQL57(t *testing.T) {
 	client.RequireRows("SELECT n FROM t GROUP BY n ORDER BY n DESC", "3; 2; 1")
 	client.RequireRows("SELECT GREATEST(n, '10'), ROUND(price, 4), TRUNCATE(price, 3), ROUND(n * 1e0, 2) FROM t WHERE id = 1", "10,1.5000,1.500,3.00")
 	client.RequireRows("SELECT ROUND(5 / n, 6), TRUNCATE(5 / n, 6), ROUND(5 / n * 100, 6), ROUND(price, '3') FROM t WHERE id = 1", "1.666667,1.666666,166.666667,1.500")
+	client.RequireRows("SELECT ROUND(n / 2e0, 2) FROM t WHERE id = 1 UNION ALL SELECT 0", "1.5; 0")
 }
 
 func TestMalformedParameterFailsOnlyIfStored(t *testing.T) {

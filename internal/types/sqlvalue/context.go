@@ -104,6 +104,9 @@ func (s *Settings) SortsGroups() bool { return s.isBefore(80000) }
 // ComparesMixedExtremesAsNumbers reports whether GREATEST and LEAST of MySQLVersion compare a string with a number as numbers.
 func (s *Settings) ComparesMixedExtremesAsNumbers() bool { return s.isBefore(80000) }
 
+// DropsScaleOfWideUnions reports whether a UNION of MySQLVersion has no fixed scale for a DOUBLE that needs more than 17 characters.
+func (s *Settings) DropsScaleOfWideUnions() bool { return s.isBefore(80000) }
+
 // PadsRoundedNumbers reports whether ROUND and TRUNCATE of MySQLVersion add trailing zeros up to the requested scale.
 func (s *Settings) PadsRoundedNumbers() bool { return s.isBefore(80022) }
 
