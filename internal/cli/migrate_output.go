@@ -75,6 +75,9 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 		printField("Lost at the promotion", status.Cutover.LostGTIDSet)
 	}
 	printField("Written only on the source", status.SourceOnlyGTIDSet)
+	for _, saved := range status.SavedTables {
+		printField("Saved on the source", fmt.Sprintf("%s has the rows of %s from before its rebuild", saved.SavedName, saved.OriginalName))
+	}
 	printField("Unchecked tables", formatShortList(status.UncheckedTables, ", "))
 	if status.ComparedRows > 0 {
 		printField("Compared so far", humanize.Comma(status.ComparedRows)+" rows")

@@ -129,7 +129,7 @@ func (m *Manager) Status() Status {
 		Paused: current.Paused, Failure: current.Failure, CutoverFailure: current.AttemptFailure,
 		MaxBytesPerSecond: current.MaxBytesPerSecond, StartedAt: current.StartedAt, Cutover: current.Cutover,
 		SourceOnlyGTIDSet: current.SourceOnlyGTIDSet, AttemptNumber: current.GetPendingAttemptNumber(),
-		ExcludedTables: current.ExcludedTables.Format(), IsFollowing: current.IsFollowing(),
+		ExcludedTables: current.ExcludedTables.Format(), IsFollowing: current.IsFollowing(), SavedTables: current.SavedTables,
 	}
 	status.CheckStatus = comparison.GetStatus(applied, &current)
 	m.addRecopyStatus(&status, &current, applied)

@@ -29,6 +29,7 @@ func (m *Manager) Resend(ctx context.Context, request RecopyRequest) (Status, er
 			}
 			event.TableIDs, tables = append(event.TableIDs, table.ID), append(tables, table)
 		}
+		defer c.reverse.AllowOverwrite(tables)()
 		defer c.reverse.AllowRebuilds()()
 		if err := c.reverse.MarkChangedDefinitions(ctx, current, tables); err != nil {
 			return err

@@ -42,20 +42,29 @@ type loggedChange struct {
 	grant *binlog.Statement
 	// changesAccounts is true for any account statement with USER or ROLE as its second word. altersAccounts is true if the first is ALTER.
 	changesAccounts, altersAccounts bool
+	// renamesAccounts is true for RENAME USER.
+	renamesAccounts bool
 }
 
 func (c loggedChange) hasInput(key catalog.ObjectKey) bool {
 	return key.Kind == ddl.ObjectTable && slices.Contains(c.inputNames, strings.ToLower(key.Name))
 }
 
-// isComparableAccountChange reports whether compareAccounts would find the absence of the statement's effect. It ignores most options of ALTER USER.
-func (c loggedChange) isComparableAccountChange(applied *statemachine.State) bool {
+// isComparableAccountChange reports whether compareAccounts would find the absence of the statement's effect. It ignores most options of ALTER USER,
+// so no account that such a statement names may exist, under any name that laterChanges have given it.
+func (c loggedChange) isComparableAccountChange(applied *statemachine.State, laterChanges []loggedChange) bool {
 	if !c.altersAccounts {
 		return c.grant != nil || c.changesAccounts
 	}
+	names := slices.Clip(c.inputNames)
+	for _, later := range laterChanges {
+		if later.renamesAccounts && slices.ContainsFunc(later.inputNames, func(name string) bool { return slices.Contains(names, name) }) {
+			names = append(names, later.inputNames...)
+		}
+	}
 	set, err := accounts.Decode(applied.Record(accounts.RecordName))
 	return err == nil && !slices.ContainsFunc(set.List(), func(account *accounts.Account) bool {
-		return slices.Contains(c.inputNames, strings.ToLower(account.User))
+		return slices.Contains(names, strings.ToLower(account.User))
 	})
 }
 
@@ -76,9 +85,17 @@ func newLoggedChange(statement *binlog.Statement, nameCase catalog.NameCase) (ch
 	if cursor.IsAt("GRANT", "REVOKE") {
 		change.grant = statement
 	}
-	isAlteration := cursor.Advance().Is("ALTER")
+	verb := cursor.Advance()
 	change.changesAccounts = cursor.IsAt("USER", "ROLE")
-	change.altersAccounts = change.changesAccounts && isAlteration
+	change.altersAccounts, change.renamesAccounts = change.changesAccounts && verb.Is("ALTER"), change.changesAccounts && verb.Is("RENAME")
+	if change.renamesAccounts {
+		// Only user names, which follow these tokens, may tie two statements.
+		for cursor.Token.Kind != lexer.End {
+			if previous := cursor.Advance(); previous.Is("USER") || previous.Is("TO") || previous.Is(",") {
+				change.inputNames = append(change.inputNames, strings.ToLower(cursor.Token.Unquote(mode)))
+			}
+		}
+	}
 	if classification.IsLike || classification.Object == catalog.ObjectView || change.grant != nil || change.altersAccounts {
 		for ; cursor.Token.Kind != lexer.End; cursor.Advance() {
 			change.inputNames = append(change.inputNames, strings.ToLower(cursor.Token.Unquote(mode)))

@@ -24,8 +24,8 @@ import (
 //
 //  1. It records the objects of that transaction as stale. The applier skips the statement, and ignores the stale tables from then on.
 //  2. It adds the objects that later statements have tied to those, such as the new name of a renamed table.
-//  3. When the source has caught up, it blocks the writers of the stale tables, drops the stale objects on the source, creates them
-//     from the cluster's present definitions, and logs their rows again. Every table is then pending for a comparison.
+//  3. When the source has caught up, it blocks the writers of the stale tables, saves and drops the stale objects on the source, creates
+//     them from the cluster's present definitions, and logs their rows again. Every table is then pending for a comparison.
 //
 // The record changes before step 1 and after step 3, so a new leader repeats what is incomplete.
 
@@ -43,9 +43,13 @@ type rebuildState struct {
 	failure atomic.Pointer[error]
 	// refusal says why the applier was not made to skip a transaction, or is nil.
 	refusal atomic.Pointer[error]
+	// resentKeys are the tables of the latest running resend, or nil.
+	resentKeys atomic.Pointer[[]catalog.ObjectKey]
 	// These belong to the goroutine of the session.
 	retriedID gtid.GTID
 	log       changeLog
+	// accountLog starts after a rejected ALTER USER.
+	accountLog changeLog
 }
 
 func (r *rebuildState) isAllowed() bool {
@@ -69,6 +73,16 @@ func (s *Stream) AllowRebuilds() (end func()) {
 	s.rebuilds.refusal.Store(nil)
 	s.rebuilds.requestCount.Add(1)
 	return func() { s.rebuilds.requestCount.Add(-1) }
+}
+
+// AllowOverwrite lets a rebuild drop tables without saving them, until end is called.
+func (s *Stream) AllowOverwrite(tables []*catalog.Table) (end func()) {
+	var keys []catalog.ObjectKey
+	for _, table := range tables {
+		keys = append(keys, newTableKey(ddl.GetTableName(table)))
+	}
+	s.rebuilds.resentKeys.Store(&keys)
+	return func() { s.rebuilds.resentKeys.CompareAndSwap(&keys, nil) }
 }
 
 // checkNoObjectIsStale says what the source lacks.
@@ -185,7 +199,7 @@ func (r *rebuilder) waitUntilSourceIsCurrent(ctx context.Context, expected, curr
 // replaceDefinitions leaves the applier running, and without its filter only after success.
 func (r *rebuilder) replaceDefinitions(ctx context.Context, expected, current state.Record, schema *catalog.Catalog) error {
 	s, channel, keys := r.stream, r.getChannel(), current.Reverse.Stale.Keys
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(1+len(keys))*fence.StepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(1+2*len(keys))*fence.StepTimeout)
 	defer cancel()
 	current, err := r.recordStorageOptions(ctx, expected, current)
 	if err != nil {
@@ -196,8 +210,12 @@ func (r *rebuilder) replaceDefinitions(ctx context.Context, expected, current st
 	}
 	// On MySQL 5.7, the filter would also skip the statements of the rebuild.
 	err = setIgnoredTables(ctx, channel, nil)
+	rebuild := recreation{session: r.session, current: current, uuid: getRebuildUUID(s.store.Machine.State().ServerUUID)}
 	if err == nil {
-		err = recreation{session: r.session, current: current, uuid: getRebuildUUID(s.store.Machine.State().ServerUUID)}.recreateObjects(ctx, schema, s.rebuilds.log.changes)
+		err = r.saveTables(ctx, expected, rebuild, schema)
+	}
+	if err == nil {
+		err = rebuild.recreateObjects(ctx, schema, s.rebuilds.log.changes)
 	}
 	if err != nil {
 		err = errors.Join(err, setIgnoredTables(ctx, channel, keys))

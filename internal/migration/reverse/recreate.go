@@ -3,6 +3,7 @@ package reverse
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,7 +31,9 @@ type definitionStatement struct {
 	action string
 	// settings are the statements that precede text.
 	settings []string
-	text     string
+	// unloggedStatements precede settings.
+	unloggedStatements []string
+	text               string
 }
 
 // recreation runs the statements of one rebuild.
@@ -160,6 +163,8 @@ func (r recreation) newObjectCreation(object *catalog.Object) definitionStatemen
 	return definitionStatement{action: fmt.Sprintf("CREATE %s %s", object.Kind, name), text: text, settings: append(settings, "SET sql_mode = "+catalog.QuoteString(object.SQLMode))}
 }
 
+var errStatementRejected = errors.New("it has rejected")
+
 // execute detects a failure by the absence of the statement's GTID.
 func (r recreation) execute(ctx context.Context, statement definitionStatement) error {
 	executed, err := r.session.ReadExecutedGTIDSet(ctx)
@@ -167,7 +172,7 @@ func (r recreation) execute(ctx context.Context, statement definitionStatement) 
 		return err
 	}
 	id := gtid.GTID{Source: gtid.Source{UUID: r.uuid}, Number: executed.FilterByUUID(r.uuid).Count() + 1}
-	script := slices.Concat([]string{fmt.Sprintf("SET foreign_key_checks = OFF, sql_log_bin = %t", !r.current.Reverse.IsUnlogged)}, statement.settings,
+	script := slices.Concat(statement.unloggedStatements, []string{fmt.Sprintf("SET foreign_key_checks = OFF, sql_log_bin = %t", !r.current.Reverse.IsUnlogged)}, statement.settings,
 		[]string{"SET gtid_next = " + catalog.QuoteString(id.String()), statement.text})
 	if err := r.session.ExecuteUnderFence(ctx, strings.Join(script, "; ")); err != nil {
 		return err
@@ -175,5 +180,5 @@ func (r recreation) execute(ctx context.Context, statement definitionStatement) 
 	if executed, err = r.session.ReadExecutedGTIDSet(ctx); err != nil || executed.Contains(id) {
 		return err
 	}
-	return fmt.Errorf("it has rejected %s, as its error log says; end its sessions that use that object, or change or drop it on the cluster", statement.action)
+	return fmt.Errorf("%w %s, as its error log says; end its sessions that use that object, or change or drop it on the cluster", errStatementRejected, statement.action)
 }

@@ -101,7 +101,11 @@ func (r *rebuilder) passRejection(ctx context.Context, expected state.Record) (n
 	}
 	keys, statement, err := s.listRejectedObjects(ctx, current, rejected)
 	var event state.Event = state.StaleObjectsFound{Keys: keys, GTIDNumber: rejected.id.Number, Cause: rejected.message}
-	if err == nil && statement != nil && statement.isComparableAccountChange(s.store.Machine.State()) {
+	applied := s.store.Machine.State()
+	if err == nil && statement != nil && statement.altersAccounts {
+		err = s.extendChangeLog(ctx, current, &s.rebuilds.accountLog, rejected.id.Number+1, applied.LastClientGTID().Number)
+	}
+	if err == nil && statement != nil && statement.isComparableAccountChange(applied, s.rebuilds.accountLog.changes) {
 		event = state.AccountStatementSkipped{}
 	} else if err != nil || len(keys) == 0 {
 		return false, err

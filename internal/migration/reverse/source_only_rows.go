@@ -13,7 +13,7 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
-// A rebuild drops tables on the source. If anything suggests that one has rows which the cluster never had, only `migrate resend` of that table may do so.
+// A rebuild replaces tables on the source. If anything suggests that one has rows which the cluster never had, only `migrate resend` of that table may do so.
 
 // errSourceMayHaveOwnRows is the reason for which a rejected transaction is not skipped.
 var errSourceMayHaveOwnRows = errors.New("the source may have rows that the cluster lacks")

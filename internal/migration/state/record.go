@@ -60,6 +60,8 @@ type Record struct {
 	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
 	// ImplicitTruncations are the old source's own transactions that a refill has undone; see memoryResync.
 	ImplicitTruncations gtid.Set `json:"implicit_truncations,omitzero"`
+	// SavedTables stay on the old source until an operator drops them.
+	SavedTables []SavedTable `json:"saved_tables,omitempty"`
 	// RollbackWarnings go into the result of the last rollback.
 	RollbackWarnings []string `json:"rollback_warnings,omitempty"`
 	// FollowsAfterRollback means that PhaseRolledBack has the stream of PhaseFollowing.

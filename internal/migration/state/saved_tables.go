@@ -1,0 +1,28 @@
+package state
+
+import "slices"
+
+// SavedTable has the rows that a table had on the old source before its rebuild.
+type SavedTable struct {
+	OriginalName string `json:"original_name"`
+	SavedName    string `json:"saved_name"`
+}
+
+// TableSavePlanned precedes the statements that save a table.
+type TableSavePlanned SavedTable
+
+func (e TableSavePlanned) apply(t *transition) error {
+	if !t.HasStaleObjects() {
+		return ErrSuperseded
+	}
+	t.SavedTables = append(slices.Clip(t.SavedTables), SavedTable(e))
+	return nil
+}
+
+// TableSaveFailed says that the source has rejected those statements.
+type TableSaveFailed SavedTable
+
+func (e TableSaveFailed) apply(t *transition) error {
+	t.SavedTables = slices.DeleteFunc(slices.Clone(t.SavedTables), func(saved SavedTable) bool { return saved == SavedTable(e) })
+	return nil
+}
