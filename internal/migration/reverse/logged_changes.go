@@ -130,6 +130,15 @@ func listAffectedObjects(schema *catalog.Catalog, changes []loggedChange, stale 
 	return all[len(stale):]
 }
 
+// listKeysTiedByRenames returns key, and each name that its table may have had before or after changes.
+func listKeysTiedByRenames(changes []loggedChange, key catalog.ObjectKey) []catalog.ObjectKey {
+	renames := slices.DeleteFunc(slices.Clone(changes), func(change loggedChange) bool { return !change.mayChangeChildren })
+	for index := range renames {
+		renames[index].mayChangeChildren = false // Only the names matter here.
+	}
+	return append(listAffectedObjects(nil, renames, []catalog.ObjectKey{key}), key)
+}
+
 // changeLog has the statements of the cluster's transactions from firstNumber to before nextNumber.
 type changeLog struct {
 	firstNumber, nextNumber uint64

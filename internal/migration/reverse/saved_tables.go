@@ -1,6 +1,7 @@
 package reverse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,17 +37,31 @@ func (r *rebuilder) saveTables(ctx context.Context, expected state.Record, rebui
 			continue
 		}
 		err := r.saveTable(ctx, expected, rebuild, key)
-		// A resend cannot name a table that the cluster has dropped or renamed.
-		if errors.Is(err, errTableNotSaved) && len(resentKeys) > 0 && schema.Table(key.Database, key.Name) == nil {
-			continue
-		} else if err != nil {
+		if errors.Is(err, errTableNotSaved) {
+			err = requireResend(err, schema, r.stream.rebuilds.log.changes, key, resentKeys)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-var errTableNotSaved = errors.New("save the rows that only the source has, and then overwrite the table with `transload migrate resend --tables`")
+var errTableNotSaved = errors.New("a table cannot be saved before its rebuild")
+
+// requireResend adds to cause the command that may overwrite the table key. It returns nil if that is the running resend of resentKeys.
+func requireResend(cause error, schema *catalog.Catalog, changes []loggedChange, key catalog.ObjectKey, resentKeys []catalog.ObjectKey) error {
+	// A resend can name only the present tables of the cluster.
+	presentKeys := []catalog.ObjectKey{key}
+	if schema.Table(key.Database, key.Name) == nil {
+		presentKeys = slices.DeleteFunc(listKeysTiedByRenames(changes, key), func(tied catalog.ObjectKey) bool { return schema.Table(tied.Database, tied.Name) == nil })
+	}
+	if len(resentKeys) > 0 && !slices.ContainsFunc(presentKeys, func(present catalog.ObjectKey) bool { return !slices.Contains(resentKeys, present) }) {
+		return nil
+	}
+	return fmt.Errorf("%w; save the rows that only the source has, and then run `transload migrate resend --tables` for %s", cause,
+		cmp.Or(describeObjects(presentKeys), "any table, since the cluster has dropped this one"))
+}
 
 // saveTable records a new name first, so that a repetition neither overwrites nor forgets a saved table.
 func (r *rebuilder) saveTable(ctx context.Context, expected state.Record, rebuild recreation, key catalog.ObjectKey) error {
@@ -67,13 +82,13 @@ func (r *rebuilder) saveTable(ctx context.Context, expected state.Record, rebuil
 			r.stream.store.Logger.Warn("a table of the old source was saved before its rebuild", "table", name, "saved_table", savedName)
 			return nil
 		} else if !errors.Is(err, errStatementRejected) {
-			return fmt.Errorf("save %s as %s: %w; if that recurs, %s", name, savedName, err, errTableNotSaved.Error())
+			return fmt.Errorf("%w: %s: %w", errTableNotSaved, name, err)
 		}
 	}
 	if err := r.stream.store.CommitEvent(&expected, state.TableSaveFailed(saved)); err != nil {
 		return err
 	}
-	return fmt.Errorf("it cannot rename or copy %s, as its error log says; %w", name, errTableNotSaved)
+	return fmt.Errorf("%w: the source's error log has the cause for %s", errTableNotSaved, name)
 }
 
 // planSave returns alternative scripts that save the rows of the table key as savedName, or none if it has no rows.
@@ -98,7 +113,7 @@ func (r recreation) planSave(ctx context.Context, key catalog.ObjectKey, savedNa
 		scripts = append(scripts, []string{"RENAME TABLE " + name + " TO " + savedName})
 	}
 	if isLarge := tables[0][1] == "1"; isLarge && len(scripts) == 0 {
-		return nil, fmt.Errorf("%s has more than %d bytes to copy; %w", name, maxCopiedBytes, errTableNotSaved)
+		return nil, fmt.Errorf("%w: %s has more than %d bytes to copy", errTableNotSaved, name, maxCopiedBytes)
 	} else if isLarge {
 		return scripts, nil
 	}

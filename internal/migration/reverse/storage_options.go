@@ -61,11 +61,7 @@ func addStorageOptions(table *catalog.Table, recorded []state.StorageOptions, ch
 	}
 	key, copied := newTableKey(ddl.GetTableName(table)), *table
 	copied.Options = slices.Clip(table.Options)
-	renames := slices.DeleteFunc(slices.Clone(changes), func(change loggedChange) bool { return !change.mayChangeChildren })
-	for index := range renames {
-		renames[index].mayChangeChildren = false // Only the names matter here.
-	}
-	formerKeys := append(listAffectedObjects(nil, renames, []catalog.ObjectKey{key}), key)
+	formerKeys := listKeysTiedByRenames(changes, key)
 	if slices.ContainsFunc(recorded, func(options state.StorageOptions) bool {
 		return options.IsEncrypted && slices.Contains(formerKeys, options.Key)
 	}) {
