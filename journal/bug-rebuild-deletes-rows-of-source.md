@@ -7,10 +7,19 @@ These bugs are regressions of [the rebuild](bug-rejected-definition-prevents-rol
 - **Cause:** Any DDL in a table's history counted as the explanation of a conflict, and the targets of every rejected statement became stale.
 - **Fix:** `reverse/source_only_rows.go` refuses the skip after a recorded difference, for an existing table, for a duplicate primary key, and for a conflict in a table without expressions. The error names the tables for `migrate resend`, which may overwrite them.
   What earlier skips have affected is exempt, since those explain such errors.
-- **Weighed:** Renaming the table instead of dropping it keeps every row. But foreign keys follow the rename, and the stream after the rollback would find a table that the cluster lacks. It was not tried.
-- **Remaining:** A rebuild for another cause still drops unlogged rows that no comparison has found. The source is behind the cluster then, so the two cannot be compared. `open/loss/rebuild_drops_undetected_rows_of_source.py` shows it.
 - **Test:** `refused_rollback_deletes_rows_of_source.py`.
 - **Cost:** A conflict that only an `ALTER TABLE` explains now needs `migrate resend` before the rollback.
+
+## Rows that no comparison had found were still dropped
+
+- **Found by:** A review of the fix above.
+- **Symptom:** A rebuild for any other cause dropped the source's unlogged rows, and the rollback succeeded.
+- **Cause:** The source is behind the cluster then, so the two cannot be compared.
+- **Fix:** `reverse/saved_tables.go` saves each stale table that has rows in the source's `mysql` database, which no migration, fence or comparison reads. The record gets a new name before each attempt, so a repetition overwrites nothing.
+  The statements are unlogged, and a logged statement without effect follows them. Its GTID proves their success.
+- **Weighed:** A rename takes no time and also keeps a crashed table, but foreign keys follow it, and triggers prevent it. Such tables are copied. If both fail, only a resend of the table may drop it.
+- **Test:** `rebuild_drops_undetected_rows_of_source.py`, and `rebuild_decrypts_table_of_source.py` for the encryption. One-off runs on MySQL 5.7 and 8.0.28 had partitions, `MEMORY`, and a crash of the leader or the source between two tables.
+- **Cost:** The saved tables use the source's disk until an operator drops them. The writers of the stale tables wait during a copy. A table above 256 MiB with foreign keys or triggers needs `migrate resend` before the rollback.
 
 ## The parent of a foreign key could not be rebuilt
 
