@@ -33,15 +33,20 @@ func (r *rebuilder) saveTables(ctx context.Context, expected state.Record, rebui
 		resentKeys = *keys
 	}
 	for _, key := range rebuild.current.Reverse.Stale.Keys {
-		if key.Kind != ddl.ObjectTable || schema.Database(key.Database) == nil || slices.Contains(resentKeys, key) {
+		if key.Kind != ddl.ObjectTable || schema.Database(key.Database) == nil {
 			continue
 		}
-		err := r.saveTable(ctx, expected, rebuild, key)
-		if errors.Is(err, errTableNotSaved) {
-			err = requireResend(err, schema, r.stream.rebuilds.log.changes, key, resentKeys)
+		presentKeys := listPresentKeys(schema, r.stream.rebuilds.log.changes, key)
+		if len(presentKeys) > 0 && !slices.ContainsFunc(presentKeys, func(present catalog.ObjectKey) bool { return !slices.Contains(resentKeys, present) }) {
+			continue
 		}
-		if err != nil {
+		switch err := r.saveTable(ctx, expected, rebuild, key); {
+		case err == nil:
+		case !errors.Is(err, errTableNotSaved):
 			return err
+		case len(presentKeys) > 0 || len(resentKeys) == 0: // No resend can name a table that the cluster has dropped.
+			return fmt.Errorf("%w; save the rows that only the source has, and then run `transload migrate resend --tables` for %s", err,
+				cmp.Or(describeObjects(presentKeys), "any table, since the cluster has dropped this one"))
 		}
 	}
 	return nil
@@ -49,18 +54,12 @@ func (r *rebuilder) saveTables(ctx context.Context, expected state.Record, rebui
 
 var errTableNotSaved = errors.New("a table cannot be saved before its rebuild")
 
-// requireResend adds to cause the command that may overwrite the table key. It returns nil if that is the running resend of resentKeys.
-func requireResend(cause error, schema *catalog.Catalog, changes []loggedChange, key catalog.ObjectKey, resentKeys []catalog.ObjectKey) error {
-	// A resend can name only the present tables of the cluster.
-	presentKeys := []catalog.ObjectKey{key}
-	if schema.Table(key.Database, key.Name) == nil {
-		presentKeys = slices.DeleteFunc(listKeysTiedByRenames(changes, key), func(tied catalog.ObjectKey) bool { return schema.Table(tied.Database, tied.Name) == nil })
+// listPresentKeys returns the cluster's tables that a resend must name to overwrite the source's table key.
+func listPresentKeys(schema *catalog.Catalog, changes []loggedChange, key catalog.ObjectKey) []catalog.ObjectKey {
+	if schema.Table(key.Database, key.Name) != nil {
+		return []catalog.ObjectKey{key}
 	}
-	if len(resentKeys) > 0 && !slices.ContainsFunc(presentKeys, func(present catalog.ObjectKey) bool { return !slices.Contains(resentKeys, present) }) {
-		return nil
-	}
-	return fmt.Errorf("%w; save the rows that only the source has, and then run `transload migrate resend --tables` for %s", cause,
-		cmp.Or(describeObjects(presentKeys), "any table, since the cluster has dropped this one"))
+	return slices.DeleteFunc(listKeysTiedByRenames(changes, key), func(tied catalog.ObjectKey) bool { return schema.Table(tied.Database, tied.Name) == nil })
 }
 
 // saveTable records a new name first, so that a repetition neither overwrites nor forgets a saved table.
