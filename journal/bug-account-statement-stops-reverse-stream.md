@@ -10,6 +10,6 @@
 **Fix.** The cluster refuses the first four with MySQL's errors, except in a stream or a replay. During a rollback, the source [skips](bug-rejected-definition-prevents-rollback.md) any other account statement that it rejects, and the accounts are compared before it is unfenced.
 That comparison ignores most options, so an `ALTER USER` of an existing account, and `SET DEFAULT ROLE`, are never skipped.
 
-**Still open.** If the skipped statement had an effect, as the `REVOKE` of the column does, the rollback is refused until the account is dropped and created again. The cluster does not keep the spelling of a granted column.
+**Still open.** If the skipped statement had an effect, the rollback is refused until the account is dropped and created again. The `REVOKE` of the column has [its own fix](bug-column-revoke-in-other-case-stops-old-source.md).
 
-**Tests.** `account_statement_stops_reverse_stream.py`; `column_revoke_in_other_case_needs_new_account.py` is an expected failure. **Cost.** None.
+**Tests.** `account_statement_stops_reverse_stream.py`. **Cost.** None.

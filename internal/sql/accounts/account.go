@@ -71,6 +71,8 @@ type Account struct {
 	// MaxConnections limits the account's connections to each node. Zero is no limit.
 	MaxConnections int     `json:"max_connections,omitempty"`
 	Grants         []Grant `json:"grants,omitempty"`
+	// SpelledColumns are the columns of Grants in the letter case of their first GRANT. An earlier release has not recorded that.
+	SpelledColumns []Object `json:"spelled_columns,omitempty"`
 	// Dynamic maps each dynamic privilege, in upper case, to its grant option. AllDynamic stands for all of them.
 	Dynamic      map[string]bool `json:"dynamic,omitempty"`
 	AllDynamic   bool            `json:"all_dynamic,omitempty"`
@@ -81,6 +83,7 @@ type Account struct {
 func (a *Account) clone() *Account {
 	cloned := *a
 	cloned.Grants, cloned.Dynamic = slices.Clone(a.Grants), maps.Clone(a.Dynamic)
+	cloned.SpelledColumns = slices.Clone(a.SpelledColumns)
 	cloned.Roles, cloned.DefaultRoles = slices.Clone(a.Roles), slices.Clone(a.DefaultRoles)
 	return &cloned
 }
@@ -99,6 +102,8 @@ func (a *Account) setPrivileges(object Object, privileges Privilege) {
 	a.Grants = slices.DeleteFunc(a.Grants, func(grant Grant) bool { return grant.Object == object })
 	if privileges != 0 {
 		a.Grants = append(a.Grants, Grant{Object: object, Privileges: privileges})
+	} else {
+		a.SpelledColumns = slices.DeleteFunc(a.SpelledColumns, func(spelled Object) bool { return spelled.foldColumn() == object })
 	}
 }
 

@@ -17,7 +17,9 @@ type privilegeClause struct {
 	all     bool
 	static  Privilege
 	columns map[string]Privilege
-	dynamic []string
+	// references are the columns as the statement has them.
+	references []columnReference
+	dynamic    []string
 	// isRevoke admits a dynamic privilege that only a source knows, such as SET_USER_ID, if an account holds it.
 	isRevoke bool
 }
@@ -73,8 +75,9 @@ func (p *parser) parsePrivilege(clause *privilegeClause) {
 	case index < 0:
 		p.FailSyntax()
 	case Privilege(1<<index)&columnPrivileges != 0 && p.Accept("("):
-		for _, column := range lexer.ParseList(&p.Cursor, p.parseIdentifier) {
-			clause.columns[strings.ToLower(column)] |= 1 << index
+		for _, column := range lexer.ParseList(&p.Cursor, p.parseColumnReference) {
+			clause.columns[strings.ToLower(column.name)] |= 1 << index
+			clause.references = append(clause.references, column)
 		}
 		p.Expect(")")
 	default:
@@ -121,8 +124,7 @@ func (p *parser) parseObject() Object {
 func (c privilegeClause) listGrants() []Grant {
 	grants := []Grant{{Object: c.object, Privileges: c.static}}
 	for column, privileges := range c.columns {
-		object := Object{Level: ColumnLevel, Database: c.object.Database, Name: c.object.Name, Column: column}
-		grants = append(grants, Grant{Object: object, Privileges: privileges})
+		grants = append(grants, Grant{Object: c.object.getColumnObject(column), Privileges: privileges})
 	}
 	return grants
 }
@@ -248,7 +250,8 @@ func (p *parser) parseGrant() {
 		p.reject("GRANT ... AS")
 	}
 	p.statement.apply = func(e *editor) error {
-		err := cmp.Or(e.checkGrantor(clause), e.checkDatabaseName(clause), e.checkObjectExists(clause))
+		clause, err := e.respellColumns(clause, names)
+		err = cmp.Or(e.checkGrantor(clause), e.checkDatabaseName(clause), e.checkObjectExists(clause), err)
 		for _, name := range names {
 			err = cmp.Or(err, e.checkSystemUser(name))
 		}
@@ -263,6 +266,7 @@ func (p *parser) parseGrant() {
 }
 
 func (a *Account) grant(clause privilegeClause, grantOption bool) {
+	a.recordSpellings(clause)
 	for _, grant := range clause.listGrants() {
 		a.setPrivileges(grant.Object, a.getPrivileges(grant.Object)|grant.Privileges)
 	}

@@ -11,6 +11,7 @@ import (
 func (p *parser) parseRevoke() {
 	clauseOffset := p.Token.Offset
 	ifExists := p.Accept("IF", "EXISTS")
+	var names []Name
 	var authorize func(*editor) error
 	var revoke func(*editor, *Account) error
 	switch {
@@ -25,7 +26,8 @@ func (p *parser) parseRevoke() {
 			if clause.all && clause.object.Level == GlobalLevel && e.actor.CheckGlobal(CreateUser) == nil {
 				return nil
 			}
-			return cmp.Or(e.checkGrantor(clause), e.checkDatabaseName(clause))
+			_, err := e.respellColumns(clause, names)
+			return cmp.Or(e.checkGrantor(clause), e.checkDatabaseName(clause), err)
 		}
 		revoke = func(e *editor, account *Account) error { return account.revoke(clause, ifExists || e.replicated) }
 		if clause.all && clause.object.Level == GlobalLevel && !p.session.IsMySQL57 {
@@ -53,7 +55,7 @@ func (p *parser) parseRevoke() {
 		}
 	}
 	p.Expect("FROM")
-	names := p.parseNames()
+	names = p.parseNames()
 	ignoreUnknown := p.Accept("IGNORE", "UNKNOWN", "USER")
 	p.statement.apply = func(e *editor) error {
 		err := authorize(e)
@@ -72,7 +74,7 @@ func (p *parser) parseRevoke() {
 
 // revokeAllPrivileges covers every level and the grant option, but no role.
 func revokeAllPrivileges(_ *editor, account *Account) error {
-	account.Grants, account.Dynamic, account.AllDynamic = nil, nil, false
+	account.Grants, account.SpelledColumns, account.Dynamic, account.AllDynamic = nil, nil, nil, false
 	return nil
 }
 
@@ -91,7 +93,7 @@ func (a *Account) revoke(clause privilegeClause, ifExists bool) error {
 		return sqlerror.NewUnsupported("revoking one dynamic privilege from an account that was granted ALL")
 	}
 	for column, privileges := range clause.columns {
-		if a.getPrivileges(Object{Level: ColumnLevel, Database: clause.object.Database, Name: clause.object.Name, Column: column})&privileges != privileges && !ifExists {
+		if a.getPrivileges(clause.object.getColumnObject(column))&privileges != privileges && !ifExists {
 			return a.newNoTableGrantError(clause.object.Name)
 		}
 	}
