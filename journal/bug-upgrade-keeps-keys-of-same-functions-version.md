@@ -9,8 +9,9 @@
 
 **Siblings.** It was the only new field of the catalog since `a400a097`.
 
-**Limit.** `a400a097` has entry format 11 too, so a new leader cannot tell that such a member remains, and checks the keys at once. If that member leads afterwards, it writes its own values for these expressions, and they are not checked again.
-Upgrade the leader last. This follows from the code; it was not run, and no fix was attempted. An upgrade from `96ea947` or `637b8e9` waits for every member.
+**What failed.** The first fix checked the keys as soon as an upgraded member led, because `a400a097` has entry format 11 too. A second model's test let an old member lead afterwards, and its keys were never checked.
+Now a member states its functions version in the handshake, and a check of version 3 waits for all of them (`TestKeyCheckWaitsForAMemberWithTheSameEntryFormat`).
+That statement is not stored, so a member that is down delays the check until it returns or is removed. A cluster that mixes three releases is not covered.
 
 **Tests.** `TestKeysOfFunctionsVersion3AreChecked` and `TestQuotientKeyDependsOnlyOnFieldsOfEarlierCatalogs`. The finder's scripts pass on real processes.
-**Cost.** After an upgrade from `a400a097`, one scan of each table with such a key, during which writes wait if it is unique.
+**Cost.** After an upgrade from `a400a097`, one scan of each table with such a key, after the last member is upgraded. Until then, writes wait if that key is unique.

@@ -97,6 +97,9 @@ type Node struct {
 	cancel context.CancelCauseFunc
 	done   chan struct{}
 	err    error // readable once done is closed
+
+	// peerFunctionsVersions has the transport.Hello.FunctionsVersion of the last report, by member ID.
+	peerFunctionsVersions sync.Map
 }
 
 // Start opens the directory and returns without waiting for other members.
@@ -277,7 +280,7 @@ func (n *Node) buildHello(service string, to uint64) transport.Hello {
 	current := n.views.load()
 	return transport.Hello{
 		Service: service, ClusterID: current.clusterID(), From: current.id, FromAddress: n.config.PeerAddress, Incarnation: n.incarnation.Load(), To: to,
-		EntryFormatVersion: logentry.NewestFormatVersion,
+		EntryFormatVersion: logentry.NewestFormatVersion, FunctionsVersion: logentry.NewestFunctionsVersion,
 	}
 }
 

@@ -38,6 +38,16 @@ func (n *Node) GetCommonFormatVersion() byte {
 	return byte(max(version, logentry.MinimumFormatVersion))
 }
 
+// HasCommonFunctionsVersion reports whether every member that has joined has stated logentry.NewestFunctionsVersion since this node started.
+func (n *Node) HasCommonFunctionsVersion() bool {
+	current := n.views.load()
+	return current.configuration != nil && !slices.ContainsFunc(current.configuration.Members, func(member Member) bool {
+		stored, _ := n.peerFunctionsVersions.Load(member.ID)
+		version, _ := stored.(int)
+		return member.ID != current.id && member.HasJoined() && version < logentry.NewestFunctionsVersion
+	})
+}
+
 // validateFeature returns an error unless every member supports feature.
 func (n *Node) validateFeature(feature logentry.Feature) error {
 	if version := n.GetCommonFormatVersion(); version < byte(feature) {
@@ -85,6 +95,7 @@ func validateFormatVersion(version uint64) error {
 
 // recordReport stores the report of hello's sender. A sender with an unsupported version counts as unreachable.
 func (n *Node) recordReport(hello transport.Hello, received report) {
+	n.peerFunctionsVersions.Store(hello.From, hello.FunctionsVersion)
 	if err := validateFormatVersion(received.entryFormatVersion); err == nil {
 		n.reports.record(hello.From, received)
 	} else if n.reports.recordOnlyVersion(hello.From, received.entryFormatVersion) {

@@ -109,6 +109,16 @@ func TestKeysOfFunctionsVersion3AreChecked(t *testing.T) {
 	}
 }
 
+func TestKeyCheckWaitsForAMemberWithTheSameEntryFormat(t *testing.T) {
+	u := startUpgrade(t, 3, "CREATE TABLE t (day DATE, v BIGINT AS (COALESCE(day, day)), KEY (v))")
+	u.Log.HasOldMember.Store(false)
+	u.Log.HasMemberWithOldFunctions.Store(true)
+	u.updateKeysFor(500 * time.Millisecond)
+	require.Equal(t, 3, u.epoch.State().GetFunctionsVersion())
+	u.Log.HasMemberWithOldFunctions.Store(false)
+	u.finish()
+}
+
 func TestQuotientKeyDependsOnlyOnFieldsOfEarlierCatalogs(t *testing.T) {
 	u := startUpgrade(t, statemachine.FunctionsVersion, "SET div_precision_increment = 12; CREATE TABLE t (a INT, b INT, UNIQUE ((a / b))); INSERT INTO t VALUES (1, 3)")
 	schema := u.epoch.State().Catalog

@@ -60,6 +60,7 @@ type baseLog interface {
 	ConfirmCaughtUp(ctx context.Context) error
 	ClusterID() string
 	GetCommonFormatVersion() byte
+	HasCommonFunctionsVersion() bool
 	NewFilePath() string
 	ReplicateFile(ctx context.Context, term uint64, written diskfile.WrittenFile) (logentry.FileReference, error)
 	DeriveFiles(ctx context.Context, inputs []logentry.FileReference, parameters []byte)

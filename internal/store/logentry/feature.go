@@ -7,6 +7,8 @@ const (
 	// NewestFormatVersion is the version that this release reports to its peers, and the highest that a Decoder accepts.
 	// It changes with each release, so a condition must name a Feature instead.
 	NewestFormatVersion = 11
+	// NewestFunctionsVersion is statemachine.FunctionsVersion, which this release also reports to its peers.
+	NewestFunctionsVersion = 4
 )
 
 // Feature is a stored format or a behavior that a member of an earlier release would misread or drop.

@@ -9,7 +9,7 @@ import (
 const (
 	// FunctionsVersion increases in each release in which a deterministic SQL function gives another value. Package engine lists
 	// the changes. Release a400a097 has version 3, 96ea947 has 2, 637b8e9 has 1, and the earlier ones have 0.
-	FunctionsVersion = 4
+	FunctionsVersion = logentry.NewestFunctionsVersion
 	// FunctionsFeature is supported by the members that have FunctionsVersion, and by a400a097, which has the same entry format.
 	FunctionsFeature    = logentry.FeatureFunctionsVersion3
 	functionsRecordName = "functions_version"
