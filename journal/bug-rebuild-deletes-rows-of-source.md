@@ -21,6 +21,12 @@ These bugs are regressions of [the rebuild](bug-rejected-definition-prevents-rol
 - **Test:** `rebuild_drops_undetected_rows_of_source.py`, and `rebuild_decrypts_table_of_source.py` for the encryption. One-off runs on MySQL 5.7 and 8.0.28 had partitions, `MEMORY`, and a crash of the leader or the source between two tables.
 - **Cost:** The saved tables use the source's disk until an operator drops them. The writers of the stale tables wait during a copy. A table above 256 MiB with foreign keys or triggers needs `migrate resend` before the rollback.
 
+## A refusal named a table that no resend could name
+
+- **Symptom:** If the cluster had dropped or renamed the table of such a refusal, every rollback named it, and `migrate resend` rejected that name.
+- **Fix:** Only a table that the cluster still has causes the refusal. The rebuild saves any other.
+- **Test:** `rollback_requires_resend_of_dropped_table.py`.
+
 ## The parent of a foreign key could not be rebuilt
 
 - **Symptom:** After a stale table or its referenced column was renamed, the rebuild dropped it and could not create it, or left the child's foreign key different.

@@ -53,6 +53,9 @@ func (r *rebuilder) checkRebuildLosesNoRows(ctx context.Context, current state.R
 		if index := slices.Index(replacedKeys, key); index >= 0 && (index < staleCount || !rejected.isConflict) {
 			return nil
 		}
+		if schema.Table(key.Database, key.Name) == nil {
+			continue // No resend can name it, and the rebuild saves it.
+		}
 		kind, err := recreation{session: r.session}.readKind(ctx, key)
 		if err != nil {
 			return err
@@ -72,12 +75,12 @@ func (r *rebuilder) checkRebuildLosesNoRows(ctx context.Context, current state.R
 	return nil
 }
 
-// mayCauseConflict reports whether the source can reject a row of table, which is nil if it is gone, without a write of its own.
+// mayCauseConflict reports whether the source can reject a row of table without a write of its own.
 func mayCauseConflict(table *catalog.Table, rejected *rejection, hasSkippedChanges bool) bool {
-	if hasSkippedChanges && (table == nil || table.Version > 1) {
+	if hasSkippedChanges && table.Version > 1 {
 		return true
 	}
-	return !rejected.isPrimaryKeyDuplicate && (table == nil || ddl.FindRowDependencies(table).HasExpressions)
+	return !rejected.isPrimaryKeyDuplicate && ddl.FindRowDependencies(table).HasExpressions
 }
 
 func newOwnRowsError(cause string, names source.TableNames) error {
