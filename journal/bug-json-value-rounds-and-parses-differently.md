@@ -24,6 +24,7 @@ The tests are `temporal_operands.txt` and `json_value_truncates_hidden_fraction.
 **The third attempt** covers `COALESCE`, `IF`, `CASE`, `GREATEST`, intervals, `ADDTIME`, `TIMEDIFF`, `CONVERT_TZ`, `TIME_FORMAT` and `TO_SECONDS`. They compute with all fields, and only their result is truncated.
 Truncating the operand to the result's scale was tried first. It failed for negative differences and nested calls.
 `CASE v WHEN v` also restored the fields on one side only, and found no match.
+An independent model's test then found that `TIMEDIFF` of two dates had become `NULL`, so it keeps a `DATE` truncated.
 
-**Remaining** (`open/answers/json_value_loses_fraction_in_functions.py`). `MAX`, `UNIX_TIMESTAMP` of a `DATE`, rows, merged views, `ROLLUP`, and a table's own expressions, whose values may be in an index.
+**Remaining** (`open/answers/json_value_loses_fraction_in_functions.py`). `MAX`, `UNIX_TIMESTAMP` and `TIMEDIFF` of a `DATE` whose text has a time, rows, merged views, `ROLLUP`, and a table's own expressions, whose values may be in an index.
 MySQL rounds the hidden fraction of an interval's result in a temporary table.

@@ -168,8 +168,10 @@ func listOperandsWithHiddenFields(call *expression.Call) []plan.Expression {
 		if t.Kind != catalog.KindDate {
 			return operands[:1]
 		}
-	case "addtime", "subtime", "timediff":
+	case "addtime", "subtime":
 		return operands
+	case "timediff": // It is NULL for a DATE and a DATETIME, so a DATE must keep its kind.
+		return slices.DeleteFunc(slices.Clone(operands), func(operand plan.Expression) bool { return operand.Type().Kind == catalog.KindDate })
 	}
 	if !t.Kind.IsTemporal() || !expression.ReturnsOperand(call) {
 		return nil
