@@ -8,8 +8,9 @@ A cutover with `--external-fence` succeeded beside a running body if the schedul
 **Cause.** The fence of a Transload source waited for no body, and the standby read only `LAST_EXECUTED`, which counts a dispatch. The external fence waited only under `super_read_only`.
 
 **Fix.** `SET super_read_only` from another cluster waits for the runs that have committed, as a planned leader change does, and gets error 1205, which that cluster retries, after 10 s.
-The standby takes each event's cursor and pending runs from the operation `standby_relation`. From an earlier release it still gets only `LAST_EXECUTED`. A cutover with an external fence waits for the running bodies whose default database is migrated.
-At first it waited for all, and an independent model's test showed that another application's worker then refused every cutover. A body that is inside a routine of another database at the check is missed.
+The standby takes each event's cursor and pending runs from the operation `standby_relation`. From an earlier release it still gets only `LAST_EXECUTED`. A cutover with an external fence waits for the source's running bodies.
+
+**Tried.** Waiting only for bodies whose default database is migrated spared another application's long event. An independent model's test showed that it misses a body inside another database's routine, and every body on 5.7, so it was undone.
 
 **Siblings.** The handovers for a nearly full disk and for a lost path to the source now wait too, but are never refused; no test shows that. Pauses are counted, because the end of one ended an overlapping one.
 

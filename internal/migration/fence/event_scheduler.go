@@ -34,7 +34,7 @@ func PlanEventSchedulerStop(ctx context.Context, conn *source.Conn, current stat
 		return false, err
 	}
 	if !method.IsExternal {
-		return isOn || method.StopsEventScheduler, waitForRunningEvents(ctx, conn, nil)
+		return isOn || method.StopsEventScheduler, waitForRunningEvents(ctx, conn)
 	}
 	databases, err := source.ListMigratedDatabases(ctx, conn, current.Selection)
 	if err != nil {
@@ -43,14 +43,14 @@ func PlanEventSchedulerStop(ctx context.Context, conn *source.Conn, current stat
 	enabled, err := listEnabledEvents(ctx, conn, databases)
 	mayStartRuns := isOn && len(enabled) > 0
 	// A body outlasts its scheduler and its definition, and an external fence need not stop its writes.
-	if err != nil || len(databases) == 0 || !mayStartRuns && method.WasSuperReadOnly {
+	if err != nil || !mayStartRuns && method.WasSuperReadOnly {
 		return false, err
 	}
 	if mayStartRuns && !method.WasSuperReadOnly {
 		return false, errors.New("the source's events could write after the cutover, and would run on both sides; " +
 			"set super_read_only on the source, or set event_scheduler to OFF there and to ON on the cluster after the cutover")
 	}
-	return false, waitForRunningEvents(ctx, conn, databases)
+	return false, waitForRunningEvents(ctx, conn)
 }
 
 func isEventSchedulerOn(ctx context.Context, conn *source.Conn) (bool, error) {
@@ -63,35 +63,29 @@ func listEnabledEvents(ctx context.Context, conn *source.Conn, databases []strin
 	return slices.DeleteFunc(states, func(event source.EventState) bool { return event.Status != catalog.EventEnabled }), err
 }
 
-// listEventSessions returns the connection IDs of the running events whose default database is one of databases, or of all if that is nil.
-func listEventSessions(ctx context.Context, conn *source.Conn, databases []string) ([]string, error) {
-	formatFilter := func(column string) string {
-		if databases == nil {
-			return ""
-		}
-		return " AND " + column + " IN (" + source.FormatStringList(databases) + ")"
-	}
+// listEventSessions returns the connection IDs of the running events.
+func listEventSessions(ctx context.Context, conn *source.Conn) ([]string, error) {
 	if isInstrumented, err := conn.ReadVariable(ctx, "performance_schema"); err != nil {
 		return nil, err
 	} else if isInstrumented == "1" {
-		if rows, err := conn.Query(ctx, "SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE NAME = 'thread/sql/event_worker'"+formatFilter("PROCESSLIST_DB")); !source.IsAccessDenied(err) {
+		if rows, err := conn.Query(ctx, "SELECT PROCESSLIST_ID FROM performance_schema.threads WHERE NAME = 'thread/sql/event_worker'"); !source.IsAccessDenied(err) {
 			return slices.Concat(rows...), err
 		}
 	}
 	// An event has the host of its definer. A client has a port too, unless it uses the Unix socket.
 	rows, err := conn.Query(ctx, "SELECT ID FROM information_schema.PROCESSLIST WHERE DB IS NOT NULL AND (INFO IS NOT NULL OR COMMAND <> 'Sleep') "+
-		"AND CAST(CONCAT(USER, '@', HOST) AS BINARY) IN (SELECT CAST(DEFINER AS BINARY) FROM information_schema.EVENTS)"+formatFilter("DB"))
+		"AND CAST(CONCAT(USER, '@', HOST) AS BINARY) IN (SELECT CAST(DEFINER AS BINARY) FROM information_schema.EVENTS)")
 	return slices.Concat(rows...), err
 }
 
-// waitForRunningEvents does not wait for the runs that start later. databases is that of listEventSessions.
-func waitForRunningEvents(ctx context.Context, conn *source.Conn, databases []string) error {
+// waitForRunningEvents does not wait for the runs that start later.
+func waitForRunningEvents(ctx context.Context, conn *source.Conn) error {
 	const pollInterval = 5 * time.Millisecond
-	running, err := listEventSessions(ctx, conn, databases)
+	running, err := listEventSessions(ctx, conn)
 	for err == nil && len(running) > 0 {
 		var latest []string
 		if err = poll.Sleep(ctx, pollInterval); err == nil {
-			latest, err = listEventSessions(ctx, conn, nil)
+			latest, err = listEventSessions(ctx, conn)
 		}
 		if err == nil && slices.Contains(running, "") { // A thread that had just started had no ID yet.
 			running = latest
@@ -132,7 +126,7 @@ func (s Session) DrainEvents(ctx context.Context, current state.Record) error {
 	if err == nil && len(rows) > 0 {
 		err = poll.Sleep(ctx, threadStartTime)
 	}
-	return cmp.Or(err, waitForRunningEvents(ctx, s.Conn, nil))
+	return cmp.Or(err, waitForRunningEvents(ctx, s.Conn))
 }
 
 // ListEventRestorations returns, by event, the statements that give the source's events the status that they have in applied, and the latest time
