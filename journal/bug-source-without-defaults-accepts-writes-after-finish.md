@@ -18,12 +18,14 @@ That costs an administrator one more statement before a repair on the old source
 
 An independent model's test then found that one reader aborted every rollback to a source that hides its metadata locks (`reader_of_source_with_hidden_locks_aborts_rollback.py`).
 The leader now ends all direct sessions of such a source while `ALTER SCHEMA` waits.
-It also found that the cutover announced this fence although the account could not set it (`cutover_reports_read_only_databases_that_it_cannot_set.py`). Such a cutover is now refused before it changes anything, with the missing grants, also `TRIGGER` for a trigger fence.
-That costs `--no-reverse-stream` two privileges that only the reverse stream needed. A note in the result was the first fix, and left the source unprotected.
+It also found that the cutover announced this fence although the account could not set it (`cutover_reports_read_only_databases_that_it_cannot_set.py`). The note now names the missing privileges.
 
 Earlier versions, and databases with excluded tables, get [triggers](bug-mysql57-accepts-writes-before-finish.md).
 
-**Still open.** A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback.
+**Tried.** A cutover by such an account was refused, with the missing grants (55120a0c). That also refused `--no-reverse-stream` with exactly the grants that `96ea947` documents, and failed the control of `statement_write_through_hidden_view_is_lost.py`, so it was undone.
+That account has `TRIGGER` and `SYSTEM_VARIABLES_ADMIN`, so it could create fence triggers under `read_only`, before `super_read_only` is set. That is left to try (`open/loss/account_without_privileges_stores_no_fence.py`).
+
+**Still open.** An account without those privileges stores nothing; the preflight names them. A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback.
 
 **A failed attempt** for that minute (`restart_behind_long_reader_accepts_writes.py`). Without a proxy, a build killed the holders directly after the freeze, and the script passed.
 A transaction that was open at the fence then lost its connection at `COMMIT` instead of getting error 1290, so its client could not know the outcome (`TestTransactionOpenAtTheFenceCannotCommitOnMySQL`).

@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
-	"github.com/transload/transload/internal/sql/accounts"
 )
 
 // Any source can restart with options that lift super_read_only. One that needs no schema fence in the freeze therefore gets
@@ -27,37 +24,19 @@ func hasReadOnlyDatabases(conn *source.Conn) bool {
 	return conn.Dialect() == source.MySQL8 && conn.VersionNumber() >= preflight.FirstVersionWithSchemaFence
 }
 
-// ValidateSupplementaryFence refuses a cutover with method whose account could not set that fence. It returns the notes for the result.
-func ValidateSupplementaryFence(ctx context.Context, conn *source.Conn, selection source.Selection, method state.Fence) (notes []string, err error) {
+// ListSchemaFenceNotes describes the stored fence that a cutover with method leaves on the source.
+func ListSchemaFenceNotes(ctx context.Context, conn *source.Conn, method state.Fence) []string {
 	if method.IsExternal || method.Schemas != nil || !conn.Capabilities().HasReplication {
-		return nil, nil
+		return nil
 	}
-	access, err := conn.ReadOwnAccess(ctx)
-	if err != nil {
-		return nil, err
+	// A lost connection fails the next step.
+	if access, err := conn.ReadOwnAccess(ctx); err != nil || !preflight.MayExecuteUnderFence(access) {
+		return []string{"A restart with other options could make the source writable: its account needs REPLICATION_SLAVE_ADMIN and RELOAD to make the databases read-only."}
 	}
-	var grants []string
-	if !preflight.MayExecuteUnderFence(access) {
-		grants = append(grants, "GRANT "+conn.Dialect().Translate("REPLICATION_SLAVE_ADMIN")+", RELOAD ON *.*")
-	}
-	note := supplementaryFenceNote
 	if usesTriggerFence(conn, method) {
-		note = "The source's migrated tables also get " + triggerFenceEffect
-		databases, err := source.ListMigratedDatabases(ctx, conn, selection)
-		if err != nil {
-			return nil, err
-		}
-		for _, database := range databases {
-			if !access.HasOnDatabase(accounts.Trigger, database) {
-				grants = append(grants, "GRANT TRIGGER ON "+catalog.QuoteIdentifier(database)+".*")
-			}
-		}
+		return []string{"The source's migrated tables also get " + triggerFenceEffect}
 	}
-	if len(grants) > 0 {
-		return nil, fmt.Errorf("the cutover cannot store its fence in the source's data, so a restart with other options would make the source writable. "+
-			"%s to the source account, or fence the source yourself and use --external-fence", strings.Join(grants, " and "))
-	}
-	return []string{note}, nil
+	return []string{supplementaryFenceNote}
 }
 
 // SupplementaryFence keeps that fence complete during one session. The zero value is ready for use.

@@ -1,4 +1,4 @@
-"""`cutover --no-reverse-stream` must name the missing grant and change nothing, if its account cannot store the fence in the source's data.
+"""`cutover --no-reverse-stream` must not print that a restart with other options accepts no write, if its account cannot set that fence.
 
 --control grants REPLICATION_SLAVE_ADMIN.
 """
@@ -6,7 +6,7 @@ import signal
 
 import pymysql
 
-from harness import IS_CONTROL, PASSWORD, Cluster, MySQL, Violation, expect, run_scenario
+from harness import IS_CONTROL, PASSWORD, Cluster, MySQL, expect, run_scenario
 
 
 def run_cutover():
@@ -16,11 +16,8 @@ def run_cutover():
                  f"SYSTEM_VARIABLES_ADMIN, CONNECTION_ADMIN{', REPLICATION_SLAVE_ADMIN' if IS_CONTROL else ''} ON *.* TO mover")
     source.url = source.url.replace("admin:", "mover:")
     cluster.follow(source)
-    result = cluster.run("migrate", "cutover", "--no-reverse-stream", check=IS_CONTROL)
-    if result.returncode:
-        expect("GRANT REPLICATION_SLAVE_ADMIN, RELOAD ON *.*" in result.stderr, result.stderr)
-        source.query("INSERT INTO shop.orders VALUES (2)", "GRANT REPLICATION_SLAVE_ADMIN ON *.* TO mover")
-        cluster.run("migrate", "cutover", "--no-reverse-stream")
+    output = cluster.run("migrate", "cutover", "--no-reverse-stream").stdout
+    output += cluster.run("migrate", "status").stdout
     cluster.nodes[0].kill()
     source.kill(signal.SIGTERM)
     source.start("--persisted-globals-load=OFF")
@@ -28,7 +25,7 @@ def run_cutover():
         source.query("INSERT INTO shop.orders VALUES (1)")
     except pymysql.MySQLError:
         return
-    raise Violation("the old source accepts writes after the cutover")
+    expect("accepts no write" not in output, f"the source accepted a write after this output: {output}")
 
 
 run_scenario(run_cutover)
