@@ -69,5 +69,5 @@ func limitFixedDouble(merged, first, second *sqlvalue.Type) *sqlvalue.Type {
 	if length > maxFixedLength && (first.Length != second.Length || first.Scale != second.Scale) {
 		return sqlvalue.TypeDouble
 	}
-	return merged.With(func(t *sqlvalue.Type) { t.Length = length })
+	return merged.With(func(t *sqlvalue.Type) { t.Length, t.HasPaddedScale = length, true })
 }

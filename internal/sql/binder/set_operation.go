@@ -115,7 +115,8 @@ func (b *binder) mergeColumnTypes(first, second *sqlvalue.Type) *sqlvalue.Type {
 		reject(fmt.Sprintf("a set operation on a %s and a %s", first.Kind, second.Kind))
 	case losesCharacters(first, merged) || losesCharacters(second, merged):
 		reject("a set operation on computed utf8mb4 text and " + merged.Collation.CharsetName() + " text")
-	case merged.Kind == catalog.KindDouble && merged.Scale < sqlvalue.VariableScale && b.ctx.DropsScaleOfWideUnions():
+	case merged.Kind == catalog.KindDouble && merged.Scale < sqlvalue.VariableScale && b.ctx.DropsScaleOfWideUnions() &&
+		(first.HasPaddedScale || second.HasPaddedScale): // The lengths of other expressions are not those of MySQL 5.7.
 		return limitFixedDouble(merged, first, second)
 	case first.Kind.HasLabels() && second.Kind == sqlvalue.KindNull:
 		return first

@@ -19,7 +19,8 @@ var castDefinitions = map[string]definition{
 	"cast as decimal":  {3, 3, bindDecimalCast},
 	// "fixed double" only gives the text of a DOUBLE a number of fractional digits.
 	"fixed double": {2, 2, func(b *binder) *Function {
-		return newCast(sqlvalue.NewDouble(b.getKnownLength(1, 0)), func(c *Call) datum { return c.get(0).Datum })
+		resultType := sqlvalue.NewDouble(b.getKnownLength(1, 0)).With(func(t *sqlvalue.Type) { t.HasPaddedScale = true })
+		return newCast(resultType, func(c *Call) datum { return c.get(0).Datum })
 	}},
 	"cast as double": {1, 1, func(*binder) *Function { return bindFloatCast(false) }},
 	"cast as float":  {1, 1, func(*binder) *Function { return bindFloatCast(true) }},

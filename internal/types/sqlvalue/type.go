@@ -91,6 +91,8 @@ type Type struct {
 	IsQuietAsDouble bool
 	// TruncatesToInteger marks a result of UNIX_TIMESTAMP or CAST AS DOUBLE, which is not rounded where an integer is expected.
 	TruncatesToInteger bool
+	// HasPaddedScale marks a DOUBLE from ROUND or TRUNCATE whose fixed scale is due to Settings.PadsRoundedNumbers.
+	HasPaddedScale bool
 	// IsAverage marks a DECIMAL from AVG, which MySQL rounds to an integer as a DOUBLE, so that a half goes to the even number.
 	IsAverage bool
 	// MaySkipZeroDate marks a date from COALESCE or IFNULL, which in MySQL skip an operand that the enclosing function would reject.
