@@ -50,6 +50,8 @@ type rebuildState struct {
 	log       changeLog
 	// accountLog starts after a rejected ALTER USER.
 	accountLog changeLog
+	// unsavedKeys are the tables that a resend has failed to save since the last rebuild.
+	unsavedKeys []catalog.ObjectKey
 }
 
 func (r *rebuildState) isAllowed() bool {
@@ -175,6 +177,7 @@ func (r *rebuilder) rebuildObjects(ctx context.Context, expected, current state.
 			}
 		}
 	}
+	s.rebuilds.unsavedKeys = nil
 	s.store.Logger.Info("objects of the old source were rebuilt", "objects", describeObjects(keys))
 	return s.store.CommitEvent(&expected, state.StaleObjectsRebuilt{Keys: keys})
 }

@@ -31,6 +31,8 @@ type reverseSource struct {
 	// runningTime is the last time at which neither thread of the channel was stopped.
 	runningTime      time.Time
 	attemptedRepairs []tableRepair
+	// attemptedSaves and completedSaves last until the end of the refill.
+	attemptedSaves, completedSaves []saveAttempt
 }
 
 // selectReverseSource returns the SQL address that a source with executed should follow.

@@ -134,13 +134,17 @@ func (r *memoryResync) begin(ctx context.Context, expected state.Record) error {
 	for _, table := range inCluster {
 		r.pendingTableIDs = append(r.pendingTableIDs, table.ID)
 	}
+	crashedIDs, err := r.saveCrashedTables(ctx, expected, current)
+	if err != nil {
+		return err
+	}
 	if err := r.recordImplicitTruncations(ctx, expected, onSource); err != nil {
 		return err
 	}
 	if err := r.raiseHeapLimit(ctx, expected, inCluster); err != nil {
 		return err
 	}
-	r.pendingTableIDs = append(r.pendingTableIDs, current.Reverse.CrashedTableIDs...)
+	r.pendingTableIDs = append(r.pendingTableIDs, crashedIDs...)
 	r.resentTableIDs = current.Reverse.ResentTableIDs
 	r.pendingTableIDs = append(r.pendingTableIDs, r.resentTableIDs...)
 	return r.setVariables(ctx, map[string]string{state.ApplierModeVariable: "IDEMPOTENT"})
@@ -349,6 +353,7 @@ func (r *memoryResync) advance(ctx context.Context, expected state.Record) error
 		return err
 	}
 	r.isRunning = false
+	r.stream.reverseSource.attemptedSaves, r.stream.reverseSource.completedSaves = nil, nil
 	return r.stream.store.CommitEvent(&expected, state.ResyncCompleted{})
 }
 

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
 // A stale table may have unlogged rows that no comparison has found, so a rebuild saves it on the source before its DROP.
+// The refill of a crashed MyISAM table does the same before its TRUNCATE.
 
 const (
 	// savedTableDatabase is never migrated, fenced or compared.
@@ -27,6 +29,7 @@ const (
 )
 
 // saveTables saves each stale table that has rows on the source, unless a running resend names it.
+// The resend of its later name on the cluster may only drop one that cannot be saved.
 func (r *rebuilder) saveTables(ctx context.Context, expected state.Record, rebuild recreation, schema *catalog.Catalog) error {
 	var resentKeys []catalog.ObjectKey
 	if keys := r.stream.rebuilds.resentKeys.Load(); keys != nil {
@@ -37,14 +40,18 @@ func (r *rebuilder) saveTables(ctx context.Context, expected state.Record, rebui
 			continue
 		}
 		presentKeys := listPresentKeys(schema, r.stream.rebuilds.log.changes, key)
-		if len(presentKeys) > 0 && !slices.ContainsFunc(presentKeys, func(present catalog.ObjectKey) bool { return !slices.Contains(resentKeys, present) }) {
+		// No resend can name a table that the cluster has dropped, so any counts for it.
+		isResent := len(resentKeys) > 0 && !slices.ContainsFunc(presentKeys, func(present catalog.ObjectKey) bool { return !slices.Contains(resentKeys, present) })
+		if slices.Contains(resentKeys, key) || isResent && slices.Contains(r.stream.rebuilds.unsavedKeys, key) {
 			continue
 		}
-		switch err := r.saveTable(ctx, expected, rebuild, key); {
+		switch err := r.saveTable(ctx, expected, rebuild, key, true); {
 		case err == nil:
 		case !errors.Is(err, errTableNotSaved):
 			return err
-		case len(presentKeys) > 0 || len(resentKeys) == 0: // No resend can name a table that the cluster has dropped.
+		case isResent: // A copy that exceeds its timeout closes the session, so the next attempt must not repeat it.
+			r.stream.rebuilds.unsavedKeys = append(r.stream.rebuilds.unsavedKeys, key)
+		default:
 			return fmt.Errorf("%w; save the rows that only the source has, and then run `transload migrate resend --tables` for %s", err,
 				cmp.Or(describeObjects(presentKeys), "any table, since the cluster has dropped this one"))
 		}
@@ -52,7 +59,7 @@ func (r *rebuilder) saveTables(ctx context.Context, expected state.Record, rebui
 	return nil
 }
 
-var errTableNotSaved = errors.New("a table cannot be saved before its rebuild")
+var errTableNotSaved = errors.New("a table cannot be saved before its replacement")
 
 // listPresentKeys returns the cluster's tables that a resend must name to overwrite the source's table key.
 func listPresentKeys(schema *catalog.Catalog, changes []loggedChange, key catalog.ObjectKey) []catalog.ObjectKey {
@@ -62,11 +69,71 @@ func listPresentKeys(schema *catalog.Catalog, changes []loggedChange, key catalo
 	return slices.DeleteFunc(listKeysTiedByRenames(changes, key), func(tied catalog.ObjectKey) bool { return schema.Table(tied.Database, tied.Name) == nil })
 }
 
+// saveCrashedTables copies the source's tables of ReverseStream.CrashedTableIDs, and returns the IDs that the refill may overwrite.
+// A table without a copy keeps its rows, so a comparison decides whether it needs a resend. It may stop the applier.
+func (r *memoryResync) saveCrashedTables(ctx context.Context, expected, current state.Record) ([]uint32, error) {
+	s := r.stream
+	ids := slices.DeleteFunc(slices.Clone(current.Reverse.CrashedTableIDs), func(id uint32) bool { return slices.Contains(current.Reverse.ResentTableIDs, id) })
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	onSource, err := listMyISAMTables(ctx, r.session.Conn, current)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range onSource {
+		counterpartIDs := s.listCounterpartIDs(current, name, onSource)
+		isCounterpart := func(id uint32) bool { return slices.Contains(counterpartIDs, id) }
+		if !slices.ContainsFunc(ids, isCounterpart) {
+			continue
+		}
+		attempt := saveAttempt{name: name, serverStart: current.Reverse.ServerStart}
+		if !slices.Contains(s.reverseSource.attemptedSaves, attempt) && s.store.Machine.State().HasAppliedVersion11() {
+			err := r.copyCrashedTable(ctx, expected, current, name)
+			if err != nil && !errors.Is(err, errTableNotSaved) && !source.IsAccessDenied(err) {
+				return nil, err
+			}
+			s.reverseSource.attemptedSaves = append(s.reverseSource.attemptedSaves, attempt)
+			if err == nil {
+				s.reverseSource.completedSaves = append(s.reverseSource.completedSaves, attempt)
+			} else {
+				s.store.Logger.Error("a MyISAM table of the old source is not refilled, because it cannot be saved", "error", state.DescribeError(err))
+			}
+		}
+		if !slices.Contains(s.reverseSource.completedSaves, attempt) {
+			ids = slices.DeleteFunc(ids, isCounterpart)
+		}
+	}
+	return ids, nil
+}
+
+// saveAttempt identifies the copy of a table that a term tries once for a refill.
+type saveAttempt struct {
+	name ddl.Name
+	// serverStart is ReverseStream.ServerStart.
+	serverStart string
+}
+
+// copyCrashedTable repairs the table name first, because its header may lack its last rows.
+func (r *memoryResync) copyCrashedTable(ctx context.Context, expected, current state.Record, name ddl.Name) error {
+	s := r.stream
+	if err := fence.IgnoreMissingChannel(s.stopApplier(ctx, fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel})); err != nil {
+		return err
+	}
+	repair := tableRepair{statement: "REPAIR TABLE " + catalog.QuoteQualifiedName(name.Database, name.Name), serverStart: current.Reverse.ServerStart}
+	if !slices.Contains(s.reverseSource.attemptedRepairs, repair) {
+		if err := r.session.ExecuteUnderFence(ctx, repair.statement); err != nil {
+			return fmt.Errorf("%w: %s: %w", errTableNotSaved, repair.statement, err)
+		}
+	}
+	return r.saveTable(ctx, expected, recreation{session: r.session, current: current, uuid: getRebuildUUID(s.store.Machine.State().ServerUUID)}, newTableKey(name), false)
+}
+
 // saveTable records a new name first, so that a repetition neither overwrites nor forgets a saved table.
-func (r *rebuilder) saveTable(ctx context.Context, expected state.Record, rebuild recreation, key catalog.ObjectKey) error {
+func (r *memoryResync) saveTable(ctx context.Context, expected state.Record, rebuild recreation, key catalog.ObjectKey, mayRename bool) error {
 	name := catalog.QuoteQualifiedName(key.Database, key.Name)
 	savedName := fmt.Sprintf("%s.transload_saved_%d", savedTableDatabase, time.Now().UnixMicro())
-	scripts, err := rebuild.planSave(ctx, key, savedName)
+	scripts, err := rebuild.planSave(ctx, key, savedName, mayRename)
 	if err != nil || len(scripts) == 0 {
 		return err
 	}
@@ -78,7 +145,7 @@ func (r *rebuilder) saveTable(ctx context.Context, expected state.Record, rebuil
 		// The source runs and logs text only if the unlogged script succeeds.
 		err := rebuild.execute(ctx, definitionStatement{text: "DROP TABLE IF EXISTS " + partialCopyName, unloggedStatements: script})
 		if err == nil {
-			r.stream.store.Logger.Warn("a table of the old source was saved before its rebuild", "table", name, "saved_table", savedName)
+			r.stream.store.Logger.Warn("a table of the old source was saved before its replacement", "table", name, "saved_table", savedName)
 			return nil
 		} else if !errors.Is(err, errStatementRejected) {
 			return fmt.Errorf("%w: %s: %w", errTableNotSaved, name, err)
@@ -91,7 +158,7 @@ func (r *rebuilder) saveTable(ctx context.Context, expected state.Record, rebuil
 }
 
 // planSave returns alternative scripts that save the rows of the table key as savedName, or none if it has no rows.
-func (r recreation) planSave(ctx context.Context, key catalog.ObjectKey, savedName string) (scripts [][]string, err error) {
+func (r recreation) planSave(ctx context.Context, key catalog.ObjectKey, savedName string, mayRename bool) (scripts [][]string, err error) {
 	name, database, table := catalog.QuoteQualifiedName(key.Database, key.Name), catalog.QuoteString(key.Database), catalog.QuoteString(key.Name)
 	condition := fmt.Sprintf(" WHERE TABLE_SCHEMA = %s AND TABLE_NAME = %s", database, table)
 	tables, err := r.session.Query(ctx, fmt.Sprintf("SELECT IFNULL(ENGINE, ''), IFNULL(DATA_LENGTH, 0) > %d FROM information_schema.TABLES%s AND TABLE_TYPE <> 'VIEW'", maxCopiedBytes, condition))
@@ -108,7 +175,7 @@ func (r recreation) planSave(ctx context.Context, key catalog.ObjectKey, savedNa
 		return nil, err
 	}
 	// Foreign keys would follow a rename, and MySQL rejects it for a table with triggers.
-	if len(foreignKeys) == 0 && tables[0][0] != source.MemoryEngine {
+	if mayRename && len(foreignKeys) == 0 && tables[0][0] != source.MemoryEngine {
 		scripts = append(scripts, []string{"RENAME TABLE " + name + " TO " + savedName})
 	}
 	if isLarge := tables[0][1] == "1"; isLarge && len(scripts) == 0 {
