@@ -20,7 +20,8 @@ const (
 
 	// guardStatement holds the global intention lock for 3 s, even if its client disappears, and locks no row and
 	// no table of the application. The time covers guardStartTimeout and both timeouts of lockSessionSetup.
-	guardStatement    = "SELECT SLEEP(3), (SELECT 1 FROM performance_schema.setup_actors WHERE FALSE FOR UPDATE)"
+	// Guards exclude each other by a table lock. The hint, which MySQL 5.7 ignores, ends that wait if the client disappears.
+	guardStatement    = "SELECT /*+ SET_VAR(lock_wait_timeout = 1) */ SLEEP(3), (SELECT 1 FROM performance_schema.setup_actors WHERE FALSE FOR UPDATE)"
 	guardStartTimeout = 800 * time.Millisecond
 )
 
@@ -53,11 +54,11 @@ func (s *snapshotStarter) startBehindGlobalRequest(ctx context.Context, timeout 
 	if err := s.locker.Execute(ctx, lockSessionSetup); err != nil {
 		return err
 	}
-	if err := s.startGuard(ctx, guard); err != nil {
-		return err
+	if err = s.startGuard(ctx, guard); err == nil {
+		err = s.tryLock(ctx, globalReadLock, timeout)
 	}
-	err = s.tryLock(ctx, globalReadLock, timeout)
 	// The locker executes this only after its request has ended. After a failure the guard expires.
+	// A guard that has not started in time must end too, or it would delay the guard of the next try in turn.
 	_ = s.locker.Execute(ctx, fmt.Sprintf("KILL %d", guard.ConnectionID()))
 	return err
 }
@@ -71,7 +72,7 @@ func (s *snapshotStarter) startGuard(ctx context.Context, guard *Conn) error {
 	for {
 		select {
 		case err := <-ended:
-			if err == nil {
+			if err == nil || GetErrorNumber(err) == sqlerror.LockWaitTimeout {
 				return ErrNoPosition
 			}
 			return err
