@@ -220,12 +220,17 @@ func (s Session) runEventRestorations(ctx context.Context, statements [][]string
 
 // executeWithSettings runs statements, and then undoes their changes of sql_log_bin and of the session settings that an event stores.
 func (s Session) executeWithSettings(ctx context.Context, statements ...string) error {
+	return s.runWithSettings(ctx, slices.Contains(statements, disableBinlog), func() error { return s.Execute(ctx, statements...) })
+}
+
+// runWithSettings is executeWithSettings for the statements that run executes. It restores sql_log_bin only if disablesBinlog.
+func (s Session) runWithSettings(ctx context.Context, disablesBinlog bool, run func() error) error {
 	return s.RunInSQLMode(ctx, "", func() error {
 		if err := s.Execute(ctx, "SET @time_zone = @@time_zone, @client = @@character_set_client, @collation = @@collation_connection"); err != nil {
 			return err
 		}
-		err := s.Execute(ctx, statements...)
-		if slices.Contains(statements, disableBinlog) {
+		err := run()
+		if disablesBinlog {
 			err = cmp.Or(s.Execute(ctx, "SET sql_log_bin = 1"), err)
 		}
 		return cmp.Or(s.Execute(ctx, "SET time_zone = @time_zone, character_set_client = @client, collation_connection = @collation"), err)

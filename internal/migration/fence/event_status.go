@@ -110,10 +110,15 @@ func (s Session) DisableSourceEvents(ctx context.Context, current state.Record) 
 	if err := s.store.CommitEvent(&current, planned); err != nil {
 		return err
 	}
+	// Clients of the cluster wait during this step, so the session's settings are saved and restored once for all events.
+	return s.runWithSettings(ctx, true, func() error { return s.disableEvents(ctx, current, enabled) })
+}
+
+func (s Session) disableEvents(ctx context.Context, current state.Record, enabled []source.EventState) error {
 	for _, event := range enabled {
 		cause := errors.New("the collation of its database has changed")
 		if event.HasPresentDatabaseCollation {
-			if cause = s.executeWithSettings(ctx, s.listUnloggedStatusStatements(event, catalog.EventDisabledOnReplica)...); cause != nil && !source.IsRejection(cause) {
+			if cause = s.Execute(ctx, s.listUnloggedStatusStatements(event, catalog.EventDisabledOnReplica)...); cause != nil && !source.IsRejection(cause) {
 				return cause
 			}
 		}
