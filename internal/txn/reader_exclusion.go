@@ -12,18 +12,29 @@ import (
 // it holds no read key. An idle reader therefore does not stop the other reads of its table.
 
 const (
-	// initialReadBlockTimeout bounds the first attempt. It at least doubles with each further one, because readers may overlap without end.
+	// initialReadBlockTimeout is the minimum for the first attempt. The timeout at least doubles with each further one, because readers may overlap without end.
 	initialReadBlockTimeout = 250 * time.Millisecond
 	// maxEstimatedReadBlockTimeout bounds the timeout that the duration of the last readers suggests, since one of them may have been idle.
 	maxEstimatedReadBlockTimeout = 3 * time.Second
 )
 
-// LockWithoutReaders follows WaitForReaders. It is LockForSchemaChange, and also excludes the plain reads of names until release.
-// It calls afterPoll, which may be nil, periodically while it waits for readers, and holds no table lock then.
+// LockWithoutReaders waits for the current readers of names, and then is LockForSchemaChange that also excludes their plain reads until release.
+// It calls afterPoll, which may be nil, after that wait and periodically during later waits for readers, and holds no table lock then.
 func (s *Session) LockWithoutReaders(ctx context.Context, names []TableLock, timeout time.Duration, afterPoll func() error) (release func(), err error) {
 	scope, err := s.newScope()
 	if err != nil {
 		return nil, ConvertError(err)
+	}
+	// One round suffices: beside overlapping readers, a second one would prolong the statement and leave as many of them.
+	roundStart := time.Now()
+	if err := scope.waitForEarlierReaders(ctx, names, 1, timeout); err != nil {
+		return nil, err
+	}
+	firstBlockTimeout := max(initialReadBlockTimeout, estimateReadBlockTimeout(time.Since(roundStart)))
+	if afterPoll != nil {
+		if err := afterPoll(); err != nil {
+			return nil, err
+		}
 	}
 	if scope.ignoresReaders(names) {
 		return scope.lockBeforeWaitingReads(ctx, names, timeout)
@@ -37,7 +48,7 @@ func (s *Session) LockWithoutReaders(ctx context.Context, names []TableLock, tim
 		}
 		return err
 	}
-	err = scope.retryReadBlock(ctx, names, timeout, afterPoll, func(remaining, blockTimeout time.Duration) error {
+	err = scope.retryReadBlock(ctx, names, timeout, firstBlockTimeout, afterPoll, func(remaining, blockTimeout time.Duration) error {
 		// A long writer must not block reads, so its wait comes first.
 		if err := lockTables(remaining); unlockTables == nil || !errors.Is(err, ErrLockWaitTimeout) {
 			return err
@@ -83,18 +94,18 @@ func (s *Session) ExcludeReaders(ctx context.Context, names []TableLock, timeout
 	if err != nil {
 		return nil, ConvertError(err)
 	}
-	return scope.release, scope.retryReadBlock(ctx, names, timeout, nil, func(_, blockTimeout time.Duration) error {
+	return scope.release, scope.retryReadBlock(ctx, names, timeout, initialReadBlockTimeout, nil, func(_, blockTimeout time.Duration) error {
 		return scope.blockReads(ctx, names, blockTimeout, nil)
 	})
 }
 
 // retryReadBlock repeats attempt while it gives ErrLockWaitTimeout within timeout. After an error, s holds no lock.
-func (s *lockScope) retryReadBlock(ctx context.Context, names []TableLock, timeout time.Duration, afterPoll func() error,
+func (s *lockScope) retryReadBlock(ctx context.Context, names []TableLock, timeout, firstBlockTimeout time.Duration, afterPoll func() error,
 	attempt func(remaining, blockTimeout time.Duration) error,
 ) error {
 	s.changeCount.Store(math.MaxInt32)
 	deadline := time.Now().Add(timeout)
-	for blockTimeout := initialReadBlockTimeout; ; {
+	for blockTimeout := firstBlockTimeout; ; {
 		err := attempt(time.Until(deadline), min(blockTimeout, time.Until(deadline)))
 		if err == nil {
 			s.scheduleMarkRenewal(s.newMarkQuery(names))
@@ -107,8 +118,12 @@ func (s *lockScope) retryReadBlock(ctx context.Context, names []TableLock, timeo
 		if err := s.waitForReaderRounds(ctx, names, 1, time.Until(deadline), afterPoll); err != nil {
 			return ConvertError(err)
 		}
-		blockTimeout = max(2*blockTimeout, min(2*(blockTimeout+time.Since(roundStart)), maxEstimatedReadBlockTimeout))
+		blockTimeout = max(2*blockTimeout, estimateReadBlockTimeout(blockTimeout+time.Since(roundStart)))
 	}
+}
+
+func estimateReadBlockTimeout(readerDuration time.Duration) time.Duration {
+	return min(2*readerDuration, maxEstimatedReadBlockTimeout)
 }
 
 // newMarkQuery omits the names that no read can have used, such as that of a new table.

@@ -21,7 +21,7 @@ const (
 	// writeMarkInterval is the period at which LOCK TABLES renews its marks, also on the nodes that have missed them.
 	writeMarkInterval     = time.Second
 	maxReaderPollInterval = 50 * time.Millisecond
-	// readerRoundCount bounds how often DDL waits for the current readers before it blocks reads, because new ones may never cease.
+	// readerRoundCount bounds how often DDL waits for the current readers before it excludes writers for its work on rows, because new ones may never cease.
 	readerRoundCount = 2
 	// readChangeCount makes a read the victim of any deadlock, since it may be able to pass the lock.
 	readChangeCount = -1
@@ -146,11 +146,16 @@ func (s *Session) WaitForReaders(ctx context.Context, names []TableLock, timeout
 	if err != nil {
 		return ConvertError(err)
 	}
-	if scope.ignoresReaders(names) {
+	return scope.waitForEarlierReaders(ctx, names, readerRoundCount, timeout)
+}
+
+// waitForEarlierReaders is the first wait of DDL. It asks no node about names that do not exist.
+func (s *lockScope) waitForEarlierReaders(ctx context.Context, names []TableLock, maxRoundCount int, timeout time.Duration) error {
+	if s.ignoresReaders(names) {
 		return nil
 	}
-	scope.changeCount.Store(math.MaxInt32)
-	return ConvertError(scope.waitForReaderRounds(ctx, names, readerRoundCount, timeout, nil))
+	s.changeCount.Store(math.MaxInt32)
+	return ConvertError(s.waitForReaderRounds(ctx, s.newMarkQuery(names).Names, maxRoundCount, timeout, nil))
 }
 
 // ignoresReaders reports whether DDL on names has a lock already, or must queue behind LOCK TABLES at once, to precede the waiting

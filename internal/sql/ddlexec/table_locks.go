@@ -78,9 +78,6 @@ func (e *Executor) runUnderTableLocks(ctx *expression.Context, classification *d
 	}
 	// As in MySQL, RENAME waits for its names before it checks them. The cut-over of gh-ost depends on that.
 	if classification.Action == ddl.ActionRename || classification.Object == catalog.ObjectView || classification.Object == catalog.ObjectFunction {
-		if err := e.Locks.WaitForReaders(ctx, locks, e.MetadataLockTimeout); err != nil {
-			return err
-		}
 		release, err := e.Locks.LockWithoutReaders(ctx, locks, e.MetadataLockTimeout, nil)
 		if err != nil {
 			return err

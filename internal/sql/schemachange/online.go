@@ -108,9 +108,6 @@ func (r *changeLogReader) catchUpAfterStep(ctx context.Context, stepDuration tim
 
 // finishStatement applies the rest of the log and commits the statement.
 func (r *changeLogReader) finishStatement(ctx context.Context, listCounters counterFunction) (*ddl.Result, error) {
-	if err := r.waitForReaders(ctx, r.plan); err != nil {
-		return nil, err
-	}
 	for lockedBatchCount := initialLockedBatchCount; ; {
 		if batchCount, err := r.catchUp(ctx); err != nil {
 			return nil, err
