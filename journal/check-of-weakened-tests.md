@@ -43,7 +43,7 @@ By a model that wrote none of the changes. All runs shared four saturated cores.
 |---|---|---|
 | K125 | 27 new seeds on MySQL 5.7, and 14 on 8.4 | All passed. |
 | K124 | Seeds 101 to 104 of the fault test on 5.7 | No worker stopped. In seed 104 one request had no response for 20 s, across a lost quorum and two more faults of leaders. Probably [DDL beside readers](bug-requests-exceed-20-s-in-fault-tests.md); a second run of that seed passed. |
-| K119 | Seed 1 of `TestMySQLTakeoverAndRollbackUnderFaults`; `TestMySQLWithoutOptionFilesUnderFaults` twice | The latter failed once, probably for [several late runs](bug-slow-source-gets-several-late-runs.md). |
+| K119 | Seed 1 of `TestMySQLTakeoverAndRollbackUnderFaults`; `TestMySQLWithoutOptionFilesUnderFaults` twice | The latter failed once, probably for [several late runs](bug-event-gets-several-late-runs.md). |
 | K121 | Its seven named tests, five times under the race detector | All passed. |
 | K129 | `TestOnlineChangesKeepConcurrentWrites` under the race detector | One run had not ended after five minutes. It was applying the change log, in `checkUnique`. In a second run the writer was delayed by 12 ms for each row. Not fixed; see K80. |
 | K130 | `TestBackupSurvivesDroppedConnections`, eight times | All passed. |
