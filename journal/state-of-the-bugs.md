@@ -28,6 +28,7 @@ The scripts are in `test/repro/open/loss`.
 | K8: after a restart without its options, the old source accepts DDL before 8.0.22, writes behind a long reader, and writes if the account could not store the fence | [Three attempts](bug-source-without-defaults-accepts-writes-after-finish.md) were built and undone. Triggers under `read_only` are left to try for the last. |
 | K16: the reverse stream overwrites a differing row | [Attempted](bug-reverse-stream-overwrites-differing-row.md) and undone. Saving the source's rows is left to try. |
 | K17: a leader crash discards a received backlog above 32 MiB | Only a higher limit was [tried](bug-leader-change-discards-received-transactions.md). A relay log in replicated files is left to try. The last 2 s are argued to have no fix. |
+| A resend refills the old source's other `MEMORY` tables without saving their unlogged rows | [Attempted](bug-refill-drops-unlogged-rows.md) and undone |
 | `two_old_disks_with_old_peers_lose_writes.py`, K12's memory image, [K5](bug-cutover-misses-unlogged-write-during-load.md), K47's reverted setting | Argued to have no fix |
 
 ## Remaining wrong answers
@@ -55,10 +56,11 @@ The scripts are in `test/repro/open/answers` and `limits`.
   A slow follower delays the end of DDL. A long event in any database delays a cutover with `--external-fence`.
 - **The way back** rebuilds what the old source has rejected. Generated DDL ended in an equal rollback for 37 seeds on 8.4, 15 on 8.0.28 and 52 on 5.7. It is refused while the source rejects an object's present definition too, or a statement on a database.
 - **Security:** parts of K56, K61, K64 and K66.
+- **A regression, not attempted:** [the refill of many crashed MyISAM tables](bug-refill-drops-unlogged-rows.md) times out.
 - **Progress, attempted:** [K110](bug-concurrent-spills-exceed-memory.md), and [an event of 5.7 with an earlier collation](bug-event-with-earlier-collation-refuses-cutover.md).
 - **Progress, not reached:** K67 to K69, K71 to K73, K76, K77, K80, K82 to K85, K87, K89, K90, K96, K101 to K103, K106, locks after the first savepoint, and parts of K74, K75, K81, K86, K88, K100, K104, K108, K111, K112 and K114. K113 did not reproduce.
 - **Intermittent tests.** These have fixes: K116, K117, K127, [the late runs](bug-late-runs-test-waits-for-an-outdated-set.md), [a withheld commit](bug-source-withholds-commit-during-heartbeat.md), [the relaxed source](bug-relaxed-source-test-waits-for-no-lag.md),
-  [`migrate wait`](bug-wait-returns-before-the-last-transaction.md), [a closing session](bug-slowly-closing-session-counts-as-direct-client.md), [a full follower](bug-dropped-table-stays-on-full-follower.md), [several late runs](bug-event-gets-several-late-runs.md) and `TestLoadFromReplicaReadsNoRowOfTheSource`.
+  [`migrate wait`](bug-wait-returns-before-the-last-transaction.md), [a closing session](bug-slowly-closing-session-counts-as-direct-client.md), [a full follower](bug-dropped-table-stays-on-full-follower.md), [several late runs](bug-event-gets-several-late-runs.md), [concurrent founding](bug-init-fails-behind-slow-queries.md) and `TestLoadFromReplicaReadsNoRowOfTheSource`.
   K121, K124, K125 and K128 [did not reproduce](check-of-weakened-tests.md). K129 does on saturated cores. K120, K122, K123 and most of K130 were not tried.
   Two runs of the MySQL fault tests on saturated cores had a request without a response for 20 s. A long freeze and DDL's wait for readers are the inferred causes; both were shortened.
   `CheckNoRepeatedRun` would flag a correct late run that starts in the second of the event's next time. That was shown on a made-up history, and the checker is unchanged.
@@ -92,7 +94,14 @@ No seed, workload or time limit of `test/faults` has changed. The review is by a
 
 ## Checks
 
-Not yet repeated after the latest fixes.
+| Check | Result |
+|---|---|
+| Recorded histories under faults at `a400a097`, by a model that wrote no fix | Twelve, with about 630,000 acknowledged transactions in ten of them: 3 to 7 nodes, torn sectors, migrations, and a standby with the archive. None was lost or repeated. |
+| The 259 scripts of the reports, once and once as controls, shortly before `52328389` | 258 pass. `remedy_for_differing_table_drops_writes.py` [cannot run](bug-remedy-for-differing-table-drops-writes.md). One control failed, for a refusal that `52328389` undid. |
+| Cost | [Measured](cost-of-the-fixes-since-96ea947.md) |
+
+Not done since `a400a097`: the planted bugs, `make demo`, and the 347 scripts of earlier bugs and limits, of which 339 passed then. Never done: the 200 seeds of `make test-faults`, ten runs of each script that depends on a race, real clock steps, and TLS to a store.
+Some new unit tests were never seen to fail without their fix. No tester has read the last corrections of values, of the rolling upgrade's key check, or of the founding.
 
 ## Leads
 

@@ -41,14 +41,17 @@ func (n *Node) GetFounderAddress() string {
 
 // FoundCluster makes one attempt to found a cluster of the initial peers. It works on any of them.
 func (n *Node) FoundCluster(ctx context.Context) (FoundingResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, changeTimeout.scale(n.config.ElectionTimeout))
+	attemptContext, cancel := context.WithTimeout(ctx, changeTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
-	result, err := n.serveFoundingRequest(ctx, struct{}{})
+	result, err := n.serveFoundingRequest(attemptContext, struct{}{})
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return FoundingResult{WaitingFor: "this node to finish its queries of the initial peers"}, nil
+	}
 	founderAddress := n.GetFounderAddress()
 	if err != nil || result.WaitingFor == "" || founderAddress == n.config.PeerAddress {
 		return result, err
 	}
-	if result, err = transport.Call[FoundingResult](ctx, n.dialService, founderAddress, foundingService, struct{}{}); err != nil {
+	if result, err = transport.Call[FoundingResult](attemptContext, n.dialService, founderAddress, foundingService, struct{}{}); err != nil {
 		result = FoundingResult{WaitingFor: "a response from the first initial peer, " + describeFailure(founderAddress, err)}
 	}
 	return result, nil

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
@@ -132,4 +133,12 @@ func TestEmptyFounderOnANewMachineWaitsInAPartition(t *testing.T) {
 	cluster.requireNoCluster(founder)
 	cluster.setPartition()
 	cluster.requireConverged(cluster.nodes...)
+}
+
+func TestFoundingRequestBehindSlowQueriesCanBeRepeated(t *testing.T) {
+	node := &Node{ctx: t.Context(), config: Config{ElectionTimeout: time.Millisecond}}
+	node.views.current.Store(&view{})
+	result, err := node.FoundCluster(t.Context())
+	require.NoError(t, err)
+	require.NotEmpty(t, result.WaitingFor)
 }

@@ -141,9 +141,6 @@ func (r *memoryResync) begin(ctx context.Context, expected state.Record) error {
 	if err := r.recordImplicitTruncations(ctx, expected, onSource); err != nil {
 		return err
 	}
-	if err := r.saveMemoryTables(ctx, expected, current); err != nil {
-		return err
-	}
 	if err := r.raiseHeapLimit(ctx, expected, inCluster); err != nil {
 		return err
 	}

@@ -87,52 +87,24 @@ func (r *memoryResync) saveCrashedTables(ctx context.Context, expected, current 
 		if !slices.ContainsFunc(ids, isCounterpart) {
 			continue
 		}
-		if isSaved, err := r.saveTableOnce(ctx, expected, current, name, true); err != nil {
-			return nil, err
-		} else if !isSaved {
+		attempt := saveAttempt{name: name, serverStart: current.Reverse.ServerStart}
+		if !slices.Contains(s.reverseSource.attemptedSaves, attempt) && s.store.Machine.State().HasAppliedVersion11() {
+			err := r.copyCrashedTable(ctx, expected, current, name)
+			if err != nil && !errors.Is(err, errTableNotSaved) && !source.IsAccessDenied(err) {
+				return nil, err
+			}
+			s.reverseSource.attemptedSaves = append(s.reverseSource.attemptedSaves, attempt)
+			if err == nil {
+				s.reverseSource.completedSaves = append(s.reverseSource.completedSaves, attempt)
+			} else {
+				s.store.Logger.Error("a MyISAM table of the old source is not refilled, because it cannot be saved", "error", state.DescribeError(err))
+			}
+		}
+		if !slices.Contains(s.reverseSource.completedSaves, attempt) {
 			ids = slices.DeleteFunc(ids, isCounterpart)
 		}
 	}
 	return ids, nil
-}
-
-// saveMemoryTables does the same for the MEMORY tables in pendingTableIDs, which keep their rows if another table has caused the refill.
-// It must follow recordImplicitTruncations, because it opens them.
-func (r *memoryResync) saveMemoryTables(ctx context.Context, expected, current state.Record) error {
-	if len(r.tableNames) == 0 || len(current.Reverse.ResentTableIDs)+len(current.Reverse.CrashedTableIDs) == 0 {
-		return nil
-	}
-	for _, name := range r.tableNames {
-		table := r.stream.store.Machine.State().Catalog.Table(name.Database, name.Name)
-		if table != nil && slices.Contains(current.Reverse.ResentTableIDs, table.ID) {
-			continue
-		}
-		if isSaved, err := r.saveTableOnce(ctx, expected, current, name, false); err != nil {
-			return err
-		} else if !isSaved && table != nil {
-			r.pendingTableIDs = slices.DeleteFunc(r.pendingTableIDs, func(id uint32) bool { return id == table.ID })
-		}
-	}
-	return r.recordImplicitTruncations(ctx, expected, nil)
-}
-
-// saveTableOnce reports whether the refill may overwrite the source's table name.
-func (r *memoryResync) saveTableOnce(ctx context.Context, expected, current state.Record, name ddl.Name, isCrashed bool) (isSaved bool, err error) {
-	s, attempt := r.stream, saveAttempt{name: name, serverStart: current.Reverse.ServerStart}
-	if slices.Contains(s.reverseSource.attemptedSaves, attempt) || !s.store.Machine.State().HasAppliedVersion11() {
-		return slices.Contains(s.reverseSource.completedSaves, attempt), nil
-	}
-	err = r.copyTable(ctx, expected, current, name, isCrashed)
-	if err != nil && !errors.Is(err, errTableNotSaved) && !source.IsAccessDenied(err) {
-		return false, err
-	}
-	s.reverseSource.attemptedSaves = append(s.reverseSource.attemptedSaves, attempt)
-	if isSaved = err == nil; isSaved {
-		s.reverseSource.completedSaves = append(s.reverseSource.completedSaves, attempt)
-	} else {
-		s.store.Logger.Error("a table of the old source is not refilled, because it cannot be saved", "error", state.DescribeError(err))
-	}
-	return isSaved, nil
 }
 
 // saveAttempt identifies the copy of a table that a term tries once for a refill.
@@ -142,14 +114,14 @@ type saveAttempt struct {
 	serverStart string
 }
 
-// copyTable repairs the table name first if isCrashed, because its header may lack its last rows.
-func (r *memoryResync) copyTable(ctx context.Context, expected, current state.Record, name ddl.Name, isCrashed bool) error {
+// copyCrashedTable repairs the table name first, because its header may lack its last rows.
+func (r *memoryResync) copyCrashedTable(ctx context.Context, expected, current state.Record, name ddl.Name) error {
 	s := r.stream
 	if err := fence.IgnoreMissingChannel(s.stopApplier(ctx, fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel})); err != nil {
 		return err
 	}
 	repair := tableRepair{statement: "REPAIR TABLE " + catalog.QuoteQualifiedName(name.Database, name.Name), serverStart: current.Reverse.ServerStart}
-	if isCrashed && !slices.Contains(s.reverseSource.attemptedRepairs, repair) {
+	if !slices.Contains(s.reverseSource.attemptedRepairs, repair) {
 		if err := r.session.ExecuteUnderFence(ctx, repair.statement); err != nil {
 			return fmt.Errorf("%w: %s: %w", errTableNotSaved, repair.statement, err)
 		}

@@ -1,4 +1,4 @@
-"""A resend of one table also refills each MEMORY table of the old source, so it must first save their unlogged rows.
+"""A resend of one table also refills each MEMORY table of the old source, which drops its unlogged rows.
 
 Control: the other table is in InnoDB.
 """
@@ -13,10 +13,7 @@ def check_scenario() -> None:
     source.query("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", "/*!80022 ALTER SCHEMA d READ ONLY = 0 */", "INSERT INTO d.other VALUES (1)",
                  "SET GLOBAL super_read_only = ON")
     cluster.run("migrate", "resend", "--tables", "d.t")
-    saved_names = source.query("SELECT CONCAT('mysql.', TABLE_NAME) FROM information_schema.TABLES WHERE TABLE_NAME LIKE 'transload_saved_%'")
-    expect(any(source.query(f"SELECT id FROM {name}") == [(1,)] for name, in [("d.other",), *saved_names]), "the source has lost its row")
-    result = cluster.run("migrate", "rollback", "--timeout", "60s", check=False)
-    expect(result.returncode == 0 or "migrate resend" in result.stderr, f"the rollback has failed: {result.stderr}")
+    expect(source.query("SELECT id FROM d.other") == [(1,)], "the source has lost its row")
 
 
 run_scenario(check_scenario)
