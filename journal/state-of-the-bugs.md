@@ -15,7 +15,7 @@ This page counts the work on the bugs of `96ea947`. The [README](../README.md#kn
 | Three independent models' tests of `22d425c2` | 33 | 33 | 0 |
 | Six independent models' tests of the fixes after it | 37 | 37 | 0 |
 | Three independent models' tests of `a400a097` | 26 | 26 | 0 |
-| Four independent models' tests of the fixes after it | 24 | 22 | 2 |
+| Five independent models' tests of the fixes after it | 26 | 22 | 4 |
 
 The changelog lists the refusals. Most finds of the last row were regressions, and seven were losses. The latest testers still found new bugs.
 
@@ -56,7 +56,7 @@ The scripts are in `test/repro/open/answers` and `limits`.
   A slow follower delays the end of DDL. A long event in any database delays a cutover with `--external-fence`.
 - **The way back** rebuilds what the old source has rejected. Generated DDL ended in an equal rollback for 37 seeds on 8.4, 15 on 8.0.28 and 52 on 5.7. It is refused while the source rejects an object's present definition too, or a statement on a database.
 - **Security:** parts of K56, K61, K64 and K66.
-- **A regression, not attempted:** [the refill of many crashed MyISAM tables](bug-refill-drops-unlogged-rows.md) times out.
+- **A regression, not attempted:** [the refill of many crashed MyISAM tables](bug-refill-drops-unlogged-rows.md) times out. Also new: [a verification beside a rollback](bug-verify-during-rollback-stalls.md) stalls.
 - **Progress, attempted:** [K110](bug-concurrent-spills-exceed-memory.md), and [an event of 5.7 with an earlier collation](bug-event-with-earlier-collation-refuses-cutover.md).
 - **Progress, not reached:** K67 to K69, K71 to K73, K76, K77, K80, K82 to K85, K87, K89, K90, K96, K101 to K103, K106, locks after the first savepoint, and parts of K74, K75, K81, K86, K88, K100, K104, K108, K111, K112 and K114. K113 did not reproduce.
 - **Intermittent tests.** These have fixes: K116, K117, K127, [the late runs](bug-late-runs-test-waits-for-an-outdated-set.md), [a withheld commit](bug-source-withholds-commit-during-heartbeat.md), [the relaxed source](bug-relaxed-source-test-waits-for-no-lag.md),
@@ -97,6 +97,7 @@ No seed, workload or time limit of `test/faults` has changed. The review is by a
 | Check | Result |
 |---|---|
 | Recorded histories under faults at `a400a097`, by a model that wrote no fix | Twelve, with about 630,000 acknowledged transactions in ten of them: 3 to 7 nodes, torn sectors, migrations, and a standby with the archive. None was lost or repeated. |
+| The same after the last fixes, with migrations from 8.4 and 5.7, rolling upgrades from `96ea947`, and a standby with the archive | 24 histories at `de99e2c4` and two at `8007cd98`, with about 436,000 acknowledged transactions. None was lost or repeated. Writes paused for at most 0.76 s in 26 cutovers, and 1.83 s in 18 rollbacks. Under faults, eight cutovers and two rollbacks failed; those that were read had timed out or lost a connection. One further run was stopped unchecked: see the lead on consensus. |
 | The 259 scripts of the reports, once and once as controls, shortly before `52328389` | 258 pass. `remedy_for_differing_table_drops_writes.py` [cannot run](bug-remedy-for-differing-table-drops-writes.md). One control failed, for a refusal that `52328389` undid. |
 | Cost | [Measured](cost-of-the-fixes-since-96ea947.md) |
 
@@ -112,6 +113,8 @@ Some new unit tests were never seen to fail without their fix. No tester has rea
 | Preflight | On 5.7, column grants on `b c` and `é` give a syntax error. On 8.0.21, an account whose privileges come only from a role fails `SHOW CREATE DATABASE`. One view with long nested names fails `verify` with error 1046. |
 | Cutover | A few proxied errors 1317 and 1290, and one stall of the source's writers for 40 s beside DDL, are untraced. On 5.7, a virtual `TIMESTAMP` of NULL reads as the current time, and as a zero date on the cluster. |
 | Confirmation | Ambiguous records stay while `96ea947` leads. |
+| Consensus | A node's log was corrupted, and another of the three members was then removed. The remaining two elected no leader in 3 minutes (seen once). |
+| Load | The load of 100 MyISAM tables did not start in 120 s on busy cores, since their copy exceeds 900 ms. After a leader's crash in a save, the status lists saved tables that do not exist. |
 | Accounts | After an active role is revoked, an open session falls back to wider grants. MySQL denies `UPDATE ... WHERE` with `UPDATE` on the database and `SELECT` on the table, against its manual. |
 | Locks | `blockReads` skips a key that other DDL holds, which may time out. A refused write under READ ONLY with `autocommit=0` opens a transaction. `FOR SHARE` through a covering index waits for more writers than in InnoDB. |
 | Upgrade | The wait of the key check for every member is not covered for a mix of three releases. |
