@@ -88,6 +88,7 @@ No seed, workload or time limit of `test/faults` has changed. The review is by a
 | The fault suite's sampler, `isInterruptedBySwitch`, `TestOpenBug`, `auto_increment_series_across_leaders.py` | They regained the assertions of K139, K140, K143 and K145. | Stricter |
 | `TestSQLCannotLiftRollbackFence`, `TestRollbackIsRefusedWhileTheSourceCannotApply`, two scripts of an unfinished rollback | A rollback now ends an idle lock holder before its freeze, so their holders stay busy. | As strict |
 | `runbook_grants_let_cutover_stall_source.py` | It counts only the fence statement's error 1205. It had failed once, probably for a `GET_LOCK`. | As strict for the fence |
+| `TestSnapshotOfBusySourceDelaysWritersAsItsPrivilegesAllow` | Its fake source did not recognize the guard statement after that had got a hint, so the test hung in 2 of 6 runs. Only the pattern changed. | **None** |
 | `TestLockingScanBlocksInsertsOnlyUpToTheAdjacentRows`, `TestAccessCombinesLevelsAndDefaultRoles`, one case of `TestMySQLContradictsItself`, the fixture of `TestRestoredClusterLeavesTheSourceAlone` | They asserted other behavior than MySQL's, or a state that cannot occur. | As strict |
 | `fenced_mysql57_grants_locks_like_a_replica.py` | It asserted K31, and was replaced. | The replacement lost one check, which `rollback_ends_named_lock_holder_on_mysql57.py` restores. That script had no second reader. |
 | `rollback_leaves_orphans_in_excluded_table.py`, `rebuild_drops_undetected_rows_of_source.py` and other scripts that left `open/` | They now require the refusal, or the saved table. | As strict. The first accepts error 1235 where MySQL cascades, and the second lost its control. |
@@ -101,7 +102,7 @@ No seed, workload or time limit of `test/faults` has changed. The review is by a
 | The 259 scripts of the reports, once and once as controls, shortly before `52328389` | 258 pass. `remedy_for_differing_table_drops_writes.py` [cannot run](bug-remedy-for-differing-table-drops-writes.md). One control failed, for a refusal that `52328389` undid. |
 | Cost | [Measured](cost-of-the-fixes-since-96ea947.md) |
 
-Not done since `a400a097`: the planted bugs, `make demo`, and the 347 scripts of earlier bugs and limits, of which 339 passed then. Never done: the 200 seeds of `make test-faults`, ten runs of each script that depends on a race, real clock steps, and TLS to a store.
+`make demo` passed at `ecf55124`. Not done since `a400a097`: the planted bugs, and the 347 scripts of earlier bugs and limits, of which 339 passed then. Never done: the 200 seeds of `make test-faults`, ten runs of each script that depends on a race, real clock steps, and TLS to a store.
 Some new unit tests were never seen to fail without their fix. No tester has read the last corrections of values, of the rolling upgrade's key check, or of the founding.
 
 ## Leads

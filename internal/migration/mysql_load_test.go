@@ -127,7 +127,7 @@ func TestSnapshotOfBusySourceDelaysWritersAsItsPrivilegesAllow(t *testing.T) {
 		t.Run(lock, func(t *testing.T) {
 			k := newFakeTakeover(t)
 			k.setVariable("gtid_owned", "3e11fa47-71ca-11e1-9e33-c80aa9429562:7#9001")
-			k.mysql.Handle(`^SELECT SLEEP\(\d+\)`, func(_ *mysqlfake.State, match []string) string { return match[0] })
+			k.mysql.Handle(`^SELECT /\*\+[^*]*\*/ (SLEEP\(\d+\))`, func(_ *mysqlfake.State, match []string) string { return "SELECT " + match[1] })
 			k.mysql.Handle("^SHOW FULL PROCESSLIST", func(*mysqlfake.State, []string) string {
 				return "SELECT ID, USER, HOST, DB, COMMAND, TIME, 'User sleep', INFO FROM information_schema.PROCESSLIST"
 			})
