@@ -89,6 +89,7 @@ No seed, workload or time limit of `test/faults` has changed. The review is by a
 | `TestSQLCannotLiftRollbackFence`, `TestRollbackIsRefusedWhileTheSourceCannotApply`, two scripts of an unfinished rollback | A rollback now ends an idle lock holder before its freeze, so their holders stay busy. | As strict |
 | `runbook_grants_let_cutover_stall_source.py` | It counts only the fence statement's error 1205. It had failed once, probably for a `GET_LOCK`. | As strict for the fence |
 | `TestSnapshotOfBusySourceDelaysWritersAsItsPrivilegesAllow` | Its fake source did not recognize the guard statement after that had got a hint, so the test hung in 2 of 6 runs. Only the pattern changed. | **None** |
+| `power_loss_in_restoring_source_loses_rows.py`, `relaxed_source_loses_rows_at_power_loss.py` | They copied MySQL's directory before its threads had stopped; the first could not run in 1 of 16 runs. They now wait for the stop. | **None** |
 | `TestLockingScanBlocksInsertsOnlyUpToTheAdjacentRows`, `TestAccessCombinesLevelsAndDefaultRoles`, one case of `TestMySQLContradictsItself`, the fixture of `TestRestoredClusterLeavesTheSourceAlone` | They asserted other behavior than MySQL's, or a state that cannot occur. | As strict |
 | `fenced_mysql57_grants_locks_like_a_replica.py` | It asserted K31, and was replaced. | The replacement lost one check, which `rollback_ends_named_lock_holder_on_mysql57.py` restores. That script had no second reader. |
 | `rollback_leaves_orphans_in_excluded_table.py`, `rebuild_drops_undetected_rows_of_source.py` and other scripts that left `open/` | They now require the refusal, or the saved table. | As strict. The first accepts error 1235 where MySQL cascades, and the second lost its control. |

@@ -1,6 +1,7 @@
 """A rollback succeeds with all rows after a lag and a crash of the old source. If the leader has turned off the syncs of the redo log,
 the crash also takes the last writes from InnoDB's files.
 """
+import os
 import shutil
 import sys
 
@@ -22,6 +23,7 @@ def scenario() -> None:
     wait_until(lambda: source.query(ROWS_QUERY) == [(1, 2500)], "the reverse stream")
     is_relaxed = source.query("FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS", "SELECT @@innodb_flush_log_at_trx_commit") == [(2,)]
     source.pause()
+    os.waitid(os.P_PID, source.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)  # A thread first completes its system call, which may rename a file.
     synced_directory = shutil.copytree(source.data_directory, DIRECTORY / "synced", ignore=shutil.ignore_patterns("*.sock"))
     source.resume()
     node.query(*(f"INSERT INTO d.t VALUES ({row_id}, 0)" for row_id in range(2, 7)))
