@@ -52,7 +52,7 @@ test-mysql-faults test-mysql-other:
 
 # The scripts mostly wait, so more of them run at once. The test cache does not see changes of a script.
 test-repro:
-	go test $(TEST_FLAGS) -parallel $$(( 3 * $(TEST_PARALLELISM) )) -count 1 -v -tags repro ./test/repro
+	go test $(TEST_FLAGS) -parallel $$(( 4 * $(TEST_PARALLELISM) )) -count 1 -v -tags repro ./test/repro
 
 # The long fault run, and the planted bugs that its checkers must catch.
 SEEDS ?= 200
