@@ -73,7 +73,7 @@ func (c *connection) readSharedSnapshot(ctx context.Context, parsed *statement) 
 	defer admission.EndStatement(ctx)
 	output, encoder := &deferredResult{client: c.writer, mayStream: len(c.remote.snapshot.ChangedTableIDs) == 0}, c.encoder
 	encoder.Packets, c.remote.readLocks = output, c.process.locks.Load()
-	c.remote.snapshot.Lifetime = c.remote.link.ctx
+	c.remote.snapshot.Lifetime, c.remote.snapshot.StartCatalog = c.remote.link.ctx, c.remote.startCatalog
 	err = c.session.engine.RunOnSnapshot(c.remote.snapshot, func() (err error) {
 		result, err = c.session.engine.Execute(ctx, parsed.engine, parsed.parameters, &encoder)
 		return err

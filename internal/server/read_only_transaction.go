@@ -122,12 +122,18 @@ func (c *connection) isRemoteSessionLost() bool {
 func (c *connection) hasRemoteTransaction() bool { return c.remote != nil && c.remote.inTransaction }
 
 func (c *connection) beginRemoteTransaction(ctx context.Context) error {
-	savepoints := c.session.engine.GetReadOnlyTransaction().ListSavepoints()
+	transaction, locks := c.session.engine.GetReadOnlyTransaction(), c.process.locks.Load()
+	savepoints := transaction.ListSavepoints()
 	return c.session.engine.BeginRemoteTransaction(func() error {
 		if err := c.connectToLeader(ctx, getLeaderDeadline()); err != nil {
 			return err
 		}
 		err := c.forwardText(ctx, "BEGIN")
+		if err == nil && !transaction.IsBoundToNode() && len(locks.ListReadLocks()) > 0 {
+			// The local transaction ends next, so a statement must first carry the locks of its reads to the leader.
+			c.remote.readLocks = locks
+			err = c.forwardText(context.WithoutCancel(ctx), "DO 0")
+		}
 		for index := 0; index < len(savepoints) && err == nil; index++ {
 			err = c.forwardText(context.WithoutCancel(ctx), "SAVEPOINT "+catalog.QuoteIdentifier(savepoints[index]))
 		}

@@ -95,6 +95,7 @@ func (s *Session) addReadLocks(names []TableLock) {
 		}
 	}
 	s.readNames = append(s.readNames, names...)
+	s.readDefinitions = append(s.readDefinitions, make([]readDefinition, len(names))...)
 }
 
 // truncateReadLocks releases all but the first lockCount locks.
@@ -104,7 +105,7 @@ func (s *Session) truncateReadLocks(lockCount int) {
 	}
 	s.manager.reads.mutex.Lock()
 	defer s.manager.reads.mutex.Unlock()
-	s.readCatalogs = slices.Delete(s.readCatalogs, min(lockCount, len(s.readCatalogs)), len(s.readCatalogs))
+	s.readDefinitions = slices.Delete(s.readDefinitions, lockCount, len(s.readDefinitions))
 	if s.readNames = s.readNames[:lockCount]; lockCount == 0 {
 		delete(s.manager.reads.sessions, s)
 	}
@@ -120,17 +121,6 @@ func (s *Session) countReadLocks() int {
 
 // ReleaseReadLocks releases the locks of the reads under UseSnapshot, which outlive their statement's transaction on this node.
 func (s *Session) ReleaseReadLocks() { s.truncateReadLocks(0) }
-
-// ListReadLocks returns a copy of the retained locks of LockForRead.
-func (s *Session) ListReadLocks() []TableLock { return slices.Clone(s.readNames) }
-
-// AdoptReadLocks adds the result of ListReadLocks on the node that has run reads of the open transaction. The locks then last even if
-// that node stalls, and end at the right savepoint. It modifies names.
-func (s *Session) AdoptReadLocks(names []TableLock) {
-	if names = slices.DeleteFunc(names, func(name TableLock) bool { return slices.Contains(s.readNames, name) }); len(names) > 0 {
-		s.addReadLocks(names)
-	}
-}
 
 // LockForRead precedes the reads of a statement, and waits while another session has one of names under LOCK TABLES ... WRITE or commits DDL on it. If
 // isRetained, that statement and DDL on names then wait for the end of the transaction. It modifies names, and requires Options.Session.

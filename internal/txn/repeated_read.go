@@ -87,56 +87,6 @@ func (t *Transaction) UseSnapshotCatalog() *catalog.Catalog {
 	return t.statement.catalog
 }
 
-// hasStatementSnapshots reports whether the transaction, which may be open on the leader, is in READ COMMITTED.
-func (t *Transaction) hasStatementSnapshots() bool {
-	session := t.options.Session
-	if session != nil && session.shared != nil {
-		return session.shared.Index == 0
-	}
-	return session != nil && t.options.Isolation == ReadCommitted
-}
-
-// recordReadCatalog ends a successful statement. A failed one may have been planned before its locks.
-func (t *Transaction) recordReadCatalog() {
-	if session := t.options.Session; t.statement.catalog != nil && t.hasStatementSnapshots() {
-		for len(session.readCatalogs) < len(session.readNames) {
-			session.readCatalogs = append(session.readCatalogs, t.statement.catalog)
-		}
-	}
-}
-
-// CheckEarlierReads fails in READ COMMITTED, which has no snapshot to repeat a read on, if DDL has passed the transaction's lock on one
-// of tables or objects, and has given that name other rows, columns or text.
-func (t *Transaction) CheckEarlierReads(tables []*catalog.Table, objects []*catalog.Object) error {
-	if !t.hasStatementSnapshots() {
-		return nil
-	}
-	for index, earlier := range t.options.Session.readCatalogs {
-		name := t.options.Session.readNames[index]
-		isTableReplaced := func(table *catalog.Table) bool {
-			if table.Name != name.Name || table.Database != name.Database || table.IsTemporary() {
-				return false
-			}
-			named := earlier.Table(name.Database, name.Name)
-			if named == nil {
-				return name.findObject(earlier) != nil
-			}
-			return named != table && (named.Primary.ID != table.Primary.ID || hasReassignedName(earlier, table) || !hasSameNames(named, table))
-		}
-		isObjectReplaced := func(object *catalog.Object) bool {
-			if NewObjectLock(object.Kind, object.Database, object.Name) != name {
-				return false
-			}
-			named := name.findObject(earlier)
-			return named != nil && named.SQL != object.SQL || earlier.Table(name.Database, name.Name) != nil
-		}
-		if slices.ContainsFunc(tables, isTableReplaced) || slices.ContainsFunc(objects, isObjectReplaced) {
-			return errReadLockPassed
-		}
-	}
-	return nil
-}
-
 func hasSameNames(a, b *catalog.Table) bool {
 	return slices.EqualFunc(a.Columns, b.Columns, func(x, y catalog.Column) bool { return x.Name == y.Name }) && reflect.DeepEqual(a.Partitioning, b.Partitioning)
 }

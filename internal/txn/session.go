@@ -39,8 +39,8 @@ type Session struct {
 	hasLostLocks          bool
 	// readNames are the retained locks of LockForRead, oldest first.
 	readNames []TableLock
-	// readCatalogs has, for a prefix of readNames, the catalog of the first statement that has succeeded with that lock.
-	readCatalogs []*catalog.Catalog
+	// readDefinitions has an element for each of readNames.
+	readDefinitions []readDefinition
 	// readLifetime is their SharedSnapshot.Lifetime, or nil.
 	readLifetime context.Context
 	// shared is the argument of UseSnapshot.

@@ -17,6 +17,8 @@ type SharedSnapshot struct {
 	ChangedTableIDs []uint32
 	// View is the reading node's state at Index.
 	View *statemachine.View
+	// StartCatalog is a catalog of the reading node from before the transaction's first statement.
+	StartCatalog *catalog.Catalog
 	// Lifetime ends with the reading node's link to the transaction, and so do the locks of its reads. It may be nil.
 	Lifetime context.Context
 	// UsedObjects collects the views and stored functions of the reading node's reads, for ReportSharedReads.
