@@ -16,8 +16,11 @@ DDL that has worked under its table lock must keep it, so a reader that writes g
 **Passed readers.** DDL still passes the readers of a silent node, and so does the stream. In READ COMMITTED, the next read then returned the rows of a swapped table. A session now keeps the catalog of each read lock,
 and gets error 1412 if the name has other rows, columns or text (`ddl_passes_read_committed_on_silent_node.py`).
 
-**Remaining.** Those catalogs stay on the node of the read. A transaction that is passed on a follower and then continues on the leader, as after a write, sees the new definition.
+**Readers that move.** Those catalogs stayed on the node of the read, so a transaction that was passed on a follower saw the new definition after a write had moved it to the leader.
+Each lock that a follower sends now carries a hash of its definition (`txn/read_definition.go`). Two siblings were real as well. A first read on the leader and a second on the follower missed the check,
+so a follower forwards the read of a name that was redefined since the transaction began. A `READ ONLY` transaction that moved to the leader for a locking read lost its metadata locks without any fault;
+it now sends them first, which costs one round trip. The test is `passed_reader_moves_between_nodes.py`.
 
 **Tests.** `ddl_passes_readers_under_load.py`, and `later_readers` and `queued_ddl` in `TestPlainReadsTakeMetadataLocks`, which replaces the open script.
 
-**Cost.** One more round trip to all nodes for each statement, and one to the leader for each node's next read of the table. A plain read waits for DDL's commit, and under load for the end of the open readers.
+**Cost.** One more round trip to all nodes for each statement, and one to the leader for each node's next read of the table. A transaction's first read of the table waits for DDL's commit, and under load for the end of the open readers.

@@ -12,5 +12,5 @@
 
 **Cost.** Reads can be blocked for 3 s at the second attempt instead of the fifth.
 
-**Open.** The last poll runs under the locks, so a follower on a slow link delays the table's reads and writes by its round trips (`slow_follower_prolongs_end_of_ddl.py`).
+The last poll ran under the locks, which was [another bug](bug-slow-follower-prolongs-end-of-ddl.md).
 Reads must wait for that poll, or its answer would be outdated. Writers need not; that was not tried.

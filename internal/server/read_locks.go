@@ -66,14 +66,16 @@ func (p *readLockPeers) listMemberReaders(ctx context.Context, member consensus.
 		return nil
 	}
 	// A failed member must not block DDL, so its readers lose their locks.
-	startTime := time.Now()
-	readers, err := p.callMember(ctx, member, query)
-	if err != nil && ctx.Err() == nil && time.Since(startTime) > readLockTimeout/2 {
-		if _, isProbed := p.stalledMembers.LoadOrStore(member.ID, true); !isProbed {
-			go p.probeMember(member)
+	return query.PollMember(member.ID, func() ([]txn.Reader, error) {
+		startTime := time.Now()
+		readers, err := p.callMember(ctx, member, query)
+		if err != nil && ctx.Err() == nil && time.Since(startTime) > readLockTimeout/2 {
+			if _, isProbed := p.stalledMembers.LoadOrStore(member.ID, true); !isProbed {
+				go p.probeMember(member)
+			}
 		}
-	}
-	return readers
+		return readers, err
+	})
 }
 
 func (p *readLockPeers) callMember(ctx context.Context, member consensus.Member, query txn.ReaderQuery) ([]txn.Reader, error) {
@@ -97,6 +99,7 @@ func (p *readLockPeers) probeMember(member consensus.Member) {
 
 func (p *readLockPeers) AcquireReadLocks(ctx context.Context, request txn.ReadLockRequest) (txn.ReadGrant, error) {
 	admission.ReleaseSlot(ctx)
+	request.MemberID = p.server.config.Cluster.Self().ID
 	callContext, cancel := context.WithCancel(ctx)
 	isUnlocked, err := p.requestReadLocks(callContext, cancel, request)
 	if err == nil {

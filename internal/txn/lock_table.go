@@ -42,6 +42,7 @@ type lockTable struct {
 	waiting map[*Session]*waiter
 	// remoteReaders holds the sessions of the running calls of AcquireReadLocks, by ID.
 	remoteReaders map[uint64]*Session
+	readWatches   []*readWatch
 }
 
 // lockShard holds the locks of a part of the keys, by their hash.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/store/commit"
 )
 
@@ -35,6 +36,10 @@ type Peers interface {
 type ReaderQuery struct {
 	Names      []TableLock
 	MarksNames bool
+	// IsForSchemaChange limits the marks to the reads that retain their lock. A release without it marks the names for all reads.
+	IsForSchemaChange bool
+	// watch is nil unless the query marks names for DDL that is about to commit.
+	watch *readWatch
 }
 
 // Reader identifies a transaction with plain reads.
@@ -51,8 +56,8 @@ type readRegistry struct {
 	// sessions has the Reader.SequenceNumber of each session with readNames.
 	sessions           map[*Session]uint64
 	lastSequenceNumber uint64
-	// marks maps a TableLock to its *writeMark.
-	marks sync.Map
+	// marks and schemaChangeMarks map a TableLock to its *writeMark.
+	marks, schemaChangeMarks sync.Map
 }
 
 // writeMark means that a snapshot before unlockIndex may have a part of the writes under a LOCK TABLES.
@@ -64,12 +69,13 @@ func (m *Manager) SetPeers(peers Peers) { m.peers.Store(&peers) }
 // ListReaders answers query for this node.
 func (m *Manager) ListReaders(query ReaderQuery) (readers []Reader) {
 	isSelected := make(map[TableLock]bool, len(query.Names))
+	marks := generic.IfElse(query.IsForSchemaChange, &m.reads.schemaChangeMarks, &m.reads.marks)
 	for _, name := range query.Names {
 		if isSelected[name] = true; query.MarksNames {
 			mark := &writeMark{}
 			mark.unlockIndex.Store(math.MaxUint64)
-			m.reads.marks.Store(name, mark)
-			time.AfterFunc(writeMarkLifetime, func() { m.reads.marks.CompareAndDelete(name, mark) })
+			marks.Store(name, mark)
+			time.AfterFunc(writeMarkLifetime, func() { marks.CompareAndDelete(name, mark) })
 		}
 	}
 	m.reads.mutex.Lock()
@@ -122,8 +128,8 @@ func (s *Session) countReadLocks() int {
 // ReleaseReadLocks releases the locks of the reads under UseSnapshot, which outlive their statement's transaction on this node.
 func (s *Session) ReleaseReadLocks() { s.truncateReadLocks(0) }
 
-// LockForRead precedes the reads of a statement, and waits while another session has one of names under LOCK TABLES ... WRITE or commits DDL on it. If
-// isRetained, that statement and DDL on names then wait for the end of the transaction. It modifies names, and requires Options.Session.
+// LockForRead precedes the reads of a statement, and waits while another session has one of names under LOCK TABLES ... WRITE. If isRetained, it
+// also waits for the commit of DDL, and both then wait for the end of the transaction. It modifies names, and requires Options.Session.
 func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isRetained bool) error {
 	session := t.options.Session
 	names = slices.DeleteFunc(names, func(name TableLock) bool { return slices.Contains(session.readNames, name) })
@@ -134,7 +140,7 @@ func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isReta
 	if isRetained = isRetained && !t.LocksPlainReads() && (!t.options.Autocommit || session.shared != nil); isRetained {
 		session.addReadLocks(names)
 	}
-	marks := t.listWriteMarks(names)
+	marks := t.listWriteMarks(names, isRetained)
 	if len(marks) == 0 {
 		return nil
 	}
@@ -169,14 +175,19 @@ func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isReta
 }
 
 // listWriteMarks returns the marks of names that are in effect, or that were when the statement took a snapshot that it can replace.
-func (t *Transaction) listWriteMarks(names []TableLock) (marks []*writeMark) {
+func (t *Transaction) listWriteMarks(names []TableLock, isRetained bool) (marks []*writeMark) {
 	snapshotIndex := uint64(math.MaxUint64 - 1)
 	if t.statement.hasUnreadSnapshot {
 		snapshotIndex = t.snapshot.AppliedIndex
 	}
-	for _, name := range names {
-		if mark, exists := t.manager.reads.marks.Load(name); exists && snapshotIndex < mark.(*writeMark).unlockIndex.Load() {
+	addMark := func(mark any, exists bool) {
+		if exists && snapshotIndex < mark.(*writeMark).unlockIndex.Load() {
 			marks = append(marks, mark.(*writeMark))
+		}
+	}
+	for _, name := range names {
+		if addMark(t.manager.reads.marks.Load(name)); isRetained {
+			addMark(t.manager.reads.schemaChangeMarks.Load(name))
 		}
 	}
 	return marks
@@ -197,7 +208,7 @@ func (m *Manager) clearWriteMarks(ctx context.Context, marks []*writeMark) error
 
 func (t *Transaction) waitForUnlock(ctx context.Context, names []TableLock) (ReadGrant, error) {
 	session := t.options.Session
-	request := ReadLockRequest{SessionID: session.id, Names: names, Timeout: t.options.MetadataLockTimeout}
+	request := ReadLockRequest{SessionID: session.id, Names: names, Timeout: t.options.MetadataLockTimeout, isLocal: true}
 	if session.shared != nil { // Only the leader can roll the transaction back after a deadlock, so the statement waits there.
 		request.Timeout = 0
 	}

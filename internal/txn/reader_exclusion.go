@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// DDL commits only while no transaction has read its names. Unlike MySQL's, it blocks new reads only for bounded attempts, between which
+// DDL commits only while no transaction has read its names. Unlike MySQL's, it blocks the first reads of transactions only for bounded attempts, between which
 // it holds no read key. An idle reader therefore does not stop the other reads of its table.
 
 const (
@@ -39,22 +39,25 @@ func (s *Session) LockWithoutReaders(ctx context.Context, names []TableLock, tim
 	if scope.ignoresReaders(names) {
 		return scope.lockBeforeWaitingReads(ctx, names, timeout)
 	}
+	watch, unregister := scope.table.registerReadWatch()
+	defer unregister()
 	var unlockTables func()
 	lockTables := func(timeout time.Duration) (err error) {
 		if unlockTables, err = s.LockForSchemaChange(ctx, names, timeout); err == nil {
-			if err = scope.blockReads(ctx, names, 0, nil); err != nil {
+			if err = scope.blockReads(ctx, names, watch, 0, nil); err != nil {
 				unlockTables()
 			}
 		}
 		return err
 	}
 	err = scope.retryReadBlock(ctx, names, timeout, firstBlockTimeout, afterPoll, func(remaining, blockTimeout time.Duration) error {
+		scope.markNames(ctx, names, watch)
 		// A long writer must not block reads, so its wait comes first.
 		if err := lockTables(remaining); unlockTables == nil || !errors.Is(err, ErrLockWaitTimeout) {
 			return err
 		}
 		// The remaining readers may still write, so their wait is without the table locks.
-		if err := scope.blockReads(ctx, names, blockTimeout, afterPoll); err != nil {
+		if err := scope.blockReads(ctx, names, watch, blockTimeout, afterPoll); err != nil {
 			return err
 		}
 		return lockTables(blockTimeout)
@@ -94,8 +97,11 @@ func (s *Session) ExcludeReaders(ctx context.Context, names []TableLock, timeout
 	if err != nil {
 		return nil, ConvertError(err)
 	}
+	watch, unregister := scope.table.registerReadWatch()
+	defer unregister()
 	return scope.release, scope.retryReadBlock(ctx, names, timeout, initialReadBlockTimeout, nil, func(_, blockTimeout time.Duration) error {
-		return scope.blockReads(ctx, names, blockTimeout, nil)
+		scope.markNames(ctx, names, watch)
+		return scope.blockReads(ctx, names, watch, blockTimeout, nil)
 	})
 }
 
@@ -129,20 +135,29 @@ func estimateReadBlockTimeout(readerDuration time.Duration) time.Duration {
 // newMarkQuery omits the names that no read can have used, such as that of a new table.
 func (s *lockScope) newMarkQuery(names []TableLock) ReaderQuery {
 	schema := s.table.epoch.State().Catalog
-	return ReaderQuery{MarksNames: true, Names: slices.DeleteFunc(s.table.listReadConflicts(names), func(name TableLock) bool {
+	return ReaderQuery{MarksNames: true, IsForSchemaChange: true, Names: slices.DeleteFunc(s.table.listReadConflicts(names), func(name TableLock) bool {
 		return schema.Table(name.Database, name.Name) == nil && name.findObject(schema) == nil
 	})}
 }
 
-// blockReads takes the read keys of names, and waits for timeout until no transaction has read them. It keeps the keys after an error.
-func (s *lockScope) blockReads(ctx context.Context, names []TableLock, timeout time.Duration, afterPoll func() error) error {
+// markNames polls every node before reads are blocked, so that blockReads can skip those without readers.
+func (s *lockScope) markNames(ctx context.Context, names []TableLock, watch *readWatch) {
 	query := s.newMarkQuery(names)
+	query.watch = watch
+	s.listOtherReaders(ctx, query)
+}
+
+// blockReads takes the read keys of names, and waits for timeout until no transaction has read them. It keeps the keys after an error.
+func (s *lockScope) blockReads(ctx context.Context, names []TableLock, watch *readWatch, timeout time.Duration, afterPoll func() error) error {
+	query := s.newMarkQuery(names)
+	query.watch = watch
 	for _, name := range sortTableLocks(query.Names) {
-		// An exclusive holder blocks the reads already, and may be waiting for the table locks of this statement.
-		if s.table.findExclusiveHolder(name.getReadKey()) != nil {
-			continue
+		key, mode := name.getReadKey(), modeExclusive
+		// Another holder may be waiting for the table locks of this statement, and may also give up before this statement commits.
+		if holder := s.table.findExclusiveHolder(key); holder != nil && holder != s {
+			key, mode = name.getQueuedDDLKey(), modeIntentExclusive
 		}
-		if _, err := s.acquire(ctx, name.getReadKey(), modeExclusive, max(timeout, time.Nanosecond)); err != nil {
+		if _, err := s.acquire(ctx, key, mode, max(timeout, time.Nanosecond)); err != nil {
 			return err
 		}
 	}

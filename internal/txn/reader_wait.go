@@ -32,18 +32,22 @@ type ReadLockRequest struct {
 	SessionID uint64
 	Names     []TableLock
 	Timeout   time.Duration
+	// MemberID is that of the reader's node. It is 0 from a release without it.
+	MemberID uint64
+	// isLocal is true if the reader is on the node that serves the request.
+	isLocal bool
 }
 
 // ReadGrant excludes LOCK TABLES ... WRITE until Release.
 type ReadGrant struct {
 	Release func()
-	// IsUnlocked is false if the read has passed a LOCK TABLES that still waits for the reader's transaction.
+	// IsUnlocked is false if the read has passed a LOCK TABLES that still waits for the reader's transaction, or if DDL is about to commit.
 	IsUnlocked bool
 }
 
 func (l TableLock) getReadKey() []byte { return append(l.getKey(), 0, 0) }
 
-// getQueuedDDLKey returns the key that DDL holds from its wait behind LOCK TABLES ... WRITE until its end.
+// getQueuedDDLKey returns the key with which DDL blocks reads if another statement holds the read key.
 func (l TableLock) getQueuedDDLKey() []byte { return append(l.getReadKey(), 0) }
 
 // AcquireReadLocks serves a session of another node.
@@ -53,6 +57,7 @@ func (m *Manager) AcquireReadLocks(ctx context.Context, request ReadLockRequest)
 		return ReadGrant{}, err
 	}
 	session := m.NewSession(request.SessionID)
+	request.isLocal = false
 	defer table.registerRemoteReader(session)()
 	return session.acquireReadKeys(ctx, request)
 }
@@ -77,7 +82,10 @@ func (s *Session) acquireReadKeys(ctx context.Context, request ReadLockRequest) 
 		return ReadGrant{}, err
 	}
 	scope.changeCount.Store(readChangeCount)
-	granted := ReadGrant{Release: scope.release, IsUnlocked: true}
+	granted := ReadGrant{IsUnlocked: true, Release: func() {
+		scope.table.recordGrant(request)
+		scope.release()
+	}}
 	for _, name := range sortTableLocks(request.Names) {
 		if err := scope.acquireReadKey(ctx, name, request.Timeout); errors.Is(err, errLockPassed) {
 			granted.IsUnlocked = false
@@ -85,6 +93,9 @@ func (s *Session) acquireReadKeys(ctx context.Context, request ReadLockRequest) 
 			scope.release()
 			return ReadGrant{}, err
 		}
+	}
+	if scope.table.recordGrant(request) {
+		granted.IsUnlocked = false
 	}
 	return granted, nil
 }
