@@ -84,7 +84,7 @@ func (n *Node) requestAddition(ctx context.Context, addition operation, peerAddr
 }
 
 // RemoveMember removes the member with a peer or SQL address, on any node. It is
-// refused if the remaining voters would have no reachable quorum.
+// refused if the remaining voters would have no reachable quorum with intact data.
 func (n *Node) RemoveMember(ctx context.Context, address string) error {
 	member, err := n.findMember(address)
 	if err != nil {
@@ -266,6 +266,9 @@ func (n *Node) planChange(ctx context.Context, current *view, request changeRequ
 		return configuration.WithMember(member), nil
 	case operationRemove:
 		next := configuration.WithoutMember(member.ID)
+		if err := n.checkIntactQuorum(ctx, existing, next); err != nil {
+			return nil, err
+		}
 		return next, n.checkReachableQuorum(ctx, next)
 	}
 	return nil, fmt.Errorf("unknown operation %q", request.Operation)

@@ -132,6 +132,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	node.transport.Handle(foundingService, transport.NewCallHandler(node.serveFoundingRequest))
 	node.transport.Handle(pingService, servePings)
 	node.transport.Handle(diskProbeService, transport.NewCallHandler(node.serveDiskProbe))
+	node.transport.Handle(corruptionService, transport.NewCallHandler(node.checkCorruption))
 	node.transport.Handle(barrierService, transport.NewCallHandler(node.commitBarrier))
 	node.transport.Handle(readIndexService, transport.NewCallHandler(node.serveReadIndex))
 	node.transport.Handle(entriesService, transport.NewCallHandler(node.serveEntries))
