@@ -16,10 +16,14 @@ That costs up to 32 MiB of memory on each node during a stall.
 **Large and slow backlogs** (`leader_crash_discards_large_or_slow_backlog.py`). A transaction that the stream reads in parts ended the relay log, and a stream that advanced at all wrote none, however old its backlog was.
 The relay log now joins the parts, and is also written once the oldest transaction has waited for 2 s. A stream that stays that far behind its reader writes each transaction to the log twice.
 
-**Still open.** No design saves a transaction between its receipt and its replication: the source waits for no acknowledgement, so a leader that dies in that time is equal to one that has received nothing.
-That time is up to 500 ms in a stall, and about 2 s otherwise. Beyond 32 MiB the leader stops reading, but a larger transaction that it is applying is only on its own disk. `promote` requires `--accept-data-loss` then.
+**Beyond 32 MiB** (`leader_crash_discards_transaction_over_32_mib.py`). A limit of 512 MiB failed: the record of a transaction of 80 MB exceeds the 64 MiB of a log entry, and every member keeps its records in memory.
+Now a transaction that the queue has omitted, and that has waited for 2 s, is read again on a second connection. Its parts are replicated in chunks of 4 MiB under index ID 0, and a last record makes them a segment (`stream/relay_copy.go`).
+The ordinary reader is unchanged. Its digest of that transaction must match, so a restored source cannot substitute another. Writing the parts on receipt was rejected: it doubles the log for every large transaction.
+The copy stops once the transaction is applied, needs free space for four times its size, and waits for entry version 11. Its record has a name that earlier builds do not read.
+It costs a second transfer and a temporary copy on each node, only for a transaction that waits.
+Also run on real processes: mixed writes of 50 MB from 8.4 and 5.7, one row of 39 MB, two copies in a row, and a cutover and a discard after a copy.
 
-**A failed attempt** for that size (`leader_crash_discards_transaction_over_32_mib.py`). With a limit of 512 MiB, a transaction of 80 MB was still lost: its record exceeds the 64 MiB of a log entry.
-Records with parts of a transaction would pass that, but every member keeps its records in memory, so a limit would remain. A fix needs a relay log in replicated files, which was not built.
+**Still open.** No design saves a transaction between its receipt and its replication: the source waits for no acknowledgement, so a leader that dies in that time is equal to one that has received nothing.
+That time is up to 500 ms in a stall, and about 2 s otherwise. Beyond 32 MiB it is 2 s plus the copy, which needs the source. `promote` requires `--accept-data-loss` then.
 
 **Tests.** The script, and `leader_stop_discards_received_transactions.py`. **Cost.** One login to the source before a planned change under load.

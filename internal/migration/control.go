@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -104,6 +105,7 @@ func discardMigration(current state.Record, applied *statemachine.State, transac
 		change.NameCase = new(catalog.NameCaseSensitive)
 	}
 	transaction.Records = listRecordDeletions(applied)
+	stream.AddRelayLogDeletion(transaction, applied)
 	transaction.Catalog = change
 	return state.Discarded{}, load.DropCopiedAccounts(transaction, applied)
 }

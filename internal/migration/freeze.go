@@ -122,7 +122,7 @@ func (c *leaderController) commitCutover(current state.Record, final gtid.Set, s
 		if latest.Attempt.StartsReverseStream && countGTIDsToSkip(applied) > 0 {
 			return nil, errors.New("the source has just committed a GTID with the cluster's UUID; repeat the command")
 		}
-		transaction.Records = append(transaction.Records, stream.ListRelayLogDeletions(applied)...)
+		stream.AddRelayLogDeletion(transaction, applied)
 		err := snapshot.AddToTransaction(transaction, applied, &latest, c.manager.config.Engine.IsEventSchedulerOn(applied))
 		if err == nil && latest.SourceIsMySQL57 && snapshot.HasRunSince(latest.StartedAt) {
 			err = snapshot.Counters.ReplaceInflated(c.ctx, transaction, c.machine)

@@ -95,7 +95,7 @@ func (m *Manager) Promote(ctx context.Context, request PromoteRequest) (Status, 
 			if archiveError != nil {
 				promoted.Notes = append(promoted.Notes, "The archive is behind. It cannot restore the writes after the promotion until its next backup is complete.")
 			}
-			transaction.Records = append(transaction.Records, stream.ListRelayLogDeletions(applied)...)
+			stream.AddRelayLogDeletion(transaction, applied)
 			transaction.Records = append(transaction.Records, stream.ListInflatedCounterDeletions(applied)...)
 			promoted.LostGTIDSet, _, promoted.LossError = c.readMissingGTIDs(applied)
 			if !request.AcceptsDataLoss {

@@ -26,11 +26,6 @@ type ReceivedTransactions struct {
 	transactions  []*binlog.Transaction
 }
 
-// NewReceivedTransactions returns a stream of transactions, which directly follow gtidSet.
-func NewReceivedTransactions(gtidSet gtid.Set, serverVersion int, transactions []*binlog.Transaction) *ReceivedTransactions {
-	return &ReceivedTransactions{gtidSet, serverVersion, transactions}
-}
-
 // EstimateTransactionMemory returns a number of bytes.
 func EstimateTransactionMemory(transaction *binlog.Transaction) int {
 	return transaction.Size + transactionOverheadBytes + len(transaction.RowsEvents)*rowsEventOverheadBytes

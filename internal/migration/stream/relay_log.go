@@ -2,6 +2,7 @@ package stream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"fmt"
@@ -42,6 +43,28 @@ type relaySegment struct {
 	// End is Base with the GTIDs of Transactions.
 	Base, End    string
 	Transactions []byte
+	// ChunkCount is 0 except in the record relayCopyRecordName.
+	ChunkCount uint64
+	// base and end are parsed by readRelaySegment.
+	base, end gtid.Set
+}
+
+func (s relaySegment) encodeRecord(name string) (logentry.RecordWrite, error) {
+	var value bytes.Buffer
+	err := gob.NewEncoder(&value).Encode(s)
+	return logentry.RecordWrite{Name: name, Value: value.Bytes()}, err
+}
+
+func readRelaySegment(state *statemachine.State, name string) (segment relaySegment, err error) {
+	if err := gob.NewDecoder(bytes.NewReader(state.Record(name))).Decode(&segment); err != nil {
+		return segment, fmt.Errorf("decode record %s: %w", name, err)
+	}
+	var baseError, endError error
+	segment.base, baseError = gtid.Parse(segment.Base)
+	if segment.end, endError = gtid.Parse(segment.End); baseError != nil || endError != nil {
+		return segment, fmt.Errorf("decode record %s: invalid GTID set", name)
+	}
+	return segment, nil
 }
 
 // formatRelayRecordName orders the segments by their End, also those of successive connections.
@@ -55,20 +78,20 @@ func findRelaySegments(state *statemachine.State, address string) (segments []re
 	for name := range state.ScanRecords(relayRecordPrefix) {
 		names = append(names, name)
 	}
-	slices.Sort(names)
+	if slices.Sort(names); state.Record(relayCopyRecordName) != nil {
+		names = append(names, relayCopyRecordName)
+	}
+	stored := make([]relaySegment, len(names))
+	for index, name := range names {
+		if stored[index], err = readRelaySegment(state, name); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(stored, func(a, b relaySegment) int { return cmp.Compare(a.end.Count(), b.end.Count()) })
 	reached := state.SourceGTIDSet()
-	for _, name := range names {
-		var segment relaySegment
-		if err := gob.NewDecoder(bytes.NewReader(state.Record(name))).Decode(&segment); err != nil {
-			return nil, fmt.Errorf("decode record %s: %w", name, err)
-		}
-		base, baseError := gtid.Parse(segment.Base)
-		end, endError := gtid.Parse(segment.End)
-		if baseError != nil || endError != nil {
-			return nil, fmt.Errorf("decode record %s: invalid GTID set", name)
-		}
-		if segment.Address == address && reached.ContainsSet(base) && end.ContainsSet(reached) && !end.Equal(reached) {
-			segments, reached = append(segments, segment), end
+	for _, segment := range stored {
+		if segment.Address == address && reached.ContainsSet(segment.base) && segment.end.ContainsSet(reached) && !segment.end.Equal(reached) {
+			segments, reached = append(segments, segment), segment.end
 		}
 	}
 	return segments, nil
@@ -80,8 +103,15 @@ func HasRelayedTransactions(state *statemachine.State, address string) bool {
 	return len(segments) > 0
 }
 
-// ListRelayLogDeletions returns the writes that remove the relay log of state.
-func ListRelayLogDeletions(state *statemachine.State) (deletions []logentry.RecordWrite) {
+// AddRelayLogDeletion makes transaction remove the relay log of state.
+func AddRelayLogDeletion(transaction *logentry.Transaction, state *statemachine.State) {
+	if transaction.Records = append(transaction.Records, listRelayRecordDeletions(state)...); state.Record(relayCopyRecordName) != nil {
+		addRelayCopyDeletion(transaction)
+	}
+}
+
+// listRelayRecordDeletions returns the writes that remove the segments of state other than the copy.
+func listRelayRecordDeletions(state *statemachine.State) (deletions []logentry.RecordWrite) {
 	for name := range state.ScanRecords(relayRecordPrefix) {
 		deletions = append(deletions, logentry.RecordWrite{Name: name})
 	}
@@ -96,21 +126,20 @@ func (f *Follower) usesRelayLog() bool {
 // the relayed GTIDs to other transactions. If it is not, it sends them again.
 func (f *Follower) discardForeignRelayLog(ctx context.Context, server serverProcess) error {
 	state := f.epoch.Machine().State()
-	deletions := ListRelayLogDeletions(state)
-	if len(deletions) == 0 || f.options.replay != nil {
+	var deletion logentry.Transaction
+	if AddRelayLogDeletion(&deletion, state); len(deletion.Records) == 0 || f.options.replay != nil {
 		return nil
 	}
 	segments, _ := findRelaySegments(state, f.options.Source.Address) // Records that do not decode are deleted.
 	if len(segments) > 0 && server.startTime != 0 && !slices.ContainsFunc(segments, func(segment relaySegment) bool {
 		return segment.ServerUUID != server.uuid || segment.StartTime != server.startTime
 	}) {
-		end, _ := gtid.Parse(segments[len(segments)-1].End) // findRelaySegments has parsed it.
 		// A reset of the binlog needs no restart.
-		if executed, err := source.ReadExecutedGTIDSet(ctx, f.options.Source); err != nil || executed.ContainsSet(end) {
+		if executed, err := source.ReadExecutedGTIDSet(ctx, f.options.Source); err != nil || executed.ContainsSet(segments[len(segments)-1].end) {
 			return err
 		}
 	}
-	return f.epoch.Commit(ctx, &logentry.Transaction{Records: deletions})
+	return f.epoch.Commit(ctx, &deletion)
 }
 
 // applyRelayLog returns cause, the failure to reach the source, if the relay log has nothing to apply.
@@ -126,22 +155,8 @@ func (f *Follower) applyRelayLog(ctx context.Context, cause error) error {
 		return cause
 	}
 	gtidSet, first := state.SourceGTIDSet(), segments[0]
-	reached := gtidSet.Clone()
-	var transactions []*binlog.Transaction
-	for _, segment := range segments {
-		decoded, err := binlog.DecodeTransactions(segment.Transactions)
-		if err != nil {
-			return err
-		}
-		// The segments of successive connections may overlap.
-		for _, transaction := range decoded {
-			if !reached.Contains(transaction.GTID) {
-				transactions = append(transactions, transaction)
-				reached.Add(transaction.GTID)
-			}
-		}
-	}
-	f.options.Logger.Warn("the source is unreachable; applying the transactions that the cluster has received", "transaction_count", len(transactions))
+	f.options.Logger.Warn("the source is unreachable; applying the transactions that the cluster has received",
+		"transaction_count", segments[len(segments)-1].end.Subtract(gtidSet).Count())
 	server := serverProcess{
 		uuid: first.ServerUUID, startTime: first.StartTime, zoneChangeTime: first.ZoneChangeTime,
 		isMySQL: first.IsMySQL, isMySQL57: first.IsMySQL57, isCluster: first.IsCluster,
@@ -150,7 +165,7 @@ func (f *Follower) applyRelayLog(ctx context.Context, cause error) error {
 	defer cancel()
 	resolver := newResolver(f, gtidSet)
 	resolver.server, resolver.monitoredUUID, resolver.connectionContext, resolver.readsRelayLog = server, f.options.Progress.sourceUUID.Load(), streamContext, true
-	received := source.NewReceivedTransactions(gtidSet, first.ServerVersion, transactions)
+	received := &relayStream{machine: f.epoch.Machine(), serverVersion: first.ServerVersion, segments: segments, reached: gtidSet.Clone()}
 	return resolver.resolveStream(ctx, received, nil, cancel)
 }
 
@@ -166,8 +181,10 @@ type relayQueue struct {
 }
 
 // relayEntry has no transaction if it stands for those up to id that were too large to keep.
+// digest and receiveTime are then those of the last part.
 type relayEntry struct {
 	id          gtid.GTID
+	digest      uint64
 	transaction *binlog.Transaction
 	size        int
 	receiveTime time.Time
@@ -187,13 +204,15 @@ func (q *relayQueue) add(part *binlog.Transaction) {
 
 func (q *relayQueue) addEntry(transaction *binlog.Transaction) {
 	size, lastIndex := source.EstimateTransactionMemory(transaction), len(q.entries)-1
+	entry := relayEntry{id: transaction.GTID, digest: transaction.Digest, receiveTime: time.Now()}
 	switch {
 	case !transaction.HasMore && !transaction.IsContinuation && q.size+size <= maxRelayBytes:
-		q.entries, q.size = append(q.entries, relayEntry{transaction.GTID, transaction, size, time.Now()}), q.size+size
+		entry.transaction, entry.size = transaction, size
+		q.entries, q.size = append(q.entries, entry), q.size+size
 	case lastIndex >= 0 && q.entries[lastIndex].transaction == nil:
-		q.entries[lastIndex].id = transaction.GTID
+		q.entries[lastIndex] = entry
 	default:
-		q.entries, q.omittedCount = append(q.entries, relayEntry{id: transaction.GTID}), q.omittedCount+1
+		q.entries, q.omittedCount = append(q.entries, entry), q.omittedCount+1
 	}
 }
 
@@ -227,6 +246,18 @@ func (q *relayQueue) isOverdue() bool {
 	return len(q.entries) > 0 && q.entries[0].transaction != nil && time.Since(q.entries[0].receiveTime) >= maxUnrelayedAge
 }
 
+// findWaitingOmission returns the last entry without a transaction if base lacks it, and no part of it has arrived for maxUnrelayedAge.
+func (q *relayQueue) findWaitingOmission(base gtid.Set) (omission relayEntry, isFound bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for index := len(q.entries) - 1; q.omittedCount > 0 && index >= 0; index-- {
+		if entry := q.entries[index]; entry.transaction == nil {
+			return entry, !base.Contains(entry.id) && time.Since(entry.receiveTime) >= maxUnrelayedAge
+		}
+	}
+	return relayEntry{}, false
+}
+
 // listNextSegment returns the transactions that directly follow base.
 func (q *relayQueue) listNextSegment(base gtid.Set) (transactions []*binlog.Transaction) {
 	q.mutex.Lock()
@@ -250,9 +281,10 @@ type relayWriter struct {
 	queue *relayQueue
 	// template has the fields that all segments share.
 	template relaySegment
-	// written is the End of the last of segmentCount segments.
+	// written is the End of the last segment. segmentCount does not count a copy.
 	written      gtid.Set
 	segmentCount int
+	nextCopyTime time.Time
 }
 
 // startRelayWriter returns a nil queue if the Follower has no relay log.
@@ -282,11 +314,11 @@ func (w *relayWriter) run(ctx context.Context) {
 		var err error
 		if !wasEmpty && applied.Equal(previous) || w.queue.isOverdue() {
 			err = w.writeSegments(ctx, applied)
-		} else if deletions := ListRelayLogDeletions(state); len(deletions) > 0 && applied.ContainsSet(w.written) &&
+		} else if deletions := listRelayRecordDeletions(state); len(deletions) > 0 && applied.ContainsSet(w.written) &&
 			(w.segmentCount > 0 || !HasRelayedTransactions(state, w.template.Address)) {
 			w.segmentCount, err = 0, w.epoch.Commit(ctx, &logentry.Transaction{Records: deletions})
 		}
-		if err != nil && ctx.Err() == nil {
+		if err = cmp.Or(err, w.updateCopy(ctx, state)); err != nil && ctx.Err() == nil {
 			w.options.Logger.Warn("received transactions could not be replicated", "error", err)
 		}
 		previous, wasEmpty = applied, isEmpty
@@ -311,14 +343,14 @@ func (w *relayWriter) writeSegments(ctx context.Context, applied gtid.Set) error
 			return err
 		}
 		segment.Base, segment.End, segment.Transactions = base.String(), end.String(), encoded
-		var value bytes.Buffer
-		if err := gob.NewEncoder(&value).Encode(segment); err != nil {
+		record, err := segment.encodeRecord(formatRelayRecordName(end))
+		if err != nil {
 			return err
 		}
-		records := slices.DeleteFunc(ListRelayLogDeletions(w.epoch.Machine().State()), func(old logentry.RecordWrite) bool {
+		records := slices.DeleteFunc(listRelayRecordDeletions(w.epoch.Machine().State()), func(old logentry.RecordWrite) bool {
 			return old.Name > formatRelayRecordName(applied)
 		})
-		records = append(records, logentry.RecordWrite{Name: formatRelayRecordName(end), Value: value.Bytes()})
+		records = append(records, record)
 		if err := w.epoch.Commit(ctx, &logentry.Transaction{Records: records}); err != nil {
 			return err
 		}

@@ -21,24 +21,26 @@ type rowsEventDetails struct {
 	ExtraData       []byte
 }
 
-// transactionFields has the fields of Transaction other than RowsEvents and those of a part.
+// transactionFields has the fields of Transaction other than RowsEvents and IsIdle.
 type transactionFields struct {
-	GTIDEvent           GTIDEvent
-	FileName, XID       string
-	ServerVersion, Size int
-	Digest, JoinedCount uint64
-	Kind                Kind
-	Statement           *Statement
-	StatementWrites     []*Statement
+	GTIDEvent               GTIDEvent
+	FileName, XID           string
+	ServerVersion, Size     int
+	Digest, JoinedCount     uint64
+	Kind                    Kind
+	Statement               *Statement
+	StatementWrites         []*Statement
+	IsContinuation, HasMore bool
 }
 
-// EncodeTransactions returns the input of DecodeTransactions. Each of transactions must be whole, not a part.
+// EncodeTransactions returns the input of DecodeTransactions.
 func EncodeTransactions(transactions []*Transaction) ([]byte, error) {
 	stored := make([]storedTransaction, len(transactions))
 	for index, t := range transactions {
 		stored[index] = storedTransaction{RowsEvents: AppendRowsEvents(nil, t.RowsEvents), Transaction: &transactionFields{
 			GTIDEvent: t.GTIDEvent, FileName: t.FileName, XID: t.XID, ServerVersion: t.ServerVersion, Size: t.Size, Digest: t.Digest,
 			JoinedCount: t.JoinedCount, Kind: t.Kind, Statement: t.Statement, StatementWrites: t.StatementWrites,
+			IsContinuation: t.IsContinuation, HasMore: t.HasMore,
 		}}
 		for _, event := range t.RowsEvents {
 			details := rowsEventDetails{ExtraData: event.extraData}
@@ -76,6 +78,7 @@ func DecodeTransactions(encoded []byte) (transactions []*Transaction, err error)
 		transactions = append(transactions, &Transaction{
 			GTIDEvent: fields.GTIDEvent, FileName: fields.FileName, XID: fields.XID, ServerVersion: fields.ServerVersion, Size: fields.Size, Digest: fields.Digest,
 			JoinedCount: fields.JoinedCount, Kind: fields.Kind, Statement: fields.Statement, StatementWrites: fields.StatementWrites, RowsEvents: events,
+			IsContinuation: fields.IsContinuation, HasMore: fields.HasMore,
 		})
 	}
 	return transactions, nil

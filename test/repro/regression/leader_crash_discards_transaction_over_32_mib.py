@@ -1,5 +1,5 @@
 """K17: The leader has received a transaction of 80 MB that waits behind a table lock. The source dies, and the leader is killed.
-The relay log holds only 32 MiB, so `migrate promote` lacks that transaction.
+The records of the relay log hold only 32 MiB, so the successor must find that transaction in the replicated copy.
 
 CUT-12: `promote` applies the transactions that the cluster has received.
 Control: the transaction has 8 MB.
@@ -21,7 +21,7 @@ def check_scenario() -> None:
     query(holder, "LOCK TABLES d.locked READ")
     source.query("TRUNCATE d.locked", "INSERT INTO d.large VALUES " + ", ".join(f"({row_id}, REPEAT('x', 100000))" for row_id in range(ROW_COUNT)))
     [(executed,)] = source.query("SELECT @@gtid_executed")
-    deadline = time.monotonic() + 8
+    deadline = time.monotonic() + 60
     while time.monotonic() < deadline and not any("replicated received" in line and executed in line for line in leader.log_path.read_text().splitlines()):
         time.sleep(0.1)
     source.kill()
