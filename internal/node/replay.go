@@ -46,6 +46,11 @@ func (n *node) advanceBackup(ctx context.Context, request RestoreRequest, plan a
 	}
 	return n.runTemporaryCluster(ctx, func(ctx context.Context, epoch *commit.Epoch, sqlEngine *engine.Engine) error {
 		if hasBinlog {
+			// A cluster without tables starts with the newest version, but the binlog may have the values of the backup's release.
+			record := statemachine.NewFunctionsRecord(backup.GetFunctionsVersion())
+			if err := epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{record}}); err != nil {
+				return err
+			}
 			if err := rebuildChangedKeys(ctx, epoch, sqlEngine, request.Tables); err != nil {
 				return err
 			}
