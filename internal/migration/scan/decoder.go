@@ -119,6 +119,8 @@ func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 			}
 			if d.buffer, isExact, err = d.newJSONDecoder(columnIndex).appendDocument(d.buffer, columnCells); !isExact {
 				d.isExact, d.inexactColumns = false, append(d.inexactColumns, columnIndex)
+			} else if err == nil {
+				err = d.newJSONDecoder(columnIndex).checkTypes(d.buffer[start:], columnCells)
 			}
 		default:
 			d.buffer, err = rowcodec.ParseStoredText(d.buffer, &column.Type, cell)

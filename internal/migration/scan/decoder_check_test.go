@@ -7,6 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/types/jsonpath"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -36,4 +37,31 @@ func TestDecoderRejectsAnotherDocumentFromMySQL57(t *testing.T) {
 	for _, cell := range []string{`[2, 9007199254740993, "a\u001f"]`, `[1, 9007199254740992, "a\u001f"]`, `[1, 9007199254740993, "a"]`, `[1, 9007199254740993]`} {
 		require.ErrorContains(t, d.checkValue(&columnType, formTypedJSON, value, []byte(cell)), "the source sent", cell)
 	}
+}
+
+func TestDecoderRejectsADocumentWithOtherTypes(t *testing.T) {
+	table := &catalog.Table{Columns: []catalog.Column{{Name: "document", Type: catalog.Type{Kind: catalog.KindJSON}}}}
+	decodeDocument := func(text, types string) ([]byte, error) {
+		row, err := newDecoder(table, []int{0}, source.MySQL8, nil, formatAllJSONTypes).decode([][]byte{[]byte(text), nil, []byte(types)})
+		if err != nil {
+			return nil, err
+		}
+		return row[0], nil
+	}
+	const text = `["2020-01-02", 7]`
+	document, err := decodeDocument(text, "ARRAY,1:DATE,2:UNSIGNED INTEGER")
+	require.NoError(t, err)
+	for _, types := range []string{"ARRAY", "ARRAY,1:DATE", "ARRAY,1:DATE,2:DECIMAL", "ARRAY,1:STRING,2:UNSIGNED INTEGER"} {
+		require.Error(t, jsonDecoder{}.checkTypes(document, [][]byte{[]byte(text), nil, []byte(types)}), types)
+	}
+
+	path, err := jsonpath.Parse([]byte("$[0]"))
+	require.NoError(t, err)
+	byPath := jsonDecoder{newPathSampler(&jsonPaths{texts: []string{"$[0]"}, parsed: []jsonpath.Path{path}, isProfitable: true}, false)}
+	require.NoError(t, byPath.checkTypes(document, [][]byte{[]byte(text), nil, []byte("DATE")}))
+	require.ErrorContains(t, byPath.checkTypes(document, [][]byte{[]byte(text), nil, []byte("STRING")}), "the decoded value has the type DATE")
+
+	// The decoder leaves a value alone if its reported type is INTEGER.
+	_, err = decodeDocument("[1.5]", "ARRAY,1:INTEGER")
+	require.ErrorContains(t, err, "the source sent the type INTEGER")
 }

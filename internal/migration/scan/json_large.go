@@ -89,7 +89,7 @@ func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, c
 			err = fmt.Errorf("key %s of %s: %w", DescribeKey(p.Table, row), p.Table.QualifiedName(), errJSONTypes)
 		}
 		for i := 0; err == nil && i < len(nodes); i++ {
-			err = retypeNode(nodes[i], types[i])
+			err = retypeAndCheckNode(nodes[i], types[i])
 		}
 		if nodes, arguments = nodes[:0], arguments[:0]; err != nil {
 			return err

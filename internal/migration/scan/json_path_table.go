@@ -54,7 +54,7 @@ func (p *RangeQuery) readTypesOfPaths(ctx context.Context, conn *source.Conn, do
 		if typeCount++; err != nil || ordinal < 1 || ordinal > len(nodes) {
 			return errJSONTypes
 		}
-		return retypeNode(nodes[ordinal-1].node, string(cells[1]))
+		return retypeAndCheckNode(nodes[ordinal-1].node, string(cells[1]))
 	}); err != nil {
 		return err
 	}

@@ -173,8 +173,10 @@ func (s *pathSampler) finishDocument(root *binaryjson.Node) bool {
 		return true
 	}
 	s.missedCost += cost
-	// A path with an escape or invalid text is never sent, so that no document can make a query fail.
-	isUnsafe := func(path string) bool { return !utf8.ValidString(path) || strings.Contains(path, `\`) }
+	// A path with an escape, invalid text or an empty key, which MySQL 5.7 rejects, is never sent, so that no document can make a query fail.
+	isUnsafe := func(path string) bool {
+		return !utf8.ValidString(path) || strings.Contains(path, `\`) || strings.Contains(path, `.""`)
+	}
 	if len(s.missingPaths) == s.missingCount && !slices.ContainsFunc(s.missingPaths, isUnsafe) {
 		for _, path := range s.missingPaths {
 			if len(s.savings) < maximumCandidateCount || s.savings[path] > 0 {

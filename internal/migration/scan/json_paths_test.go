@@ -37,6 +37,7 @@ func TestOnlyFrequentPathsAreSelected(t *testing.T) {
 	require.Equal(t, []string{`$."c"`}, paths.texts)
 	require.False(t, learnPaths(t, paths, func(index int) string { return fmt.Sprintf(`{"%d": 1}`, index) }).isUsed())
 	require.Empty(t, learnPaths(t, nil, func(int) string { return `{"a\"": 1}` }).texts)
+	require.Empty(t, learnPaths(t, nil, func(int) string { return `{"": 1}` }).texts)
 }
 
 func TestDocumentWithoutAllTypesIsNotExact(t *testing.T) {
