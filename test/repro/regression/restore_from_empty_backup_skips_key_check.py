@@ -4,10 +4,10 @@ Control: one unrelated table exists before `archive enable`.
 """
 import os
 import subprocess
-import time
 
 import pymysql
 
+from .py import wait_until_archived
 from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, Server, expect, run_scenario, wait_until
 
 
@@ -21,14 +21,13 @@ def check_scenario() -> None:
     wait_until(lambda: "number 1" in cluster.run("archive", "status", check=False).stdout, "the first backup")
     node.query("CREATE TABLE d.t (id INT PRIMARY KEY, n INT, v INT AS (HEX(n) = 'a'), UNIQUE (v)) COLLATE utf8mb4_bin",
                "INSERT INTO d.t (id, n) VALUES (1, 10)")
-    time.sleep(2)
+    wait_until_archived(cluster)
     node.kill()
     restored = Server("restored", "root")
     subprocess.run([TRANSLOAD, "restore", "--data-dir", restored.data_directory, "--input", archive_path], check=True, capture_output=True)
     restored.command = [TRANSLOAD, "node", f"--data-dir={restored.data_directory}", f"--listen={restored.address}"]
     restored.start()
     wait_until(lambda: restored.query("SHOW DATABASES"), "the restored node")
-    time.sleep(4)
     try:
         restored.query("INSERT INTO d.t (id, n) VALUES (2, 10)")
     except pymysql.IntegrityError:
