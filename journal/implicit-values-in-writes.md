@@ -13,7 +13,7 @@ later assignments, `VALUES()` and `BEFORE` triggers read the current time in MyS
 |---|---|
 | `REPLACE`, `INSERT ... SELECT`, upserts, joined updates, views, `LOAD DATA`, `CREATE TABLE ... SELECT` | Equal after the fix |
 | `SET NEW.at = NULL`, and an `OUT` parameter | Needed the same call |
-| A generated `TIMESTAMP` is `NOT NULL` | Fixed. For NULL, 8.4 gives error 1048 and 5.7 the current time; the cluster follows 8.4 in strict mode. |
+| A generated `TIMESTAMP` is `NOT NULL` | Fixed. For NULL, 8.4 gives error 1048 and 5.7 the current time; the cluster [follows its source](bug-mysql57-generated-timestamp-of-null-differs.md). |
 | `ALTER TABLE` gives `ON UPDATE` to a first column without a default | Fixed for clients. MySQL does not log the variable with a statement that defines no `TIMESTAMP`, so the stream cannot repeat it. |
 | Error 1067 for other columns without a default, also in `LIKE`, under `NO_ZERO_DATE` alone | Fixed |
 | `INSERT IGNORE` that omits such a first column | Differs: MySQL has a default that `SHOW CREATE TABLE` hides, and stores the current time. A strict insert fails on both. |

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/base/admission"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -95,9 +96,10 @@ func (w *Writer) store(ctx *expression.Context, table *catalog.Table, columnInde
 }
 
 // ReplaceNullTimestamp returns what column stores if cell is assigned to it. With explicit_defaults_for_timestamp=OFF, NULL in a
-// TIMESTAMP NOT NULL becomes the current time.
+// TIMESTAMP NOT NULL becomes the current time. Only MySQL 5.7 also does that in a generated column.
 func ReplaceNullTimestamp(ctx *expression.Context, column *catalog.Column, cell rowcodec.Value) rowcodec.Value {
-	if cell == nil && ctx.LegacyTimestampDefaults && column.Type.Kind == catalog.KindTimestamp && !column.Nullable && column.Generated == nil {
+	if cell == nil && ctx.LegacyTimestampDefaults && column.Type.Kind == catalog.KindTimestamp && !column.Nullable &&
+		(column.Generated == nil || ddl.IsMySQL57(ctx.MySQLVersion)) {
 		return expression.GetCurrentTimestamp(ctx, &column.Type)
 	}
 	return cell

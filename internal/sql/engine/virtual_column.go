@@ -2,6 +2,7 @@ package engine
 
 import (
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -19,6 +20,9 @@ func (s *Session) ComputeVirtualColumn(ctx *expression.Context, table *catalog.T
 	}
 	value, t, err := compiled.virtualColumns[columnIndex].Evaluate(ctx, row)
 	if value == nil || err != nil {
+		if now := dml.ReplaceNullTimestamp(ctx, column, nil); now != nil {
+			return now, err
+		}
 		return rowcodec.GetImplicitDefault(column), err
 	}
 	reportWarning := s.values.ReportWarning
