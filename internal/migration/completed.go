@@ -48,7 +48,7 @@ func (c *leaderController) runCompletedPhase(ctx context.Context, current state.
 	}
 	var duties []upkeep.Duty
 	if err == nil {
-		duties, err = c.reverse.Start(startContext, session, current)
+		duties, err = c.reverse.Start(ctx, session, current)
 		duties = append(duties, listFenceDuties(session, &reserver, current)...)
 		duties = append(duties, upkeep.Duty{Name: "extend the supplementary fence", Run: extendSupplement})
 	}

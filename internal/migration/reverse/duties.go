@@ -9,7 +9,7 @@ import (
 )
 
 // Start makes the source follow the cluster if current has a reverse stream. It returns the duties for session.
-// After an error, those are the ones that do not need the stream.
+// After an error, those are the ones that do not need the stream. Each step has its own timeout.
 func (s *Stream) Start(ctx context.Context, session fence.Session, current state.Record) ([]upkeep.Duty, error) {
 	resync := &memoryResync{stream: s, session: session}
 	duties := []upkeep.Duty{{Name: "detect writes", Run: func(ctx context.Context) error { return s.detectSourceWrites(ctx, resync, current) }}}
@@ -17,13 +17,20 @@ func (s *Stream) Start(ctx context.Context, session fence.Session, current state
 		return duties, nil
 	}
 	fenceExtension := upkeep.Duty{Name: "extend the schema fence", Run: session.ExtendSchemaFence}
-	err := s.detectSourceRestart(ctx, session)
+	err := runStep(ctx, func(ctx context.Context) error {
+		if err := s.detectSourceRestart(ctx, session); err != nil {
+			return err
+		}
+		return resync.forgetInterruptedSave(ctx, current)
+	})
 	if err == nil {
 		err = resync.begin(ctx, current)
 	}
 	if err != nil { // Only begin tells implicit truncations from writes.
 		return []upkeep.Duty{fenceExtension}, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
+	defer cancel()
 	// The first position must precede the first transaction of the channel.
 	if err = s.advanceBinlogScan(ctx, session.Conn); err == nil {
 		_, err = (&rebuilder{resync}).passRejection(ctx, current)
@@ -35,6 +42,13 @@ func (s *Stream) Start(ctx context.Context, session fence.Session, current state
 		duties = append(duties, s.listChannelDuties(resync, current)...)
 	}
 	return append(duties, fenceExtension), err
+}
+
+// runStep bounds step by fence.StepTimeout.
+func runStep(ctx context.Context, step func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
+	defer cancel()
+	return step(ctx)
 }
 
 func (s *Stream) listChannelDuties(resync *memoryResync, current state.Record) []upkeep.Duty {

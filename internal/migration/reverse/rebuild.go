@@ -45,6 +45,8 @@ type rebuildState struct {
 	refusal atomic.Pointer[error]
 	// resentKeys are the tables of the latest running resend, or nil.
 	resentKeys atomic.Pointer[[]catalog.ObjectKey]
+	// required is the cluster's GTID set after the rows of the last rebuild, or nil.
+	required atomic.Pointer[gtid.Set]
 	// These belong to the goroutine of the session.
 	retriedID gtid.GTID
 	log       changeLog
@@ -97,6 +99,22 @@ func (s *Stream) checkNoObjectIsStale(current state.Record) error {
 		return fmt.Errorf("%s could not be rebuilt on the source: %s", describeObjects(stale.Keys), state.DescribeError(*failure))
 	}
 	return fmt.Errorf("`transload migrate rollback` or `resend` must rebuild %s on the source, after: %s", describeObjects(stale.Keys), stale.Cause)
+}
+
+// checkRebuiltRowsAreApplied returns errResyncing until the source has the rows that the last rebuild has logged.
+func (s *Stream) checkRebuiltRowsAreApplied(ctx context.Context) error {
+	required := s.rebuilds.required.Load()
+	current, err := s.store.Read()
+	if err != nil || required == nil || current.Reverse == nil {
+		return err
+	}
+	return runStep(ctx, func(ctx context.Context) error {
+		// The status of the stream reports an unreachable source.
+		if executed, err := source.ReadExecutedGTIDSet(ctx, current.Source); err != nil || !executed.ContainsSet(*required) {
+			return errResyncing
+		}
+		return nil
+	})
 }
 
 // rebuilder does that work on the session of a memoryResync.
@@ -177,6 +195,8 @@ func (r *rebuilder) rebuildObjects(ctx context.Context, expected, current state.
 			}
 		}
 	}
+	required := s.store.Machine.State().ExecutedGTIDSet()
+	s.rebuilds.required.Store(&required)
 	s.rebuilds.unsavedKeys = nil
 	s.store.Logger.Info("objects of the old source were rebuilt", "objects", describeObjects(keys))
 	return s.store.CommitEvent(&expected, state.StaleObjectsRebuilt{Keys: keys})

@@ -66,10 +66,13 @@ func (s *Stream) checkResyncHasEnded() error {
 func (s *Stream) WaitForResync(ctx context.Context) error {
 	for lastRunningTime := time.Now(); ; {
 		err, status := s.checkResyncHasEnded(), s.status.Load()
+		if err == nil {
+			err = s.checkRebuiltRowsAreApplied(ctx)
+		}
 		if err != errResyncing && (!errors.Is(err, errStaleObjects) || s.rebuilds.hasGivenUp()) { //nolint:errorlint // Its wrapped form needs an operator.
 			return err
 		}
-		if status != nil && status.Running {
+		if status != nil && status.Running || s.isSavingTables.Load() {
 			lastRunningTime = time.Now()
 		} else if time.Since(lastRunningTime) > 2*fence.StepTimeout {
 			return fmt.Errorf("%w, but %w", err, s.rebuilds.addRefusal(checkReverseStatus(status)))
@@ -116,7 +119,9 @@ type memoryResync struct {
 
 // begin follows detectSourceRestart, and precedes startChannel, which restarts an applier that has missed a row.
 func (r *memoryResync) begin(ctx context.Context, expected state.Record) error {
-	current, err := r.repairTables(ctx, expected)
+	stepContext, cancel := context.WithTimeout(ctx, fence.StepTimeout)
+	defer cancel()
+	current, err := r.repairTables(stepContext, expected)
 	if err == nil && current.Reverse != nil {
 		err = cmp.Or(r.recordMemoryTables(expected, current.Reverse), r.resumeDeferred(expected, current.Reverse))
 	}
@@ -124,20 +129,24 @@ func (r *memoryResync) begin(ctx context.Context, expected state.Record) error {
 		return err
 	} else if !current.NeedsResync() {
 		// The applier may have opened a MEMORY table, and then dropped it.
-		return r.recordImplicitTruncations(ctx, expected, nil)
+		return r.recordImplicitTruncations(stepContext, expected, nil)
 	}
-	onSource, inCluster, err := r.stream.listMemoryTables(ctx, r.session.Conn, current)
+	onSource, inCluster, err := r.stream.listMemoryTables(stepContext, r.session.Conn, current)
 	if err != nil {
 		return err
 	}
 	r.isRunning, r.tableNames, r.required = true, onSource, r.stream.store.Machine.State().ExecutedGTIDSet()
-	for _, table := range inCluster {
-		r.pendingTableIDs = append(r.pendingTableIDs, table.ID)
+	if !current.Reverse.AreMemoryTablesIntact {
+		for _, table := range inCluster {
+			r.pendingTableIDs = append(r.pendingTableIDs, table.ID)
+		}
 	}
 	crashedIDs, err := r.saveCrashedTables(ctx, expected, current)
 	if err != nil {
 		return err
 	}
+	ctx, cancel = context.WithTimeout(ctx, fence.StepTimeout)
+	defer cancel()
 	if err := r.recordImplicitTruncations(ctx, expected, onSource); err != nil {
 		return err
 	}

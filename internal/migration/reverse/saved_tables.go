@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
@@ -26,6 +27,8 @@ const (
 	partialCopyName = savedTableDatabase + ".transload_partial_copy"
 	// maxCopiedBytes keeps a copy within fence.StepTimeout.
 	maxCopiedBytes = 256 << 20
+	// saveTimeout covers the stop of the applier, a repair and a copy.
+	saveTimeout = 3 * fence.StepTimeout
 )
 
 // saveTables saves each stale table that has rows on the source, unless a running resend names it.
@@ -73,14 +76,22 @@ func listPresentKeys(schema *catalog.Catalog, changes []loggedChange, key catalo
 // A table without a copy keeps its rows, so a comparison decides whether it needs a resend. It may stop the applier.
 func (r *memoryResync) saveCrashedTables(ctx context.Context, expected, current state.Record) ([]uint32, error) {
 	s := r.stream
-	ids := slices.DeleteFunc(slices.Clone(current.Reverse.CrashedTableIDs), func(id uint32) bool { return slices.Contains(current.Reverse.ResentTableIDs, id) })
+	ids := slices.DeleteFunc(slices.Clone(current.Reverse.CrashedTableIDs), func(id uint32) bool {
+		// Only a restart justifies the refill of a former MEMORY table, which gets no copy.
+		table := s.store.Machine.State().Catalog.TableByID(id)
+		return slices.Contains(current.Reverse.ResentTableIDs, id) || current.Reverse.AreMemoryTablesIntact && table != nil && table.Engine != myISAMEngine
+	})
 	if len(ids) == 0 {
 		return nil, nil
 	}
-	onSource, err := listMyISAMTables(ctx, r.session.Conn, current)
+	listContext, cancel := context.WithTimeout(ctx, fence.StepTimeout)
+	defer cancel()
+	onSource, err := listMyISAMTables(listContext, r.session.Conn, current)
 	if err != nil {
 		return nil, err
 	}
+	s.isSavingTables.Store(true)
+	defer s.isSavingTables.Store(false)
 	for _, name := range onSource {
 		counterpartIDs := s.listCounterpartIDs(current, name, onSource)
 		isCounterpart := func(id uint32) bool { return slices.Contains(counterpartIDs, id) }
@@ -89,8 +100,8 @@ func (r *memoryResync) saveCrashedTables(ctx context.Context, expected, current 
 		}
 		attempt := saveAttempt{name: name, serverStart: current.Reverse.ServerStart}
 		if !slices.Contains(s.reverseSource.attemptedSaves, attempt) && s.store.Machine.State().HasAppliedVersion11() {
-			err := r.copyCrashedTable(ctx, expected, current, name)
-			if err != nil && !errors.Is(err, errTableNotSaved) && !source.IsAccessDenied(err) {
+			err := r.runSave(ctx, func(ctx context.Context) error { return r.copyCrashedTable(ctx, expected, current, name) })
+			if err != nil && !errors.Is(err, errSaveIsImpossible) {
 				return nil, err
 			}
 			s.reverseSource.attemptedSaves = append(s.reverseSource.attemptedSaves, attempt)
@@ -105,6 +116,38 @@ func (r *memoryResync) saveCrashedTables(ctx context.Context, expected, current 
 		}
 	}
 	return ids, nil
+}
+
+var errSaveIsImpossible = errors.New("the copy is not repeated")
+
+// runSave gives save its own timeout. It adds errSaveIsImpossible to the error unless the next session should repeat save.
+func (r *memoryResync) runSave(ctx context.Context, save func(context.Context) error) error {
+	saveContext, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
+	startTime := time.Now()
+	err := save(saveContext)
+	if ctx.Err() != nil || !errors.Is(err, errTableNotSaved) && !source.IsAccessDenied(err) {
+		return err
+	}
+	// A statement that exceeds its timeout closes the session too.
+	if time.Since(startTime) < fence.StepTimeout && r.session.Ping(saveContext) != nil {
+		return err
+	}
+	return fmt.Errorf("%w; %w", err, errSaveIsImpossible)
+}
+
+// forgetInterruptedSave removes the last of Record.SavedTables if the source lacks it, because an earlier session has ended in its save.
+func (r *memoryResync) forgetInterruptedSave(ctx context.Context, expected state.Record) error {
+	current, err := r.stream.store.Read()
+	if err != nil || len(current.SavedTables) == 0 {
+		return err
+	}
+	saved := current.SavedTables[len(current.SavedTables)-1]
+	// information_schema would omit a table on which the account has no privilege. The next step detects the loss of the session.
+	if _, err := r.session.Query(ctx, "SELECT 1 FROM "+saved.SavedName+" LIMIT 0"); source.GetErrorNumber(err) != sqlerror.NoSuchTable {
+		return nil
+	}
+	return r.stream.store.CommitEvent(&expected, state.TableSaveFailed(saved))
 }
 
 // saveAttempt identifies the copy of a table that a term tries once for a refill.

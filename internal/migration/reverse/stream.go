@@ -68,10 +68,12 @@ type Stream struct {
 	needsLowerReverseLag atomic.Bool
 	// isRestartingApplier is true from beginApplierRestart until startApplier.
 	isRestartingApplier atomic.Bool
-	counters            counterCache
-	rebuilds            rebuildState
-	binlogScan          atomic.Pointer[binlogScan]
-	sessionRequests     chan func(context.Context, fence.Session) error
+	// isSavingTables is true while copies on the source keep the applier stopped.
+	isSavingTables  atomic.Bool
+	counters        counterCache
+	rebuilds        rebuildState
+	binlogScan      atomic.Pointer[binlogScan]
+	sessionRequests chan func(context.Context, fence.Session) error
 }
 
 // New returns a Stream that has not connected to the source.

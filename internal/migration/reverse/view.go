@@ -26,8 +26,21 @@ const untilCondition = "SQL_BEFORE_GTIDS"
 // ErrApplierFailed means that the old source's applier has stopped with an error.
 var ErrApplierFailed = errors.New("the reverse stream is not running")
 
+// errStreamEnded is not transient, because no later call of OpenViewAt can succeed.
+var errStreamEnded = fmt.Errorf("a rollback or `transload migrate finish` has ended the reverse stream during the comparison: %w", state.ErrSuperseded)
+
 // OpenViewAt is verify.Options.ViewAt while the source follows the cluster.
 func (s *Stream) OpenViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (view *statemachine.View, err error) {
+	ctx, cancelOnEnd := poll.CancelWhen(ctx, errStreamEnded, func() bool {
+		current, err := s.store.Read()
+		return err == nil && current.Reverse == nil
+	})
+	defer cancelOnEnd()
+	defer func() {
+		if err != nil && errors.Is(context.Cause(ctx), errStreamEnded) {
+			err = errStreamEnded
+		}
+	}()
 	s.waitForReverseBacklog(ctx)
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*fence.StepTimeout, fmt.Errorf("the reverse stream is not running, or lags: %w", source.ErrRetry))
 	defer cancel()

@@ -37,6 +37,8 @@ type ReverseStream struct {
 	NeedsResync bool `json:"needs_refill,omitempty"`
 	// IsResyncDeferred becomes NeedsResync in resumeDeferred.
 	IsResyncDeferred bool `json:"is_refill_deferred,omitempty"`
+	// AreMemoryTablesIntact means that no restart is among the causes of the due refill, which then omits the MEMORY tables that no resend names.
+	AreMemoryTablesIntact bool `json:"are_memory_tables_intact,omitempty"`
 	// CrashedTableIDs are the tables outside MEMORY that the refill includes.
 	CrashedTableIDs []uint32 `json:"crashed_table_ids,omitempty"`
 	// MemoryTableIDs are the tables that a leader has seen in MEMORY since the cutover.
@@ -119,6 +121,13 @@ func (r *Record) HasAddedWorkers() bool { return r.GetOriginalValues()[WorkerCou
 
 // NeedsResync is ReverseStream.NeedsResync, or false without a reverse stream.
 func (r *Record) NeedsResync() bool { return r.Reverse != nil && r.Reverse.NeedsResync }
+
+// keepMemoryTables precedes the request for a refill that no restart has caused.
+func (r *ReverseStream) keepMemoryTables() {
+	if !r.NeedsResync && !r.IsResyncDeferred {
+		r.AreMemoryTablesIntact = true
+	}
+}
 
 func (r *ReverseStream) addCrashedTables(ids []uint32) {
 	for _, id := range ids {

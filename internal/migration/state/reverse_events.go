@@ -73,7 +73,7 @@ func (e SourceRestarted) apply(t *transition) error {
 		}
 	}
 	reverse.addCrashedTables(e.CrashedTableIDs)
-	reverse.ServerStart, reverse.OriginalHeapLimit = e.ServerStart, 0
+	reverse.ServerStart, reverse.OriginalHeapLimit, reverse.AreMemoryTablesIntact = e.ServerStart, 0, false
 	reverse.NeedsResync, reverse.IsResyncDeferred = e.HasMemoryTables || len(reverse.CrashedTableIDs)+len(reverse.ResentTableIDs) > 0, false
 	return nil
 }
@@ -174,6 +174,7 @@ func (e TableRepairPlanned) apply(t *transition) error {
 	if t.Reverse == nil {
 		return ErrSuperseded
 	}
+	t.Reverse.keepMemoryTables()
 	t.Reverse.NeedsResync = true
 	t.Reverse.addCrashedTables(e.TableIDs)
 	return nil
@@ -219,6 +220,7 @@ func (e ResendRequested) apply(t *transition) error {
 	if t.Phase != PhaseCompleted || t.Reverse == nil {
 		return errors.New("cannot resend tables: the old source does not follow the cluster; before a cutover, use `transload migrate recopy`")
 	}
+	t.Reverse.keepMemoryTables()
 	t.Reverse.ResentTableIDs, t.Reverse.IsResyncDeferred = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Reverse.ResentTableIDs, e.TableIDs)))), true
 	return nil
 }
@@ -231,7 +233,7 @@ func (ResyncCompleted) apply(t *transition) error {
 		return ErrSuperseded
 	}
 	if !t.Reverse.IsResyncDeferred { // Otherwise a request has arrived during this resync.
-		t.Reverse.ResentTableIDs = nil
+		t.Reverse.ResentTableIDs, t.Reverse.AreMemoryTablesIntact = nil, false
 	}
 	t.Reverse.NeedsResync, t.effects.ComparisonCause = false, "tables of the old source were refilled"
 	return nil
@@ -248,7 +250,7 @@ func (e ImplicitTruncationsFound) apply(t *transition) error {
 	t.ImplicitTruncations = t.ImplicitTruncations.Union(e.GTIDSet)
 	if t.Reverse != nil && len(e.ConvertedTableIDs) > 0 {
 		t.Reverse.addCrashedTables(e.ConvertedTableIDs)
-		t.Reverse.IsResyncDeferred = true
+		t.Reverse.IsResyncDeferred, t.Reverse.AreMemoryTablesIntact = true, false
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ func (e TableSavePlanned) apply(t *transition) error {
 	return nil
 }
 
-// TableSaveFailed says that the source has rejected those statements.
+// TableSaveFailed says that the source has rejected those statements, or lacks their result.
 type TableSaveFailed SavedTable
 
 func (e TableSaveFailed) apply(t *transition) error {

@@ -2,7 +2,6 @@
 
 The power loss is a kill, after which the unsynced MyISAM files get their earlier contents. Control: 3 tables.
 """
-# Depends on timing.
 import re
 import time
 

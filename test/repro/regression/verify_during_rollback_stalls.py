@@ -2,7 +2,6 @@
 
 Control: the verification ends before the rollback begins.
 """
-# Depends on timing.
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
