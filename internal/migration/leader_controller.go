@@ -81,7 +81,7 @@ func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Ep
 	c.comparer = comparison.New(c.ctx, c.store, comparison.Config{
 		Throttle: c.throttle, Evaluator: config.Evaluator, ReadFreeBytes: config.ReadFreeBytes, Members: config.Members, IdentifySource: c.identifySource,
 		OpenViewAt: c.openViewAt, OpenReverseViewAt: c.reverse.OpenViewAt, WaitUntilApplied: c.waitUntilApplied, WaitForRecopy: c.waitForRecopy,
-		ChangeCatalog: c.changeCatalog, RejectBlockedTables: manager.rejectBlockedTables,
+		RequestSave: c.reverse.RequestSave, WaitForSaves: c.reverse.WaitForSaves, ChangeCatalog: c.changeCatalog, RejectBlockedTables: manager.rejectBlockedTables,
 		FormatRecopyCommand: manager.formatRecopyCommand, ReportRetry: c.checkTask.setRetryError,
 	})
 	return c

@@ -23,6 +23,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
@@ -50,6 +51,9 @@ type Config struct {
 	// WaitUntilApplied and WaitForRecopy fail if what they wait for has stopped.
 	WaitUntilApplied func(context.Context, gtid.Set) error
 	WaitForRecopy    func(context.Context, state.Record) error
+	// RequestSave and WaitForSaves are those of reverse.Stream.
+	RequestSave  func(name ddl.Name, findings string, isKnownToDiffer bool)
+	WaitForSaves func(context.Context)
 	// ChangeCatalog commits the result of a builder that changes definitions.
 	ChangeCatalog func(context.Context, state.Record, recordstore.Builder) error
 	// RejectBlockedTables fails while a table waits for an operator's recopy.
@@ -112,6 +116,7 @@ func (c *Comparer) RunBackgroundChecks(ctx context.Context, current state.Record
 func (c *Comparer) CheckTablesBeforeFreeze(ctx context.Context, current state.Record, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("timeout of %s expired", timeout))
 	defer cancel()
+	defer c.config.WaitForSaves(ctx)
 	deadline, _ := ctx.Deadline()
 	round := checkRound{options: c.newVerifyOptions(current), isSelected: func(check tableCheck) bool { return !check.needsFreeze() }}
 	for roundCount := 1; ; roundCount++ {

@@ -229,6 +229,7 @@ func (c *Comparer) compareRows(ctx context.Context, current state.Record, round 
 	} else if err != nil {
 		return nil, err
 	}
+	c.requestSaves(current, report)
 	differences := map[uint32][]string{}
 	for _, table := range report.Tables {
 		differences[table.ID] = table.ListDifferences()

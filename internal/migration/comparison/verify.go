@@ -42,6 +42,8 @@ func (c *Comparer) Verify(ctx context.Context, request VerifyRequest) (result *v
 	if result, err = c.runResumableVerification(ctx, current, &progress, revisions); err != nil {
 		return nil, err
 	}
+	c.requestSaves(current, result)
+	defer c.config.WaitForSaves(ctx)
 	if err := c.resolveInconclusiveObjects(ctx, current, result); err != nil {
 		return nil, err
 	}

@@ -68,6 +68,7 @@ func (s *Stream) listChannelDuties(resync *memoryResync, current state.Record) [
 		}},
 		{Name: "detect manual commits", Run: func(ctx context.Context) error { return s.advanceBinlogScan(ctx, session.Conn) }},
 		{Name: "detect unsynced commits", Run: func(ctx context.Context) error { return s.detectUnsyncedCommits(ctx, session, current) }},
+		{Name: "save a differing table", Run: func(ctx context.Context) error { return resync.saveDifferingTable(ctx, current) }},
 		{Name: "resync tables", Run: func(ctx context.Context) error { return resync.advance(ctx, current) }},
 		{Name: "rebuild stale objects", Run: func(ctx context.Context) error {
 			if status == nil {

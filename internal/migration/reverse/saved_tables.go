@@ -169,7 +169,12 @@ func (r *memoryResync) copyCrashedTable(ctx context.Context, expected, current s
 			return fmt.Errorf("%w: %s: %w", errTableNotSaved, repair.statement, err)
 		}
 	}
-	return r.saveTable(ctx, expected, recreation{session: r.session, current: current, uuid: getRebuildUUID(s.store.Machine.State().ServerUUID)}, newTableKey(name), false)
+	return r.copyTable(ctx, expected, current, name)
+}
+
+// copyTable saves the source's table name, and leaves it as it is. The applier must be stopped.
+func (r *memoryResync) copyTable(ctx context.Context, expected, current state.Record, name ddl.Name) error {
+	return r.saveTable(ctx, expected, recreation{session: r.session, current: current, uuid: getRebuildUUID(r.stream.store.Machine.State().ServerUUID)}, newTableKey(name), false)
 }
 
 // saveTable records a new name first, so that a repetition neither overwrites nor forgets a saved table.
@@ -190,6 +195,8 @@ func (r *memoryResync) saveTable(ctx context.Context, expected state.Record, reb
 		if err == nil {
 			r.stream.store.Logger.Warn("a table of the old source was saved before its replacement", "table", name, "saved_table", savedName)
 			return nil
+		} else if source.IsAccessDenied(err) {
+			return errors.Join(fmt.Errorf("%w: %s: %w", errTableNotSaved, name, err), r.stream.store.CommitEvent(&expected, state.TableSaveFailed(saved)))
 		} else if !errors.Is(err, errStatementRejected) {
 			return fmt.Errorf("%w: %s: %w", errTableNotSaved, name, err)
 		}
@@ -228,12 +235,16 @@ func (r recreation) planSave(ctx context.Context, key catalog.ObjectKey, savedNa
 	}
 	// SELECT * would omit invisible columns.
 	rows, err := r.session.Query(ctx, "SELECT COLUMN_NAME FROM information_schema.COLUMNS"+condition+" ORDER BY ORDINAL_POSITION")
+	if err != nil {
+		return nil, err
+	}
 	columns := make([]string, len(rows))
 	for index, row := range rows {
 		columns[index] = catalog.QuoteIdentifier(row[0])
 	}
 	options := "ENGINE = " + innoDBEngine
-	if slices.ContainsFunc(r.current.Reverse.Stale.StorageOptions, func(recorded state.StorageOptions) bool { return recorded.IsEncrypted }) {
+	_, isEncrypted, err := r.session.ReadStorageOptions(ctx, ddl.Name{Database: key.Database, Name: key.Name})
+	if isEncrypted || slices.ContainsFunc(r.current.Reverse.Stale.StorageOptions, func(recorded state.StorageOptions) bool { return recorded.IsEncrypted }) {
 		options += " ENCRYPTION = 'Y'"
 	}
 	return append(scripts, []string{

@@ -72,6 +72,7 @@ type Stream struct {
 	isSavingTables  atomic.Bool
 	counters        counterCache
 	rebuilds        rebuildState
+	saves           saveQueue
 	binlogScan      atomic.Pointer[binlogScan]
 	sessionRequests chan func(context.Context, fence.Session) error
 }

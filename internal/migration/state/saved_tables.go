@@ -2,7 +2,7 @@ package state
 
 import "slices"
 
-// SavedTable has the rows that a table had on the old source before its rebuild or refill.
+// SavedTable has the rows that a table had on the old source before its rebuild or refill, or when a comparison found it to differ.
 type SavedTable struct {
 	OriginalName string `json:"original_name"`
 	SavedName    string `json:"saved_name"`
@@ -12,7 +12,7 @@ type SavedTable struct {
 type TableSavePlanned SavedTable
 
 func (e TableSavePlanned) apply(t *transition) error {
-	if !t.HasStaleObjects() && !t.NeedsResync() {
+	if t.Reverse == nil {
 		return ErrSuperseded
 	}
 	t.SavedTables = append(slices.Clip(t.SavedTables), SavedTable(e))

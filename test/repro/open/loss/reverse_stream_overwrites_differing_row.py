@@ -1,5 +1,5 @@
-"""K16: After a cutover, `verify` finds that a row differs. The reverse stream continues, and an UPDATE of another column overwrites
-the value that only the old source has, before the operator has saved it.
+"""K16: After a cutover, a row of the old source gets an unlogged change. Before any comparison has found it, an UPDATE of another
+column overwrites the value that only the old source has.
 
 Control: the UPDATE changes another row.
 """
@@ -14,8 +14,6 @@ def check_scenario() -> None:
     cluster.run("migrate", "cutover")
     source.query("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", "ALTER SCHEMA d READ ONLY = 0", "UPDATE d.t SET note = 'new' WHERE id = 1",
                  "SET GLOBAL super_read_only = ON")
-    if not cluster.run("migrate", "verify", check=False).returncode:
-        raise RuntimeError("verify has found no difference")
     cluster.nodes[0].query(f"UPDATE d.t SET amount = 1 WHERE id = {2 if IS_CONTROL else 1}", "INSERT INTO d.marker VALUES (1)")
     wait_until(lambda: source.query("SELECT * FROM d.marker"), "the reverse stream")
     [(note,)] = source.query("SELECT note FROM d.t WHERE id = 1")
