@@ -1,4 +1,4 @@
-# The reverse stream overwrites a row that is known to differ (K16, open)
+# The reverse stream overwrites a row that is known to differ (K16)
 
 **Found by** a review of the known limits (`reverse_stream_overwrites_differing_row.py`).
 
@@ -10,4 +10,11 @@
 The source then lacked each acknowledged write of that table, so it was no longer a complete second copy. After a correct repair by hand and one more insert, `verify` still failed and the rollback was refused. Without the filter, both succeed.
 That exchanges the loss of an unlogged change for that of acknowledged ones, so it was undone. Stopping the whole applier would do the same for all tables.
 
-**Not built.** Saving the source's differing rows when the comparison finds them. No design protects a row before that.
+**Fix.** When a verification or any other comparison finds a row that only the source has, or has with other values, the leader copies that table to `mysql.transload_saved_NUMBER`. `verify` and a rollback's checks wait for the copy. The same findings cause no second copy in a term.
+
+**Test.** `differing_table_is_saved.py`.
+
+**Cost.** The applier stops during the copy, which stays on the source.
+
+**Still open.** A row that the cluster changes before a comparison has found it (`open/loss/reverse_stream_overwrites_differing_row.py`): MySQL's applier does not compare the before image of a row that has a key.
+A table over 256 MiB, or whose copy takes over 10 s, is not saved, since the report has only the first keys. After a leader's crash before the copy, only another `verify` saves the table.

@@ -1,11 +1,9 @@
-# A `migrate verify` that overlaps a rollback stalls (open)
+# A verification that overlapped a rollback never returned
 
-**Found by** an independent model's test. `96ea947` has it too.
-
-**Showed.** The command gave no response for 50 to 100 s. The rollback succeeded, and no data is affected.
-
-**Cause.** By reading: the verification chooses the reverse stream's view once, at its start. After the rollback nothing serves that view, and each timeout is retried.
-
-**Fix.** Not attempted. The view should fail permanently once the reverse stream has ended.
-
-**Test.** `open/progress/verify_during_rollback_stalls.py`.
+- **Found by:** an independent model's test.
+- **How it showed:** `migrate verify` waited for minutes after the rollback had succeeded.
+- **Cause:** it asked the reverse stream for a view. That stream had ended, and each timeout counted as transient.
+- **Fix:** `OpenViewAt` fails with a final error once the record has no reverse stream. That also covers `finish` and `promote`.
+- **Siblings:** the forward `openViewAt` already fails with `errStreamNotRunning`.
+- **Test:** `test/repro/regression/verify_during_rollback_stalls.py`.
+- **Cost:** none. The operator repeats the command.
