@@ -7,7 +7,6 @@ import subprocess
 
 import pymysql
 
-from .py import wait_until_archived
 from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, Server, expect, run_scenario, wait_until
 
 
@@ -21,7 +20,7 @@ def check_scenario() -> None:
     wait_until(lambda: "number 1" in cluster.run("archive", "status", check=False).stdout, "the first backup")
     node.query("CREATE TABLE d.t (id INT PRIMARY KEY, n INT, v INT AS (HEX(n) = 'a'), UNIQUE (v)) COLLATE utf8mb4_bin",
                "INSERT INTO d.t (id, n) VALUES (1, 10)")
-    wait_until_archived(cluster)
+    cluster.wait_until_archived()
     node.kill()
     restored = Server("restored", "root")
     subprocess.run([TRANSLOAD, "restore", "--data-dir", restored.data_directory, "--input", archive_path], check=True, capture_output=True)
