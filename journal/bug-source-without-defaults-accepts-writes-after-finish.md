@@ -23,9 +23,13 @@ It also found that the cutover announced this fence although the account could n
 Earlier versions, and databases with excluded tables, get [triggers](bug-mysql57-accepts-writes-before-finish.md).
 
 **Tried.** A cutover by such an account was refused, with the missing grants (55120a0c). That also refused `--no-reverse-stream` with exactly the grants that `96ea947` documents, and failed the control of `statement_write_through_hidden_view_is_lost.py`, so it was undone.
-That account has `TRIGGER` and `SYSTEM_VARIABLES_ADMIN`, so it could create fence triggers under `read_only`, before `super_read_only` is set. That is left to try (`open/loss/account_without_privileges_stores_no_fence.py`).
 
-**Still open.** An account without those privileges stores nothing; the preflight names them. A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback.
+**Such an account** now creates the triggers on its own session, with `super_read_only` off and `read_only` on (`account_without_privileges_stores_no_fence.py`). A privileged client can write in that time,
+so it precedes the reading of the final GTID set, and is part of the freeze. After the cutover, the same step would lose those writes. MySQL demands `log_bin_trust_function_creators` of an account without `SUPER`; the record has its earlier value.
+The step starts no table after 2 s and ends no session, so that a large schema still reaches its cutover. With four privileged writers, the freeze took 0.76 s for 20 tables on 8.4, and 2.24 s on 8.0.21, where 89 of 300 tables got their triggers. No acknowledged row was missing.
+
+**Still open.** That account leaves the further tables, and those in use, without triggers, and `finish` then warns. It stores nothing on MySQL 5.7, without `CONNECTION_ADMIN`, or if the source hides its locks, because an abort could then not end the readers that block `DROP TRIGGER`.
+Nor does it lift an operator's `super_read_only`. The preflight names the two privileges that avoid all this. A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback.
 
 **A failed attempt** for that minute (`restart_behind_long_reader_accepts_writes.py`). Without a proxy, a build killed the holders directly after the freeze, and the script passed.
 A transaction that was open at the fence then lost its connection at `COMMIT` instead of getting error 1290, so its client could not know the outcome (`TestTransactionOpenAtTheFenceCannotCommitOnMySQL`).

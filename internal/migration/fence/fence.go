@@ -131,7 +131,7 @@ func Plan(ctx context.Context, conn *source.Conn, current state.Record, isExtern
 	// What an earlier attempt has left is not the operator's setting.
 	if leftover := current.Fence; current.HasLeftoverFence && !leftover.IsExternal {
 		method.WasReadOnly, method.WasSuperReadOnly = method.WasReadOnly && leftover.WasReadOnly, method.WasSuperReadOnly && leftover.WasSuperReadOnly
-		method.StopsEventScheduler, method.PersistedValue = leftover.StopsEventScheduler, leftover.PersistedValue
+		method.StopsEventScheduler, method.PersistedValue, method.DirectTriggers = leftover.StopsEventScheduler, leftover.PersistedValue, leftover.DirectTriggers
 		if leftover.Schemas != nil {
 			method.Schemas = &state.SchemaFence{AlreadyReadOnly: leftover.Schemas.AlreadyReadOnly}
 		}
@@ -154,6 +154,9 @@ func (s Session) Lift(ctx context.Context, current state.Record, scope unfenceSc
 		return nil
 	}
 	if err := s.setSchemaFence(ctx, current, false); err != nil {
+		return err
+	}
+	if err := s.dropDirectTriggers(ctx, current); err != nil {
 		return err
 	}
 	if scope == Permanently {

@@ -196,7 +196,8 @@ func ListSchemaRestorations(ctx context.Context, conn *source.Conn, current stat
 		for _, database := range databases {
 			statements = append(statements, formatSchemaAlteration(database, false))
 		}
-	} else if usesTriggerFence(conn, current.Fence) {
+	}
+	if err == nil && (current.Fence.DirectTriggers != nil || current.Fence.Schemas == nil && usesTriggerFence(conn, current.Fence)) {
 		var removals []tableAlteration
 		if databases, err = source.ListMigratedDatabases(ctx, conn, current.Selection); err == nil {
 			removals, err = session.listTriggerRemovals(ctx, current.Selection, databases)

@@ -29,6 +29,10 @@ func ListSchemaFenceNotes(ctx context.Context, conn *source.Conn, method state.F
 	if method.IsExternal || method.Schemas != nil || !conn.Capabilities().HasReplication {
 		return nil
 	}
+	if method.DirectTriggers != nil {
+		return []string{fmt.Sprintf("The source's account lacks REPLICATION_SLAVE_ADMIN or RELOAD, so only the tables that the freeze could alter within %s get %s",
+			directTriggerTimeout, triggerFenceEffect)}
+	}
 	// A lost connection fails the next step.
 	if access, err := conn.ReadOwnAccess(ctx); err != nil || !preflight.MayExecuteUnderFence(access) {
 		return []string{"A restart with other options could make the source writable: its account needs REPLICATION_SLAVE_ADMIN and RELOAD to make the databases read-only."}

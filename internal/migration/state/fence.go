@@ -27,6 +27,14 @@ type Fence struct {
 	DisabledCreationTimes []int64 `json:"disabled_creation_times,omitempty"`
 	// Schemas is nil unless the migrated databases are made read-only too.
 	Schemas *SchemaFence `json:"schemas,omitempty"`
+	// DirectTriggers is nil unless the freeze creates fence triggers.
+	DirectTriggers *DirectTriggerFence `json:"direct_triggers,omitempty"`
+}
+
+// DirectTriggerFence is recorded before any trigger is created.
+type DirectTriggerFence struct {
+	// TrustedFunctionCreators is the source's own log_bin_trust_function_creators.
+	TrustedFunctionCreators bool `json:"trusted_function_creators,omitempty"`
 }
 
 // PersistedValue is a value of performance_schema.persisted_variables. It is empty if that was not read.
