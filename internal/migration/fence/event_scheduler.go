@@ -53,6 +53,22 @@ func PlanEventSchedulerStop(ctx context.Context, conn *source.Conn, current stat
 	return false, waitForRunningEvents(ctx, conn)
 }
 
+// ReadDispatchedTime returns state.Fence.DispatchedTime. A scheduler that waits has started or skipped every earlier time,
+// whereas a blocked one may still owe them.
+func ReadDispatchedTime(ctx context.Context, conn *source.Conn, method state.Fence) (int64, error) {
+	// The times that an operator's fence has suppressed belong to the cluster.
+	if !method.StopsEventScheduler || method.WasSuperReadOnly {
+		return 0, nil
+	}
+	// The scheduler's thread gets a second to wake up.
+	rows, err := conn.Query(ctx, "SELECT UNIX_TIMESTAMP() - 1 FROM information_schema.PROCESSLIST "+
+		"WHERE USER = 'event_scheduler' AND STATE IN ('Waiting for next activation', 'Waiting on empty queue')")
+	if err != nil || len(rows) == 0 {
+		return 0, err
+	}
+	return strconv.ParseInt(rows[0][0], 10, 64)
+}
+
 func isEventSchedulerOn(ctx context.Context, conn *source.Conn) (bool, error) {
 	value, err := conn.ReadVariable(ctx, "event_scheduler")
 	return value == "ON", err

@@ -19,6 +19,8 @@ type Fence struct {
 	PersistedValue PersistedValue `json:"persisted_value,omitempty"`
 	// StopsEventScheduler means that event_scheduler was ON, and is OFF for as long as the source is fenced.
 	StopsEventScheduler bool `json:"stops_event_scheduler,omitempty"`
+	// DispatchedTime, in Unix seconds, is a time up to which the source's scheduler has started or skipped every run, or 0.
+	DispatchedTime int64 `json:"dispatched_time,omitempty"`
 	// EnablesLockInstrument means that the source's instrument for metadata locks was off, and is on for as long as the source is fenced.
 	EnablesLockInstrument bool `json:"enables_lock_instrument,omitempty"`
 	// DisabledEvents has, by qualified name, the earlier source.EventState.AlteredAt of each event that the attempt may have disabled.

@@ -80,7 +80,7 @@ func (h sourceEvents) addToTransaction(transaction *logentry.Transaction, applie
 			}
 		}
 		if event.Schedule.IsRecurring() {
-			progress.Cursor = max(progress.Cursor, current.LastLateRunTime)
+			progress.Cursor = max(progress.Cursor, current.LastLateRunTime, current.Fence.DispatchedTime)
 		}
 		progress.Cursor, progress.LastExecuted = max(progress.Cursor, onSource.LastExecuted), max(progress.LastExecuted, onSource.LastExecuted)
 		transaction.Records = append(transaction.Records, progress.Encode(event))
