@@ -101,6 +101,21 @@ func testGrantsOfWiderAccounts(t *testing.T, endpoint sqlclient.Endpoint) {
 	connect(t, user, database).requireError(1142, "SELECT * FROM t")
 }
 
+func testRevokedRoleExposesNoWiderGrant(t *testing.T, endpoint sqlclient.Endpoint) {
+	user, database := createUser(t, endpoint, "caching_sha2_password"), createDatabase(t, endpoint, "CREATE TABLE t (a INT)", "CREATE TABLE u (a INT)")
+	root, narrower, role := connect(t, endpoint, database), user.User+"@'127.0.0.%'", "r"+user.User
+	root.grantTo(user, "SELECT ON "+database+".*", "INSERT ON t")
+	root.execute("CREATE ROLE "+role, "CREATE USER "+narrower+" IDENTIFIED BY 'narrower' DEFAULT ROLE "+role, "GRANT DELETE ON u TO "+narrower)
+	user.Password = "narrower"
+	c := connect(t, user, database)
+	c.requireError(1142, "SELECT * FROM t")
+	root.execute("REVOKE " + role + " FROM " + narrower)
+	c.requireError(1142, "SELECT * FROM t")
+	c.requireError(1142, "INSERT INTO t VALUES (1)")
+	c.execute("DELETE FROM u", "SET ROLE NONE", "USE "+database, "SELECT * FROM t", "INSERT INTO t VALUES (1)")
+	connect(t, user, database).execute("SELECT * FROM t")
+}
+
 func testStatementPrivileges(t *testing.T, endpoint sqlclient.Endpoint) {
 	user := createUser(t, endpoint, "caching_sha2_password")
 	database := createDatabase(t, endpoint, "CREATE TABLE readable (a INT, b INT)", "CREATE TABLE writable (id INT PRIMARY KEY, a INT)",

@@ -39,6 +39,7 @@ var protocolTests = []clientTest{
 	{"shared_plan_privileges", testSharedPlanPrivileges},
 	{"revoke_all", testRevokeAllLevels}, {"system_objects", testSystemUserObjects}, {"orphans", testOrphanedDefiners},
 	{"trigger_definer", testTriggerDefinerPrivileges}, {"routine_grants", testRoutineGrants}, {"wider_accounts", testGrantsOfWiderAccounts},
+	{"revoked_role", testRevokedRoleExposesNoWiderGrant},
 	{"statement_privileges", testStatementPrivileges}, {"client_bytes", testClientBytesAreKept}, {"request_charset", testCharacterSetWithinRequest},
 	{"session_tracking", testSessionTracking}, {"lock_tables_privileges", testLockTablesPrivileges}, {"read_only_mode", testReadOnlyMode},
 }

@@ -16,6 +16,8 @@ type Access struct {
 	global  Privilege
 	roles   []Name
 	holders []*Account
+	// hasActiveRole stays true after a session's roles are revoked, as in MySQL, so that a revocation exposes no other grant.
+	hasActiveRole bool
 	// widerAccounts, in the order of matching, supply the privileges on a database for which the account has no grant.
 	widerAccounts []*Account
 	// combinesPatterns is the argument of WithCombinedPatterns.
@@ -38,6 +40,7 @@ func (s *Set) GetAccessWithRoles(name Name, roles *[]Name) *Access {
 	if account := s.byName[name]; account != nil {
 		access.roles = account.filterGrantedRoles(*cmp.Or(roles, &account.DefaultRoles))
 		access.holders = s.appendRoles([]*Account{account}, access.roles)
+		access.hasActiveRole = len(*cmp.Or(roles, &access.roles)) > 0
 	}
 	for _, holder := range access.holders {
 		access.global |= holder.getPrivileges(Object{Level: GlobalLevel})
@@ -56,6 +59,9 @@ func (s *Set) ResolveDefiner(definer Name) (Name, error) {
 	}
 	return definer, sqlerror.New(sqlerror.NoSuchDefiner, "The user specified as a definer (%s) does not exist", definer)
 }
+
+// ListGrantedDefaultRoles returns the roles that a login or SET ROLE DEFAULT activates.
+func (a *Account) ListGrantedDefaultRoles() []Name { return a.filterGrantedRoles(a.DefaultRoles) }
 
 func (a *Account) filterGrantedRoles(roles []Name) []Name {
 	return slices.DeleteFunc(slices.Clone(roles), func(role Name) bool { return a.findRole(role) < 0 })
@@ -119,7 +125,7 @@ func (a *Access) getDatabasePrivileges(database string) Privilege {
 
 // getDatabaseGrants returns the privileges at the level of the database. Of an account's matching patterns only the most specific counts.
 func (a *Access) getDatabaseGrants(database string) (granted Privilege) {
-	if len(a.roles) > 0 {
+	if a.hasActiveRole {
 		return a.getMergedDatabaseGrant(database)
 	}
 	if len(a.holders) > 0 {

@@ -27,7 +27,7 @@ func (p *parser) parseSetRole() {
 	}
 	p.statement.selectRoles = func(account *Account) (roles []Name, _ error) {
 		if keyword == "DEFAULT" {
-			return account.DefaultRoles, nil
+			return account.ListGrantedDefaultRoles(), nil
 		}
 		for _, grant := range account.Roles {
 			if slices.Contains(named, grant.Role) != (keyword == "ALL") {

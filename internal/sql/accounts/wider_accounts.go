@@ -11,7 +11,7 @@ import (
 // GetClientAccess is GetAccessWithRoles for a connection from clientHost. For a definer, clientHost is name.Host.
 func (s *Set) GetClientAccess(name Name, roles *[]Name, clientHost string) *Access {
 	access := s.GetAccessWithRoles(name, roles)
-	if len(access.holders) != 1 {
+	if access.hasActiveRole || len(access.holders) != 1 {
 		return access
 	}
 	for _, widerName := range s.ListWiderAccounts(name, clientHost) {

@@ -39,7 +39,7 @@ func (e *Engine) listInitialRoles(name accounts.Name) *[]accounts.Name {
 	}
 	roles := []accounts.Name{}
 	if e.GetGlobalNumber("activate_all_roles_on_login") == 0 {
-		return new(append(roles, set.Lookup(name).DefaultRoles...))
+		return new(append(roles, set.Lookup(name).ListGrantedDefaultRoles()...))
 	}
 	for _, grant := range set.Lookup(name).Roles {
 		roles = append(roles, grant.Role)
