@@ -59,6 +59,11 @@ func (c *Conn) readAccounts(ctx context.Context) ([]accounts.Definition, error) 
 	if err := c.readAccountStatements(ctx, result, hasPartialRevokes); err != nil {
 		return nil, err
 	}
+	if c.Dialect() == MySQL57 {
+		if err := c.quoteGrantedColumns(ctx, result); err != nil {
+			return nil, err
+		}
+	}
 	if c.Dialect() == Transload {
 		if err := c.readImplicitExecute(ctx, result); err != nil {
 			return nil, err

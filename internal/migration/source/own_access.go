@@ -1,7 +1,9 @@
 package source
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -54,4 +56,23 @@ func (c *Conn) ReadOwnAccess(ctx context.Context) (*OwnAccess, error) {
 		return nil, err
 	}
 	return &OwnAccess{set.GetAccess(name), revocations}, nil
+}
+
+// readDatabaseWithGlobalSelect returns the rows of SHOW CREATE DATABASE, which in MySQL 8.0.21 ignores global privileges while a role
+// is active. It returns denial, the error of that statement, unless the account has a global SELECT that covers database.
+func (c *Conn) readDatabaseWithGlobalSelect(ctx context.Context, database string, denial error) ([][]string, error) {
+	access, err := c.ReadOwnAccess(ctx)
+	if err != nil || !access.HasGlobal(accounts.Select) || !access.HasOnDatabase(accounts.Select, database) {
+		return nil, cmp.Or(err, denial)
+	}
+	rows, err := c.Query(ctx, "SELECT DEFAULT_CHARACTER_SET_NAME, DEFAULT_COLLATION_NAME /*!80016 , LEFT(DEFAULT_ENCRYPTION, 1) */ "+
+		"FROM information_schema.SCHEMATA WHERE SCHEMA_NAME = "+catalog.QuoteString(database))
+	if err != nil || len(rows) != 1 {
+		return nil, cmp.Or(err, denial)
+	}
+	statement := fmt.Sprintf("CREATE DATABASE %s /*!40100 DEFAULT CHARACTER SET %s COLLATE %s */", catalog.QuoteIdentifier(database), rows[0][0], rows[0][1])
+	if len(rows[0]) > 2 {
+		statement += fmt.Sprintf(" /*!80016 DEFAULT ENCRYPTION='%s' */", rows[0][2])
+	}
+	return [][]string{{database, statement}}, nil
 }

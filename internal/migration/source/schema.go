@@ -241,6 +241,9 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 		return fmt.Errorf("%s has an unknown object type", definition.Describe())
 	}
 	rows, err := c.Query(ctx, "SHOW CREATE "+definition.Describe())
+	if definition.Kind == KindDatabase && c.Dialect() == MySQL8 && IsAccessDenied(err) {
+		rows, err = c.readDatabaseWithGlobalSelect(ctx, definition.Name, err)
+	}
 	if err != nil {
 		return err
 	}
