@@ -1,0 +1,32 @@
+package node
+
+import (
+	"context"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/statemachine"
+)
+
+// waitForRowsOfEarlierRelease precedes the check of computed keys. The backlog of an upgraded standby may have values
+// that its primary computed before its own upgrade.
+func (n *node) waitForRowsOfEarlierRelease(ctx context.Context, epoch *commit.Epoch) {
+	if epoch.State().GetFunctionsVersion() >= statemachine.FunctionsVersion || !migration.MayBeStandby(epoch) {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(epoch.Context(), cancel)()
+	for !epoch.SupportsNewestFunctions() {
+		if poll.Sleep(ctx, poll.MinimumRetryDelay) != nil {
+			return
+		}
+	}
+	// The stream searches the keys with U+FFFF, so their rebuild cannot wait for it. The check reports any error again.
+	for _, table := range epoch.State().Catalog.AllTables() {
+		_ = n.engine.RebuildChangedKeys(ctx, epoch, []*catalog.Table{table})
+	}
+	migration.WaitForPrimaryBacklog(ctx, epoch)
+}

@@ -1,0 +1,65 @@
+"""UPG-4, STANDBY-1, STANDBY-2: a standby that is behind at its upgrade must check its keys only after it has applied those of 96ea947.
+
+Control: the standby has the row before it is upgraded.
+"""
+import os
+import signal
+import subprocess
+
+import pymysql
+
+from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, Server, Violation, expect, run_scenario, wait_until
+
+EARLIER_BINARY = os.environ["TRANSLOAD_96EA947"]
+INSERT = """INSERT INTO d.t (id, j) VALUES ({}, '{{"a": "{}"}}')"""
+SELECT = "SELECT id, CAST(v AS CHAR) FROM d.t ORDER BY id"
+
+
+def upgrade_cluster(cluster: Cluster) -> None:
+    cluster.nodes[0].kill(signal.SIGTERM)
+    cluster.nodes[0].command[0] = cluster.binary = TRANSLOAD
+    cluster.start()
+
+
+def wait_for_log_message(node: Server, message: str) -> None:
+    try:
+        wait_until(lambda: message in node.log_path.read_text(), f"the log message {message!r}", 30)
+    except TimeoutError as error:
+        raise Violation(error) from None
+
+
+def check_scenario() -> None:
+    primary, standby = Cluster(1, binary=EARLIER_BINARY), Cluster(1, binary=EARLIER_BINARY, start=False)
+    east, west = primary.nodes[0], standby.nodes[0]
+    east.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, j JSON, v DATETIME AS (JSON_VALUE(j, '$.a' RETURNING DATETIME)), UNIQUE (v))",
+               INSERT.format(1, "2019-01-01 10:00:00"))
+    primary.run("backup", "--output", str(DIRECTORY / "backup"))
+    subprocess.run([EARLIER_BINARY, "restore", "--data-dir", west.data_directory, "--input", DIRECTORY / "backup", "--read-only"], check=True, capture_output=True)
+    west.command = [EARLIER_BINARY, "node", f"--data-dir={west.data_directory}", f"--listen={west.address}"]
+    standby.start()
+    standby.run("standby", "start", "--source", east.url)
+    standby.run("migrate", "wait")
+    wait_for_log_message(west, "rows compared")
+    if not IS_CONTROL:
+        west.kill(signal.SIGTERM)
+    east.query(INSERT.format(2, "2020-01-01T10:00:00"))
+    if IS_CONTROL:
+        standby.run("migrate", "wait")
+    upgrade_cluster(primary)  # The changelog's order: the primary first.
+    wait_for_log_message(east, "rebuilt the indexes")
+    upgrade_cluster(standby)
+    wait_for_log_message(west, "some keys hold values of an earlier release")
+    standby.run("migrate", "wait")
+    expected = east.query(SELECT)
+    standby.run("standby", "switchover", "--primary", east.address, "--reverse-source", west.url)
+    wait_for_log_message(west, "rebuilt the indexes")
+    actual = west.query(SELECT)
+    try:
+        west.query(INSERT.format(3, "2020-01-01 10:00:00"))
+        insert_result = "succeeds"
+    except pymysql.IntegrityError as error:
+        insert_result = f"gets error {error.args[0]}"
+    expect(actual == expected, f"the switchover changed (id, v) from {expected} to {actual}; an insert of that value {insert_result}")
+
+
+run_scenario(check_scenario)
