@@ -113,7 +113,7 @@ func (c *Comparer) resolveInconclusiveObjects(ctx context.Context, current state
 		return nil
 	}
 	mismatches, replaced, err := c.reconcileSchema(ctx, current, func(definition source.Definition) bool { return report.InconclusiveNames[definition.Describe()] })
-	report.InconclusiveObjects, report.InconclusiveNames, report.ReplacedObjects = nil, nil, replaced
+	report.InconclusiveObjects, report.InconclusiveNames, report.RollbackBlockers, report.ReplacedObjects = nil, nil, nil, replaced
 	report.AddMismatches(mismatches...)
 	return err
 }

@@ -66,7 +66,13 @@ func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32
 			return err
 		}
 		transaction.Records = append(transaction.Records, txn.MarkDifferingObjects(applied, report.DifferingObjects)...)
-		if differences := report.ListDifferences(); len(differences) > 0 {
+		differences := report.ListDifferences()
+		if current.Reverse != nil { // Before a cutover, such an object gets the source's definition instead.
+			for _, blocker := range report.RollbackBlockers {
+				differences = append(differences, blocker+" (define it again on the cluster, or drop it)")
+			}
+		}
+		if len(differences) > 0 {
 			for _, name := range report.UnreadableTables {
 				if table := applied.Catalog.Table(name.Database, name.Name); table != nil {
 					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(table, true))

@@ -19,12 +19,21 @@ import (
 // objectComparison names the parts of an object that are not equal.
 type objectComparison struct {
 	differingParts, inconclusiveParts []string
+	// hasOtherContent means that addPart has added one of inconclusiveParts.
+	hasOtherContent bool
 }
 
 func (c *objectComparison) addPart(name string, isEqual, isConclusive bool) {
 	if !isEqual && isConclusive {
 		c.differingParts = append(c.differingParts, name)
 	} else if !isEqual {
+		c.inconclusiveParts, c.hasOtherContent = append(c.inconclusiveParts, name), true
+	}
+}
+
+// addUncomparablePart adds an inconclusive part that one side does not show, or that the migration itself may change on the source.
+func (c *objectComparison) addUncomparablePart(name string, isEqual bool) {
+	if !isEqual {
 		c.inconclusiveParts = append(c.inconclusiveParts, name)
 	}
 }
@@ -76,7 +85,7 @@ func compareObjects(ctx context.Context, config source.Config, definitions []sou
 			comparison, err = compareObject(ctx, queryConn, definition, object, cluster.GetProgramCollation(object))
 		}
 		if number := source.GetErrorNumber(err); number != 0 && !source.IsTransient(err) {
-			comparison.addPart(fmt.Sprintf("definition (error %d on the source)", number), false, false)
+			comparison.addUncomparablePart(fmt.Sprintf("definition (error %d on the source)", number), false)
 		} else if err != nil {
 			return nil, err
 		}
@@ -86,9 +95,9 @@ func compareObjects(ctx context.Context, config source.Config, definitions []sou
 			lastOrderByGroup[group] = object.Order
 		}
 		if parts := comparison.differingParts; len(parts) > 0 {
-			mismatches = append(mismatches, Mismatch{definition, []string{definition.Describe() + " differs in its " + strings.Join(parts, ", ")}, false, object})
+			mismatches = append(mismatches, Mismatch{definition, []string{definition.Describe() + " differs in its " + strings.Join(parts, ", ")}, false, false, object})
 		} else if parts := comparison.inconclusiveParts; len(parts) > 0 {
-			mismatches = append(mismatches, Mismatch{definition, []string{definition.Describe() + " may differ in its " + strings.Join(parts, ", ")}, true, object})
+			mismatches = append(mismatches, Mismatch{definition, []string{definition.Describe() + " may differ in its " + strings.Join(parts, ", ")}, true, comparison.hasOtherContent, object})
 		}
 	}
 	return mismatches, nil
@@ -99,12 +108,12 @@ func compareObject(ctx context.Context, queryConn *source.Conn, definition sourc
 	inCluster, clusterError := ddl.ParseProgram(session, object.SQL)
 	session.SQLMode, session.ServerVersion = definition.SQLMode, definition.ServerVersion
 	onSource, sourceError := ddl.ParseProgram(session, definition.SQL)
-	if comparison.addPart("syntax", cmp.Or(clusterError, sourceError) == nil, false); onSource == nil || inCluster == nil {
+	if comparison.addUncomparablePart("syntax", cmp.Or(clusterError, sourceError) == nil); onSource == nil || inCluster == nil {
 		return comparison, nil
 	}
 	// Release 637b8e9 has not marked the definitions of MySQL 5.7.
 	if strings.Contains(onSource.Body, catalog.MySQL57CollationMark) && !strings.Contains(object.SQL, catalog.MySQL57CollationMark) {
-		comparison.addPart("collations", false, false)
+		comparison.addUncomparablePart("collations", false)
 		// A select item with a mark has also got an alias.
 		session.SQLMode = object.SQLMode
 		marked, _ := ddl.ParseProgram(session, object.SQL)
@@ -112,10 +121,13 @@ func compareObject(ctx context.Context, queryConn *source.Conn, definition sourc
 	}
 	comparison.addPart("collation_connection", hasCollation(definition.Collation, object.Collation, definition.ServerVersion), false)
 	if object.Kind != catalog.ObjectView {
-		comparison.addPart("database collation", hasCollation(definition.DatabaseCollation, databaseCollation, definition.ServerVersion), false)
+		comparison.addUncomparablePart("database collation", hasCollation(definition.DatabaseCollation, databaseCollation, definition.ServerVersion))
 	}
-	// ALTER EVENT replaces the definer.
-	comparison.addPart("definer", hasDefiner(onSource, object, queryConn), object.Kind != catalog.ObjectEvent)
+	if isEqual := hasDefiner(onSource, object, queryConn); object.Kind == catalog.ObjectEvent { // ALTER EVENT replaces the definer.
+		comparison.addUncomparablePart("definer", isEqual)
+	} else {
+		comparison.addPart("definer", isEqual, true)
+	}
 	comparison.addPart("SQL SECURITY", (onSource.Security == "INVOKER") == object.SecurityInvoker, true)
 	if object.Kind == catalog.ObjectView {
 		comparison.addPart("CHECK OPTION", onSource.CheckOption == object.CheckOption, true)
@@ -182,7 +194,7 @@ func (c *objectComparison) addQuery(ctx context.Context, conn *source.Conn, onSo
 	hasExists := strings.Contains(onSource.Body, "exists(")
 	sourceTokens, clusterTokens := listQueryTokens(sourceBlocks, view), listQueryTokens(clusterBlocks, view)
 	if len(sourceBlocks) == 0 || len(clusterBlocks) == 0 {
-		c.addPart("query", false, false)
+		c.addUncomparablePart("query", false)
 		return nil
 	} else if areQueriesEqual(sourceTokens, clusterTokens) ||
 		areQueriesEqual(listQueryTokens(inlineFinalBlocks(sourceBlocks), view), listQueryTokens(inlineFinalBlocks(clusterBlocks), view)) {

@@ -22,6 +22,8 @@ type Mismatch struct {
 	Descriptions []string
 	// IsInconclusive means that MySQL's rewriting of the text may be the only cause.
 	IsInconclusive bool
+	// hasOtherContent means that both sides show the inconclusive part, and that the migration does not change it.
+	hasOtherContent bool
 	// object is the compared view or stored program of the cluster, or nil.
 	object *catalog.Object
 }

@@ -147,6 +147,8 @@ type Report struct {
 	InconclusiveObjects []string `json:"inconclusive_objects,omitempty"`
 	// InconclusiveNames has the source.Definition.Describe of each.
 	InconclusiveNames map[string]bool `json:"-"`
+	// RollbackBlockers are the InconclusiveObjects whose texts, modes or connection collations were read on both sides, and do not match.
+	RollbackBlockers []string `json:"-"`
 	// ReplacedObjects, which Run leaves to its caller, were inconclusive and have got the source's definition.
 	ReplacedObjects []string `json:"replaced_objects,omitempty"`
 	// RecopyCommand, which Run leaves to its caller, repairs DifferingTables.
@@ -168,6 +170,9 @@ func (r *Report) AddMismatches(mismatches ...Mismatch) {
 	for _, mismatch := range mismatches {
 		if mismatch.IsInconclusive {
 			r.InconclusiveObjects, r.InconclusiveNames[mismatch.Describe()] = append(r.InconclusiveObjects, mismatch.Descriptions...), true
+			if mismatch.hasOtherContent {
+				r.RollbackBlockers = append(r.RollbackBlockers, mismatch.Descriptions...)
+			}
 			continue
 		}
 		if r.addSchemaDifferences(mismatch.GetTableName(), mismatch.Descriptions...); mismatch.Kind == source.KindTable {
@@ -195,7 +200,7 @@ func (r *Report) addSchemaDifferences(table ddl.Name, differences ...string) {
 // beginSnapshot forgets the findings about definitions, and returns selection without the tables of cluster that are not readable.
 func (r *Report) beginSnapshot(cluster *catalog.Catalog, selection source.Selection) source.Selection {
 	r.SchemaDifferences, r.UncomparedTables, r.InconclusiveObjects, r.InconclusiveNames, r.DifferingTables, r.HasDifferingRoutine = nil, nil, nil, nil, nil, false
-	r.UnreadableTables, r.DifferingObjects = nil, nil
+	r.UnreadableTables, r.DifferingObjects, r.RollbackBlockers = nil, nil, nil
 	var unreadable []ddl.Name
 	for _, table := range cluster.ListRecopiedTables() {
 		if unreadable = append(unreadable, ddl.GetTableName(table)); table.Recopy.State == catalog.RecopyBlocked {
