@@ -76,16 +76,12 @@ func (s *Snapshot) startWithLockedCopy(ctx context.Context, isSelected func(ddl.
 		return err
 	}
 	s.lockedCopy = lockedCopy{tables: tables, conn: conn, isInUse: make(chan struct{}, 1)}
-	timer := time.AfterFunc(lockedCopyTimeout, conn.Close)
 	isStarted := false
 	err = s.lockedCopy.create(ctx, func(ctx context.Context) error {
 		err := start(ctx)
 		isStarted = err == nil
 		return err
 	})
-	if !timer.Stop() {
-		err = fmt.Errorf("it took over %s: %w", lockedCopyTimeout, ErrRetry)
-	}
 	if IsAccessDenied(err) {
 		// A verification then reads the latest rows, and RejectUnversionedTables stops a load.
 		conn.Close()
@@ -98,39 +94,108 @@ func (s *Snapshot) startWithLockedCopy(ctx context.Context, isSelected func(ddl.
 	return nil
 }
 
+// stagingTable is the temporary table that receives the rows of original under the lock.
+type stagingTable struct {
+	// original and name are quoted.
+	original, name string
+	// definition is the result of readDefinition when the table was created.
+	definition string
+	columns    []string
+}
+
+func (t stagingTable) formatCopy(to, from string) string {
+	return fmt.Sprintf("INSERT INTO %s (%s) SELECT %[2]s FROM %s", to, catalog.JoinIdentifiers(t.columns, ", "), from)
+}
+
+// create executes no DDL under the lock on all tables, because that takes several milliseconds for each.
 func (l lockedCopy) create(ctx context.Context, start func(context.Context) error) error {
-	var locks []string
-	for _, table := range l.tables {
-		locks = append(locks, catalog.QuoteQualifiedName(table.Database, table.Name)+" READ")
-	}
-	statements := []string{lockSessionSetup + ", max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20)", "LOCK TABLES " + strings.Join(locks, ", ")}
+	setup := "SET max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20)"
 	if l.conn.Dialect() == MySQL57 {
 		// It would log the removal of the temporary tables.
-		statements[0] += ", sql_log_bin = 0"
+		setup += ", sql_log_bin = 0"
 	}
-	if err := l.conn.Execute(ctx, statements...); err != nil {
+	if err := l.conn.Execute(ctx, setup); err != nil {
 		return err
 	}
-	if err := start(ctx); err != nil {
-		return err
-	}
-	// LOCK TABLES has opened the originals, so this mode applies only to the copies.
-	err := l.conn.RunInSQLMode(ctx, "ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO", func() error {
-		if err := l.conn.Execute(ctx, "SET sql_mode = CONCAT_WS(',', @@sql_mode, NULLIF("+formatGlobalModeFilter([]string{"NO_UNSIGNED_SUBTRACTION"})+", ''))"); err != nil {
+	stagingTables := make([]stagingTable, len(l.tables))
+	for index, table := range l.tables {
+		staging := &stagingTables[index]
+		staging.original = catalog.QuoteQualifiedName(table.Database, table.Name)
+		staging.name = catalog.QuoteQualifiedName(table.Database, fmt.Sprint("transload_locked_copy_", index))
+		if err := l.runUnderLock(ctx, stagingTables[index:index+1], func() error { return l.createStagingTable(ctx, staging) }); err != nil {
 			return err
 		}
-		for _, table := range l.tables {
-			if err := l.copyTable(ctx, table); err != nil {
-				return err
-			}
+	}
+	err := l.runUnderLock(ctx, stagingTables, func() error {
+		err := start(ctx)
+		for index := 0; index < len(stagingTables) && err == nil; index++ {
+			err = l.fillStagingTable(ctx, stagingTables[index])
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return err
 	}
+	// A second copy gets the original's name, because a rename would need INSERT and CREATE on the original.
+	return l.runInCopyMode(ctx, func() (err error) {
+		for index := 0; index < len(stagingTables) && err == nil; index++ {
+			staging := stagingTables[index]
+			err = l.conn.Execute(ctx, "CREATE TEMPORARY TABLE "+staging.original+" LIKE "+staging.name,
+				staging.formatCopy(staging.original, staging.name), "DROP TEMPORARY TABLE "+staging.name)
+		}
+		return err
+	})
+}
+
+// runUnderLock calls run through runInCopyMode while the originals of tables are locked. It closes l.conn after lockedCopyTimeout.
+func (l lockedCopy) runUnderLock(ctx context.Context, tables []stagingTable, run func() error) (err error) {
+	var locks []string
+	for _, table := range tables {
+		locks = append(locks, table.original+" READ")
+	}
+	timer := time.AfterFunc(lockedCopyTimeout, l.conn.Close)
+	defer func() {
+		if !timer.Stop() {
+			err = fmt.Errorf("it took over %s: %w", lockedCopyTimeout, ErrRetry)
+		}
+	}()
+	if err := l.conn.Execute(ctx, lockSessionSetup, "LOCK TABLES "+strings.Join(locks, ", ")); err != nil {
+		return err
+	}
+	// LOCK TABLES has opened the originals, so that mode applies only to the copies.
+	if err := l.runInCopyMode(ctx, run); err != nil {
+		return err
+	}
 	// The session never reconnects, so success proves that the lock was held throughout.
 	return l.conn.Execute(ctx, "UNLOCK TABLES", sessionSetup)
+}
+
+// runInCopyMode calls run in an sql_mode that accepts every stored value.
+func (l lockedCopy) runInCopyMode(ctx context.Context, run func() error) error {
+	return l.conn.RunInSQLMode(ctx, "ALLOW_INVALID_DATES,NO_AUTO_VALUE_ON_ZERO", func() error {
+		if err := l.conn.Execute(ctx, "SET sql_mode = CONCAT_WS(',', @@sql_mode, NULLIF("+formatGlobalModeFilter([]string{"NO_UNSIGNED_SUBTRACTION"})+", ''))"); err != nil {
+			return err
+		}
+		return run()
+	})
+}
+
+func (l lockedCopy) fillStagingTable(ctx context.Context, staging stagingTable) error {
+	if definition, err := l.readDefinition(ctx, staging.original); err != nil {
+		return err
+	} else if definition != staging.definition {
+		return fmt.Errorf("DDL has changed %s: %w", staging.original, ErrRetry)
+	}
+	return l.conn.Execute(ctx, staging.formatCopy(staging.name, staging.original))
+}
+
+// readDefinition returns SHOW CREATE TABLE without the counter.
+func (l lockedCopy) readDefinition(ctx context.Context, quotedName string) (string, error) {
+	row, err := l.conn.QueryRow(ctx, "SHOW CREATE TABLE "+quotedName, 2)
+	if err != nil {
+		return "", err
+	}
+	return RemoveCounterOption(row[1]), nil
 }
 
 var (
@@ -138,9 +203,9 @@ var (
 	sridPattern            = regexp.MustCompile("(?m)^  (`(?:[^`]|``)*`) .* STORED (?:NOT NULL )?/[*]!80003( SRID [0-9]+)")
 )
 
-func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {
+func (l lockedCopy) createStagingTable(ctx context.Context, staging *stagingTable) error {
 	const nameField, typeField, collationField, nullField, extraField = 0, 1, 2, 3, 6
-	original, temporary := catalog.QuoteQualifiedName(table.Database, table.Name), catalog.QuoteQualifiedName(table.Database, "transload_locked_copy")
+	original, temporary := staging.original, staging.name
 	rows, err := l.conn.Query(ctx, "SHOW FULL COLUMNS FROM "+original)
 	if err != nil {
 		return err
@@ -148,18 +213,18 @@ func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {
 	if err := l.conn.Execute(ctx, "CREATE TEMPORARY TABLE "+temporary+" LIKE "+original); err != nil {
 		return err
 	}
-	definition, err := l.conn.QueryRow(ctx, "SHOW CREATE TABLE "+temporary, 2)
+	definition, err := l.readDefinition(ctx, temporary)
 	if err != nil {
 		return err
 	}
 	sridClauses := map[string]string{}
-	for _, match := range sridPattern.FindAllStringSubmatch(definition[1], -1) {
+	for _, match := range sridPattern.FindAllStringSubmatch(definition, -1) {
 		sridClauses[match[1]] = match[2]
 	}
-	var columns, changes []string
+	var changes []string
 	for _, row := range rows {
 		if !strings.Contains(row[extraField], "VIRTUAL GENERATED") {
-			columns = append(columns, row[nameField])
+			staging.columns = append(staging.columns, row[nameField])
 		}
 		// A stored value may depend on the session that wrote it, so it must not be computed again.
 		if strings.Contains(row[extraField], "STORED GENERATED") {
@@ -174,7 +239,7 @@ func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {
 		}
 	}
 	// A constraint may depend on the session too.
-	for _, match := range checkConstraintPattern.FindAllStringSubmatch(definition[1], -1) {
+	for _, match := range checkConstraintPattern.FindAllStringSubmatch(definition, -1) {
 		changes = append(changes, "DROP CHECK "+match[1])
 	}
 	if len(changes) > 0 {
@@ -182,12 +247,8 @@ func (l lockedCopy) copyTable(ctx context.Context, table ddl.Name) error {
 			return err
 		}
 	}
-	formatCopy := func(to, from string) string {
-		return fmt.Sprintf("INSERT INTO %s (%s) SELECT %[2]s FROM %s", to, catalog.JoinIdentifiers(columns, ", "), from)
-	}
-	// A second copy gets the original's name, because a rename would need INSERT and CREATE on the original.
-	return l.conn.Execute(ctx, formatCopy(temporary, original),
-		"CREATE TEMPORARY TABLE "+original+" LIKE "+temporary, formatCopy(original, temporary), "DROP TEMPORARY TABLE "+temporary)
+	staging.definition, err = l.readDefinition(ctx, original)
+	return err
 }
 
 func (l lockedCopy) contains(table *catalog.Table) bool {

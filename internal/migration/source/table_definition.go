@@ -103,3 +103,8 @@ func (c *Conn) ListEncryptedTables(ctx context.Context, candidates []ddl.Name) (
 	}
 	return names, err
 }
+
+var counterOptionPattern = regexp.MustCompile(`(\n\) ENGINE=\w+) AUTO_INCREMENT=\d+`)
+
+// RemoveCounterOption returns a result of SHOW CREATE TABLE without its AUTO_INCREMENT value.
+func RemoveCounterOption(sql string) string { return counterOptionPattern.ReplaceAllString(sql, "$1") }

@@ -30,8 +30,6 @@ type DefinitionComparison struct {
 	unmarkedColumns []string
 }
 
-var counterOptionPattern = regexp.MustCompile(`(\n\) ENGINE=\w+) AUTO_INCREMENT=\d+`)
-
 // CompareDefinition returns the differences between table and the source's current table of that name: in columns,
 // indexes, foreign keys, checks, the default collation and partitions. The caller rules out concurrent DDL.
 func CompareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Table) (none DefinitionComparison, _ error) {
@@ -43,7 +41,7 @@ func CompareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Ta
 		return DefinitionComparison{AffectsReads: true, Differences: []string{prefix + "the table is only in the cluster"}}, nil
 	}
 	clusterSQL := ddl.FormatCreateTableIn(table, 0, time.UTC)
-	if conn.GetDefinitionVersion() == 0 && counterOptionPattern.ReplaceAllString(sourceSQL, "$1") == clusterSQL {
+	if conn.GetDefinitionVersion() == 0 && source.RemoveCounterOption(sourceSQL) == clusterSQL {
 		return none, nil
 	}
 	for _, sql := range []*string{&sourceSQL, &clusterSQL} {
