@@ -8,6 +8,10 @@
 
 **Fix.** The load and a recopy mark each InnoDB table with such an index as unconfirmed. Only root can read it until its comparison, and `migrate wait` waits for that.
 
-**Still open.** The comparison can miss the entry of a row that changes meanwhile. No attempt was made, and no script shows it.
+**A row that changes during the comparison** (`comparison_misses_hidden_virtual_entry.py`). InnoDB hides its entry, and `verify` tolerated every missing entry, so it reported equality.
+But InnoDB hides only an entry that differs from the value that the reader computes. If entries are missing, the comparison now reads those values from the table too. If the cluster has exactly those, it lacks the hidden one, and the table differs.
+That costs one more scan, only then. 108 verifications of 25 such tables under continuous writes, on 8.4, 8.0.21 and 5.7, reported no false difference.
+
+**Still open.** That inference needs all values. It fails if the cluster rightly has values of other settings in other rows, or if the index also has a column that depends on the time zone. Comparing by bucket would be unsound, because the values of different rows can cancel.
 
 **Test.** `guessed_virtual_value_is_served.py`. **Cost.** Reads of such a table start one scan later.

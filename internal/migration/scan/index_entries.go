@@ -68,11 +68,29 @@ func FindUnreadableIndex(conn *source.Conn, table *catalog.Table) *catalog.Index
 // ReadEntries passes each entry of the whole index to visit, as a row with only index.ColumnIndexes.
 // InnoDB may hide the entry of a row that has changed since the snapshot.
 func (p *RangeQuery) ReadEntries(ctx context.Context, index InferredIndex, visit func(rowcodec.Row)) error {
+	return p.readVirtualValues(ctx, index, func(selectList string) source.ReadQuery { return p.newIndexQuery(index.Index, selectList, "") }, visit)
+}
+
+// ReadComputedValues is ReadEntries for the values that the reader's session computes from each row of the table.
+func (p *RangeQuery) ReadComputedValues(ctx context.Context, index InferredIndex, visit func(rowcodec.Row)) error {
+	return p.readVirtualValues(ctx, index, func(selectList string) source.ReadQuery {
+		return p.newQuery(selectList + " FROM " + p.Table.QualifiedName() + " AS t" + source.IgnoreSecondaryIndexes)
+	}, visit)
+}
+
+// HasAllDependentColumns reports whether ColumnIndexes has each column of Index whose value depends on session settings.
+func (i InferredIndex) HasAllDependentColumns(table *catalog.Table) bool {
+	return !slices.ContainsFunc(i.Index.Parts, func(part catalog.IndexPart) bool {
+		return dependsOnSettings(table, part.Column) && !slices.Contains(i.ColumnIndexes, part.Column)
+	})
+}
+
+func (p *RangeQuery) readVirtualValues(ctx context.Context, index InferredIndex, newQuery func(selectList string) source.ReadQuery, visit func(rowcodec.Row)) error {
 	return p.conns.use(ctx, p.Table, func(conn *source.Conn) error {
 		decoder := newDecoder(p.Table, index.ColumnIndexes, conn.Dialect(), nil, formatAllJSONTypes)
 		// The counters of p size the next range query.
 		counter := &RangeQuery{limiter: p.limiter}
-		query := p.newIndexQuery(index.Index, decoder.selectList, "")
+		query := newQuery(decoder.selectList)
 		query.HasTimeLimit, query.AfterRow = false, counter.throttleLargeTable
 		_, err := p.snapshot.Read(ctx, conn, query, func(cells [][]byte) error {
 			counter.countRow(cells)
