@@ -18,6 +18,7 @@ import (
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
+	"github.com/transload/transload/internal/sql/sessionvar"
 	"github.com/transload/transload/internal/sql/events"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -162,6 +163,9 @@ func (m *Manager) StartStandby(ctx context.Context, request StandbyRequest) (Sta
 				return nil, errors.New("cannot start a standby: this cluster has committed a transaction during the checks")
 			}
 			transaction.Records = listRecordDeletions(applied)
+			if HasMySQL57Source(applied) { // The new record no longer selects that default.
+				transaction.Records = append(transaction.Records, sessionvar.ListMySQL57DefaultWrites(applied)...)
+			}
 			// The stream would not change an account that counts as local.
 			previous := applied.Record(accounts.RecordName)
 			set, err := accounts.Decode(previous)

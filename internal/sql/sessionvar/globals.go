@@ -26,7 +26,7 @@ const RecordPrefix = "setting/"
 const ClientHandshakeVariable = "transload_character_set_client_handshake"
 
 // mysqlVersionVariable holds sqlvalue.Settings.MySQLVersion.
-const mysqlVersionVariable = "transload_mysql_version"
+const mysqlVersionVariable, mysql57Version = "transload_mysql_version", 50700
 
 // Globals reads the global values in the state that this node has applied.
 type Globals struct {
@@ -60,7 +60,7 @@ func (g Globals) GetDefault(definition *sysvar.Definition) any {
 		return g.SlowQueryThreshold.Seconds()
 	}
 	if hasSource := g.HasMySQL57Source; definition.Name == mysqlVersionVariable && hasSource != nil && hasSource(g.Machine.State()) {
-		return int64(50700)
+		return int64(mysql57Version)
 	}
 	return definition.Default
 }
@@ -109,4 +109,12 @@ func ValidateGlobal(definition *sysvar.Definition) error {
 // GetDefaultMySQLVersion returns the value of transload_mysql_version while no value is stored.
 func (g Globals) GetDefaultMySQLVersion() int {
 	return int(g.GetDefault(sysvar.Lookup(mysqlVersionVariable)).(int64))
+}
+
+// ListMySQL57DefaultWrites returns the writes that store the transload_mysql_version which HasMySQL57Source selects, unless state has a value.
+func ListMySQL57DefaultWrites(state *statemachine.State) []logentry.RecordWrite {
+	if state.Record(RecordPrefix+mysqlVersionVariable) != nil {
+		return nil
+	}
+	return []logentry.RecordWrite{{Name: RecordPrefix + mysqlVersionVariable, Value: []byte(strconv.Itoa(mysql57Version))}}
 }
