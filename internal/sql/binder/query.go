@@ -84,7 +84,7 @@ func (s *scope) addLimit(input plan.Node, limit *ast.Limit) plan.Node {
 	if limit == nil {
 		return input
 	}
-	return &plan.Limit{Input: input, Count: s.bindRowCount(limit.Count), Offset: s.bindRowCount(limit.Offset)}
+	return &plan.Limit{Input: input, Count: s.bindRowCount(limit.Count), Offset: s.bindRowCount(limit.Offset), IsBuffered: s.buffersResult || plan.UsesTemporaryTable(input)}
 }
 
 // bindRowCount returns nil if count is nil.

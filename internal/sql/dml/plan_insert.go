@@ -22,13 +22,16 @@ func (p *writePlanner) planInsert(bound *plan.Insert) *Insert {
 	insert.feedback = newFeedback(bound.Table, nil, query, values)
 	insert.feedback.isBuffered = slices.Contains(insert.feedback.readTables, bound.Table)
 	if bound.Query != nil {
-		insert.feedback.isBuffered = insert.feedback.isBuffered || bound.BuffersResult || usesTemporaryTable(bound.Query)
+		insert.feedback.isBuffered = insert.feedback.isBuffered || bound.BuffersResult || plan.UsesTemporaryTable(bound.Query)
 		p.checkStatefulMembers(bound.Query, bound.Table)
 		keepStraightJoinOrder(bound.Query, nil)
 		materializeStatefulTables(bound.Query)
 		p.recordSelectedTexts(bound)
 		columns := bound.Query.Columns()
-		_, hasLimit := bound.Query.(*plan.Limit)
+		limit, hasLimit := bound.Query.(*plan.Limit)
+		if hasLimit {
+			limit.IsBuffered = insert.feedback.isBuffered
+		}
 		insert.Source = querySource{query: p.buildRows(p.cacheConstants(&insert.feedback, bound.Query), expression.NewColumnSet(columns...)), columns: columns, hasLimit: hasLimit}
 	} else {
 		insert.Source = p.planValues(bound)
@@ -52,23 +55,6 @@ func (p *writePlanner) recordSelectedTexts(bound *plan.Insert) {
 			}
 		}
 	})
-}
-
-// usesTemporaryTable reports whether MySQL stores the select list of query for all rows before it returns the first.
-func usesTemporaryTable(query plan.Node) bool {
-	for isSorted := false; ; query = plan.ListInputs(query)[0] {
-		switch query.(type) {
-		case *plan.Group, *plan.Distinct, *plan.Window, *plan.SetOperation:
-			return true
-		case *plan.Join:
-			return isSorted
-		case *plan.Sort:
-			isSorted = true
-		case *plan.Project, *plan.Filter, *plan.Limit:
-		default:
-			return false
-		}
-	}
 }
 
 func (p *writePlanner) planValues(bound *plan.Insert) Source {

@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 
-	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
@@ -58,18 +57,9 @@ func (h *programHost) AssignResult(ctx *expression.Context, target *program.Vari
 func (h *programHost) ReadCursorRows(ctx *expression.Context, query *ast.Query, rows *program.CursorRows) error {
 	return h.session.runPlan(ctx, &h.frame, query, func(planned *queryPlan) error {
 		rows.Reset(len(planned.columns.schema))
-		var rowCount uint64
-		limit := h.session.getSelectLimit(planned)
-		foundRowCount, err := planned.root.Run(ctx, query.CountsAllRows, func(row expression.Row) error {
-			if rowCount == limit {
-				return generic.IfElse(query.CountsAllRows, nil, errStopVisiting)
-			}
-			rowCount++
+		foundRowCount, err := h.session.visitSelectedRows(ctx, planned, query.CountsAllRows, func(row expression.Row) error {
 			return rows.AddRow(ctx, toTypedValues(row, planned.columns.schema), expression.EstimateRowSize(row))
 		})
-		if errors.Is(err, errStopVisiting) {
-			foundRowCount, err = int64(rowCount), nil
-		}
 		if err == nil {
 			h.session.counters.FoundRows = foundRowCount
 		}

@@ -268,12 +268,29 @@ func toTypedValues(row expression.Row, schema []binder.Column) []sqlvalue.Value 
 	return values
 }
 
-// getSelectLimit returns sql_select_limit, which applies to no query with a LIMIT.
-func (s *Session) getSelectLimit(planned *queryPlan) uint64 {
-	if planned.root.HasLimit {
-		return math.MaxUint64
+// visitSelectedRows calls visit for the rows within sql_select_limit, which applies to no query with a LIMIT. It evaluates and locks
+// no further row unless countsAllRows. It returns FOUND_ROWS().
+func (s *Session) visitSelectedRows(ctx *expression.Context, planned *queryPlan, countsAllRows bool, visit func(expression.Row) error) (int64, error) {
+	limit := s.settings.SelectLimit
+	if planned.root.HasLimit || limit == math.MaxUint64 {
+		return planned.root.Run(ctx, countsAllRows, visit)
+	} else if limit == 0 && !countsAllRows {
+		return 0, nil
 	}
-	return s.settings.SelectLimit
+	var rowCount uint64
+	foundRowCount, err := planned.root.Run(ctx, countsAllRows, func(row expression.Row) (err error) {
+		if rowCount++; rowCount <= limit {
+			err = visit(row)
+		}
+		if err == nil && rowCount == limit && !countsAllRows {
+			return errStopVisiting
+		}
+		return err
+	})
+	if errors.Is(err, errStopVisiting) {
+		return int64(rowCount), nil
+	}
+	return foundRowCount, err
 }
 
 // sendRows streams the result of a query. The columns are sent with the first row, so that an early error replaces them.
@@ -286,20 +303,11 @@ func (s *Session) sendRows(ctx *expression.Context, f *frame, query *ast.Query) 
 	var foundRowCount int64
 	err := s.runPlan(ctx, f, query, func(planned *queryPlan) (err error) {
 		columns = planned.columns.withNames(f.columnNames)
-		limit := s.getSelectLimit(planned)
-		foundRowCount, err = planned.root.Run(ctx, query.CountsAllRows, func(row expression.Row) error {
-			if rowCount == limit && query.CountsAllRows {
-				return nil
-			} else if rowCount == limit {
-				return errStopVisiting
-			}
+		foundRowCount, err = s.visitSelectedRows(ctx, planned, query.CountsAllRows, func(row expression.Row) error {
 			rowCount++
 			s.statement.hasOutput = true
 			return s.writeRow(f.writer, columns, row, rowCount == 1)
 		})
-		if errors.Is(err, errStopVisiting) {
-			foundRowCount, err = int64(rowCount), nil
-		}
 		return err
 	})
 	if s.hasResultSetFailed = err != nil && columns != nil; s.hasResultSetFailed && rowCount == 0 && len(s.running) > 0 { // If a handler catches err, the result set is empty.

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"slices"
 	"strings"
 
@@ -47,18 +46,12 @@ func (s *Session) selectInto(ctx *expression.Context, f *frame, query *ast.Query
 		}
 		restoreVariables := f.program.SaveVariables(query.Into)
 		result.AffectedRows = 0
-		foundRowCount, err := planned.root.Run(ctx, query.CountsAllRows, func(row expression.Row) error {
-			if result.AffectedRows == s.getSelectLimit(planned) {
-				return generic.IfElse(query.CountsAllRows, nil, errStopVisiting)
-			}
+		foundRowCount, err := s.visitSelectedRows(ctx, planned, query.CountsAllRows, func(row expression.Row) error {
 			if result.AffectedRows++; result.AffectedRows > 1 {
 				return sqlerror.New(sqlerror.TooManyRows, "Result consisted of more than one row")
 			}
 			return s.assignSelectedRow(ctx, f, planned, toTypedValues(row, planned.columns.schema))
 		})
-		if errors.Is(err, errStopVisiting) {
-			foundRowCount, err = int64(result.AffectedRows), nil
-		}
 		if err == nil {
 			s.counters.FoundRows = foundRowCount
 		} else if s.requiresStatementRetry(err) {

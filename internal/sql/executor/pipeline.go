@@ -82,27 +82,32 @@ type Project struct {
 
 // Run implements Operator.
 func (p *Project) Run(ctx *expression.Context, emit func() error) error {
-	return p.Input.Run(ctx, func() error {
-		// memory covers the large values of the row.
-		var memory expression.Reservation
-		defer memory.Release(ctx)
-		for _, item := range p.Items {
-			datum, err := item.Value.Eval(ctx)
-			if ctx.Registers[item.Column.ID] = datum; err == nil {
-				err = memory.HoldValue(ctx, datum)
-			}
-			if err != nil {
-				return err
-			}
+	return p.Input.Run(ctx, func() error { return p.emitRow(ctx, emit) })
+}
+
+// emitRow computes Items for the present row of Input.
+func (p *Project) emitRow(ctx *expression.Context, emit func() error) error {
+	// memory covers the large values of the row.
+	var memory expression.Reservation
+	defer memory.Release(ctx)
+	for _, item := range p.Items {
+		datum, err := item.Value.Eval(ctx)
+		if ctx.Registers[item.Column.ID] = datum; err == nil {
+			err = memory.HoldValue(ctx, datum)
 		}
-		return emit()
-	})
+		if err != nil {
+			return err
+		}
+	}
+	return emit()
 }
 
 // Limit skips Offset rows of Input, and emits at most Count. Both may be nil.
 type Limit struct {
 	Input         Operator
 	Count, Offset expression.Expression
+	// SelectList, while it is Input, is computed only for the emitted rows, as in MySQL. It may be nil.
+	SelectList *Project
 }
 
 // EvaluateCount returns the sum of LIMIT and OFFSET operands, capped at math.MaxInt64. It skips nil. It accepts parameters of any
@@ -142,8 +147,15 @@ func (l *Limit) countRows(ctx *expression.Context, readsAllRows bool, emit func(
 	if err != nil || end == start && !readsAllRows {
 		return 0, err
 	}
-	err = expression.RunWhile(ctx, l.Input, func() (_ bool, err error) {
-		if rowCount++; rowCount > start && rowCount <= end {
+	input, defersSelectList := l.Input, l.SelectList != nil && l.Input == Operator(l.SelectList)
+	if defersSelectList {
+		input = l.SelectList.Input
+	}
+	err = expression.RunWhile(ctx, input, func() (_ bool, err error) {
+		rowCount++
+		if isEmitted := rowCount > start && rowCount <= end; isEmitted && defersSelectList {
+			err = l.SelectList.emitRow(ctx, emit)
+		} else if isEmitted {
 			err = emit()
 		}
 		return rowCount < end || readsAllRows, err

@@ -227,6 +227,8 @@ type Limit struct {
 	Count, Offset Expression
 	// CountsAllRows is SQL_CALC_FOUND_ROWS.
 	CountsAllRows bool
+	// IsBuffered means that MySQL stores the select list in a temporary table, and so computes it for the skipped rows too.
+	IsBuffered bool
 }
 
 // SetOperator is the operator of a SetOperation.

@@ -58,7 +58,7 @@ func MapInputs(node Node, replace func(Node) Node) Node {
 	case *Sort:
 		return &Sort{replace(node.Input), node.Keys}
 	case *Limit:
-		return &Limit{replace(node.Input), node.Count, node.Offset, node.CountsAllRows}
+		return &Limit{replace(node.Input), node.Count, node.Offset, node.CountsAllRows, node.IsBuffered}
 	case *Derived:
 		return &Derived{replace(node.Input), node.Name, node.Shared}
 	case *Join:
@@ -187,4 +187,21 @@ func NewSubquery(query Node) *expression.Subquery {
 	isCached := hasFromClause && len(subquery.Outer) == 0 && !subquery.PreventsCaching
 	subquery.IsVolatile = subquery.MayHaveEffects && !isCached && isEvaluationVolatile(query, expression.IsVolatile)
 	return subquery
+}
+
+// UsesTemporaryTable reports whether MySQL stores the select list of query for all rows before it returns the first.
+func UsesTemporaryTable(query Node) bool {
+	for isSorted := false; ; query = ListInputs(query)[0] {
+		switch query.(type) {
+		case *Group, *Distinct, *Window, *SetOperation:
+			return true
+		case *Join:
+			return isSorted
+		case *Sort:
+			isSorted = true
+		case *Project, *Filter, *Limit:
+		default:
+			return false
+		}
+	}
 }

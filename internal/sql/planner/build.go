@@ -95,7 +95,7 @@ func (b *Builder) buildUnordered(node plan.Node, required expression.ColumnSet) 
 			below.limit = b.evaluateLimit(below.counts...)
 		}
 		input, _ := b.build(node.Input, below)
-		return &executor.Limit{Input: input, Count: node.Count, Offset: node.Offset}
+		return &executor.Limit{Input: input, Count: node.Count, Offset: node.Offset, SelectList: findSelectList(node, input)}
 	case *plan.Window:
 		return b.buildWindow(node, required)
 	case *plan.SetOperation:
@@ -111,6 +111,19 @@ func (b *Builder) buildUnordered(node plan.Node, required expression.ColumnSet) 
 		return &executor.JSONTable{Document: b.compile(node.Document), Table: node.Table, Output: node.Output}
 	}
 	return b.buildValues(node.(*plan.Values))
+}
+
+// findSelectList returns input, the operator of limit.Input, if it computes the select list of the query block of limit. A projection
+// of a derived table is computed for the skipped rows too.
+func findSelectList(limit *plan.Limit, input executor.Operator) *executor.Project {
+	selectList, hasSelectList := limit.Input.(*plan.Project)
+	project, isProject := input.(*executor.Project)
+	if limit.IsBuffered || !hasSelectList || !isProject || !slices.ContainsFunc(selectList.Items, func(item plan.Definition) bool {
+		return item.Column.ID == project.Items[0].Column.ID && !item.IsPassThrough()
+	}) {
+		return nil
+	}
+	return project
 }
 
 func (b *Builder) buildValues(values *plan.Values) executor.Operator {
