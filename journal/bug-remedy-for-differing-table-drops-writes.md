@@ -13,3 +13,6 @@ An automatic resend was rejected: after a cutover, the source's rows may be the 
 
 The report's script can no longer run: it damages the old source after lifting only `super_read_only`, and the [stored fence](bug-source-without-defaults-accepts-writes-after-finish.md) gives error 3989.
 `TestResendRepairsTheOldSourceUnderTraffic` lifts both fences and covers the bug.
+
+Only a writable database would let that script's `DELETE` pass. That is the state in which a source that restarts without its options accepts writes and loses them, so the fence stays.
+With `ALTER SCHEMA shop READ ONLY = 0` added before its `DELETE`, the script and its control pass.

@@ -39,6 +39,8 @@ const (
 // rebuildState outlasts the sessions of a term.
 type rebuildState struct {
 	requestCount, attemptCount atomic.Int32
+	// isRetryDue gives a rejected transaction another try for each request.
+	isRetryDue atomic.Bool
 	// failure is the error of the last rebuild, or nil.
 	failure atomic.Pointer[error]
 	// refusal says why the applier was not made to skip a transaction, or is nil.
@@ -74,6 +76,7 @@ func (r *rebuildState) addRefusal(err error) error {
 // AllowRebuilds lets the leader replace the objects whose changes the old source has rejected, until end is called.
 func (s *Stream) AllowRebuilds() (end func()) {
 	s.rebuilds.attemptCount.Store(0)
+	s.rebuilds.isRetryDue.Store(true)
 	s.rebuilds.refusal.Store(nil)
 	s.rebuilds.requestCount.Add(1)
 	return func() { s.rebuilds.requestCount.Add(-1) }

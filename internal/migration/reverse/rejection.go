@@ -83,7 +83,7 @@ func (s *Stream) readRejection(ctx context.Context, channel fence.Channel) (*rej
 }
 
 // passRejection prepares the channel to pass the transaction at which its applier has stopped, and reports whether startChannel must follow.
-// A transaction first gets a second try, since an administrator may have removed the cause.
+// A transaction first gets another try for each request, since an administrator may have removed the cause.
 func (r *rebuilder) passRejection(ctx context.Context, expected state.Record) (needsStart bool, err error) {
 	s, channel := r.stream, r.getChannel()
 	current, err := s.store.Read()
@@ -95,7 +95,7 @@ func (r *rebuilder) passRejection(ctx context.Context, expected state.Record) (n
 	if rejected == nil {
 		return false, err
 	}
-	if s.rebuilds.retriedID != rejected.id {
+	if s.rebuilds.isRetryDue.Swap(false) || s.rebuilds.retriedID != rejected.id {
 		s.rebuilds.retriedID = rejected.id
 		return true, nil
 	}
