@@ -36,4 +36,7 @@ A transaction that was open at the fence then lost its connection at `COMMIT` in
 It also ended every running report on the source. That hits most cutovers under traffic, while the bug needs a restart with other options and no leader within that minute, so it was undone.
 Triggers need the same exclusive lock. Killing only idle readers was not built: it leaves the window open behind any other holder.
 
+**An experiment** on MySQL 8.4 alone stored an overdue one-time event that sets `super_read_only`, which needs no table's lock and would stop DDL too. It fenced the first restart before any write, in 2 of 2 runs.
+But any restart consumes it, also one with the right options, and the next accepted hundreds of writes. MySQL skips the missed times of a recurring event, and 5.7 starts no scheduler by default. It was not built.
+
 **Tests.** The scripts, and `TestFinishTakesOnlyACompletelyMigratedSourceOffline`. **Cost.** One statement per database in `finish`. Dropping the old databases needs the printed statement first.

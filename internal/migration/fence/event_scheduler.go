@@ -181,7 +181,11 @@ func ListEventRestorations(ctx context.Context, conn *source.Conn, applied *stat
 		if lastTime = max(lastTime, progress.Cursor); hasEndedOnSource || !events.HasRemainingRuns(applied, event, progress) {
 			status = catalog.EventDisabled
 		}
-		if status != onSource.Status {
+		// The cluster has run the last time, and was still to drop the event.
+		isCompleted := progress.LastExecuted != 0 && !events.HasLaterTime(event.Schedule, progress.LastExecuted) && !events.HasRemainingRuns(applied, event, progress)
+		if isCompleted && event.Schedule.Status == catalog.EventEnabled && !event.Schedule.IsPreserved {
+			statements = append(statements, []string{"DROP EVENT IF EXISTS " + onSource.QualifiedName()})
+		} else if status != onSource.Status {
 			statements = append(statements, listStatusStatements(conn, onSource, status))
 		}
 	}
@@ -212,7 +216,7 @@ func (s Session) RestoreEvents(ctx context.Context, applied *statemachine.State,
 	return warnings, lastTime, err
 }
 
-// DisableEndedEvents runs those of ListEventRestorations that disable an event. RestoreEvents reports a refusal.
+// DisableEndedEvents runs those of ListEventRestorations that disable or drop an event. RestoreEvents reports a refusal.
 func (s Session) DisableEndedEvents(ctx context.Context, applied *statemachine.State, current state.Record) error {
 	statements, _, err := ListEventRestorations(ctx, s.Conn, applied, current)
 	if err == nil {
