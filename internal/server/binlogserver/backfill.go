@@ -133,6 +133,7 @@ func (l *Log) restorePredecessor(ctx context.Context) (isRestored bool, err erro
 	}
 	isUnaligned, isIncomplete := l.firstUnalignedNumber != 0, l.isIncomplete
 	attempt.request = RangeRequest{ServerUUID: l.serverUUID, ContainedNumber: attempt.successor.FirstNumber - 1}
+	attempt.request.RequiresRotation = attempt.successor.FirstNumber == l.commonBoundary
 	var detached vfs.File
 	if count := len(l.detachedFiles); count > 0 {
 		detached, _ = l.options.FS.Open(l.getPath(l.detachedFiles[count-1].getName())) // A peer replaces an unreadable file.

@@ -98,6 +98,22 @@ func TestBackfillRespectsRetentionAndSizeLimit(t *testing.T) {
 	require.ElementsMatch(t, []string{"manifest", "binlog.000030", "binlog.000040"}, names)
 }
 
+func TestBackfillWaitsForRotationOfLaggingPeer(t *testing.T) {
+	peer := openNode(t, binlogserver.Options{}, 0)
+	peer.applyUpTo(5)
+	n := openNode(t, binlogserver.Options{PeerRanges: peer.serveRanges}, 0)
+	n.installSnapshot(5)
+	require.NoError(t, n.log.Rotate(n.state))
+	require.NoError(t, n.log.Backfill(t.Context()))
+	require.NoError(t, peer.log.Rotate(peer.state))
+	n.requireCompleteBackfill()
+	var expected, actual bytes.Buffer
+	request := binlogserver.RangeRequest{ServerUUID: n.state.ServerUUID, FirstNumber: 1}
+	require.NoError(t, peer.log.CopyRange(&expected, request))
+	require.NoError(t, n.log.CopyRange(&actual, request))
+	require.Equal(t, expected.Len(), actual.Len())
+}
+
 func TestDumpAfterSnapshotInstallationWaitsForBackfill(t *testing.T) {
 	peer := openNode(t, binlogserver.Options{}, 0)
 	peer.applyUpTo(45)

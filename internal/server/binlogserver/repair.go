@@ -32,6 +32,8 @@ type RangeRequest struct {
 	ContainedNumber uint64 `json:"contained_number,omitempty"`
 	// RequiresAlignment excludes a file whose boundaries only this peer has.
 	RequiresAlignment bool `json:"requires_alignment,omitempty"`
+	// RequiresRotation excludes the active file, which a peer has yet to end with a Rotate event that the requester has applied.
+	RequiresRotation bool `json:"requires_rotation,omitempty"`
 }
 
 // PeerRanges yields the output of Log.CopyRange on each peer in turn.
@@ -57,7 +59,7 @@ func (l *Log) openListedFile(request RangeRequest) (handle vfs.File, size int64,
 		}
 		return listed.FirstNumber == request.FirstNumber
 	})
-	if index < 0 || request.ServerUUID != l.serverUUID || request.RequiresAlignment && l.needsRotation {
+	if index < 0 || request.ServerUUID != l.serverUUID || request.RequiresAlignment && l.needsRotation || request.RequiresRotation && l.files[index].successor == nil {
 		return nil, 0, fs.ErrNotExist
 	}
 	if err = l.flushBuffer(); err == nil {
