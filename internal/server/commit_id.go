@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/server/routing"
 	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -91,8 +92,40 @@ func (s *statement) isCommitIDRequest() bool {
 	return cursor.Accept(adminKeyword, "COMMIT", "ID")
 }
 
+// announceCommitID precedes TRANSLOAD COMMIT ID, and has the leader call beginReservation if the ID is for the next transaction.
+func (c *connection) announceCommitID(ctx context.Context) error {
+	if !c.session.reservedID.IsZero() || c.getPlacement() != routing.Unpinned || c.proxied != nil || !c.server.config.Pipeline.SupportsFeature(logentry.FeatureCommitIDs) {
+		return nil
+	}
+	err := c.session.runInternalStatement(adminKeyword+" COMMIT ID", func(announcement *statement) error {
+		announcement.local = func(ctx context.Context, _ engine.ResultWriter) error { return c.session.beginReservation(ctx) }
+		_, _, err := c.routeToLeader(ctx, announcement)
+		return err
+	})
+	if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) { // The leader runs a release without reservations.
+		return nil
+	}
+	return err
+}
+
+// beginReservation makes a planned leader change wait for the session's next transaction as for an open one.
+func (s *session) beginReservation(ctx context.Context) error {
+	s.process.reservation.end()
+	if err := s.process.reservation.beginAfterPause(ctx, s.server, &s.server.pause); err != nil {
+		return err
+	}
+	_, err := s.server.config.Pipeline.Epoch()
+	if err != nil {
+		s.process.reservation.end()
+	}
+	return err
+}
+
 // showCommitID is TRANSLOAD COMMIT ID.
 func (s *session) showCommitID(ctx context.Context, writer engine.ResultWriter) error {
+	if s.process.forwarded != nil {
+		return s.beginReservation(ctx)
+	}
 	if client := s.process.client; client == nil || client.proxied != nil {
 		return sqlerror.NewUnsupported("TRANSLOAD COMMIT ID in a proxied session")
 	}

@@ -76,7 +76,8 @@ func (s *Server) tryPause(ctx context.Context, epoch *commit.Epoch, timeout time
 	s.pause.Store(&pause)
 	wait, cancel := context.WithTimeout(pause, timeout)
 	defer cancel()
-	if len(waitForProcesses(wait, append(s.processes.list(), s.lockDelegates.list()...), func(p *process) bool { return p.leaderActivity.isShort(s) })) == 0 || pause.Err() != nil {
+	isPending := func(p *process) bool { return p.reservation.isShort(s) || p.leaderActivity.isShort(s) }
+	if len(waitForProcesses(wait, append(s.processes.list(), s.lockDelegates.list()...), isPending)) == 0 || pause.Err() != nil {
 		return true
 	}
 	resume()
@@ -85,6 +86,11 @@ func (s *Server) tryPause(ctx context.Context, epoch *commit.Epoch, timeout time
 
 // waitWhilePaused precedes a transaction, or a statement outside one, that needs the leader.
 func (s *session) waitWhilePaused(ctx context.Context) error {
+	if p := s.process; p.reservation.isShort(s.server) { // The pause waits for this transaction.
+		p.leaderActivity.begin(s.server)
+		p.reservation.end()
+		return nil
+	}
 	return s.process.leaderActivity.beginAfterPause(ctx, s.server, &s.server.pause)
 }
 

@@ -50,6 +50,8 @@ type process struct {
 	cancelEvent context.CancelCauseFunc
 	// leaderActivity is the transaction or statement that needs this node to lead.
 	leaderActivity activity
+	// reservation lasts from a TRANSLOAD COMMIT ID outside a transaction until the next leaderActivity.
+	reservation activity
 	// locks is nil until the session is open.
 	locks atomic.Pointer[txn.Session]
 

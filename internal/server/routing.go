@@ -58,6 +58,11 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result engin
 		if c.isBeginDeferred && parsed.isCommitIDRequest() {
 			return c.routeAfterSeparateBegin(ctx, parsed)
 		}
+		if parsed.local != nil && parsed.isCommitIDRequest() {
+			if err := c.announceCommitID(ctx); err != nil {
+				return result, false, err
+			}
+		}
 		result, err = c.executeLocally(ctx, parsed)
 		return result, false, err
 	case routing.LeaderAfterBegin:
