@@ -237,7 +237,8 @@ func (s *Session) lockForRead(ctx *expression.Context, planned *queryPlan) error
 	for _, object := range planned.objects {
 		names = append(names, txn.NewObjectLock(object.Kind, object.Database, object.Name))
 	}
-	return s.transaction.LockForRead(ctx, names, !planned.query.Writes && !planned.query.Locks && s.scans.DefaultLock == txn.LockNone)
+	// lockDefinitions locks nothing in a READ ONLY transaction.
+	return s.transaction.LockForRead(ctx, names, s.current.ReadOnly || !planned.query.Writes && !planned.query.Locks && s.scans.DefaultLock == txn.LockNone)
 }
 
 // isMissingDefinition reports whether DDL that drops or renames something can be the cause of err, the error of a plan.
