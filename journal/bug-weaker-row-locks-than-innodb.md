@@ -19,10 +19,18 @@ A duplicate in a secondary index locks the gap below its entry at every isolatio
 Of 64 statements, each followed by 23 probes, 21 blocked the same ones as in MySQL, and 55 do now. None blocks more. The others are `REPLACE`, a descending scan without rows, and the row below a descending scan of the primary key.
 The tests are three scenarios in test/isolation. `TestLockingScanBlocksInsertsOnlyUpToTheAdjacentRows` had asserted the missing gap. Concurrent upserts on a secondary key can now deadlock as in InnoDB.
 
+**`REPLACE`, and the row below a descending scan.** The insert of a unique value that the transaction has deleted now locks the gaps on both sides, which also covers `DELETE` with `INSERT`, and an `UPDATE` of the primary key.
+A descending scan locks the row below its range, also in READ COMMITTED, and a single equality counts as a range. Of 59 statements, each followed by 28 probes, 53 block the same ones as in MySQL, and none blocks more.
+The others are the new primary key of a `REPLACE`, and descending scans of several ranges, in a join, or of a missing value. The tests are two scenarios in test/isolation.
+
+**The first savepoint.** `ROLLBACK TO` a savepoint that precedes the first use of a table rolls back all of InnoDB's transaction in MySQL. The cluster kept the locks and the snapshot.
+It now continues in a new transaction, except under `READ ONLY`, where a part of it may be on another node. A scenario in test/isolation replaces `first_savepoint_keeps_locks.py`.
+
 **Not built.**
 
-- `ROLLBACK TO` a savepoint that precedes the first use of a table releases every row and gap lock in MySQL, which rolls back all of InnoDB's transaction. The cluster keeps them, now also the gap of a duplicate, so others wait longer.
-  After a later savepoint, both keep them. No fix was attempted: `open/progress/first_savepoint_keeps_locks.py`.
 - MySQL's manual permits READ UNCOMMITTED to return an earlier version of a row. Uncommitted rows are private to their transaction on the leader, so READ UNCOMMITTED cannot show them. Error 1235 would fail ordinary reports whenever a writer is open.
 
-**Tried and undone.** `SELECT DISTINCT k ... WHERE k = 5 FOR UPDATE` locks one row of the group. Locking all of them differed from MySQL, which locked one row too in the tested table.
+**Tried and undone.** Locking the gap of the new primary key after a duplicate in a secondary index. With 16 clients that replace rows of an `AUTO_INCREMENT` table by a unique key, deadlocks rose from 0.2% of the statements to 20%.
+MySQL had 24%, but no isolation level needs that lock.
+
+`SELECT DISTINCT k ... WHERE k = 5 FOR UPDATE` locks one row of the group. Locking all of them differed from MySQL, which locked one row too in the tested table.

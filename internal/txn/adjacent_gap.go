@@ -2,6 +2,7 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -46,23 +47,43 @@ func (s *lockingScan) lockAdjacentGaps(key string) {
 	}
 }
 
-// lockGapBelowRange follows the end of the range. A descending scan of InnoDB ends at the next entry, and locks the gap below that.
-func (s *lockingScan) lockGapBelowRange() error {
-	if !s.locksLowerGaps() || bytes.Compare(s.options.Lower, s.options.Upper) >= 0 || bytes.Equal(rowcodec.AppendPrefixEnd(nil, s.options.Lower), s.options.Upper) {
+// lockEntryBelowRange follows the end of the range. A descending scan of InnoDB ends at the next entry, and locks the gap below that.
+func (s *lockingScan) lockEntryBelowRange(ctx context.Context, hasRows bool) error {
+	isEquality := bytes.Equal(rowcodec.AppendPrefixEnd(nil, s.options.Lower), s.options.Upper)
+	if !s.options.Reverse || s.options.Wait == SkipLocked || s.table.Partitioning != nil || bytes.Compare(s.options.Lower, s.options.Upper) >= 0 ||
+		isEquality && (!s.options.IsOnlyRange || s.index.Unique && !s.isPrimary) {
 		return nil
 	}
+	locksRow := s.locksRowBelowRange(isEquality, hasRows)
 	indexStart, _ := rowcodec.IndexBounds(s.index.ID)
-	if bytes.Compare(indexStart, s.options.Lower) >= 0 {
+	if !locksRow && !s.locksLowerGaps() || bytes.Compare(indexStart, s.options.Lower) >= 0 {
 		return nil
 	}
 	iterator, err := storage.OpenIterator(s.current, indexStart, s.options.Lower, true)
 	if err != nil {
 		return err
 	}
-	if iterator.Next() {
+	if !iterator.Next() {
+		return iterator.Close()
+	}
+	if s.locksLowerGaps() {
 		s.transaction.scope.addGapPoint(s.state, string(iterator.Key()))
 	}
-	return iterator.Close()
+	primaryKey := bytes.Clone(iterator.Key())
+	if !s.isPrimary {
+		primaryKey, err = rowcodec.PrimaryKeyFromIndexEntry(nil, s.table, iterator.Key(), iterator.Value())
+	}
+	if err = cmp.Or(iterator.Close(), err); err == nil && locksRow {
+		_, err = s.transaction.lockRow(ctx, primaryKey, s.options.Lock.toModeSet(), s.transaction.getTimeout(s.options.Wait))
+	}
+	return err
+}
+
+// locksRowBelowRange reports whether InnoDB always waits for the row of the entry at which a descending scan ends, and keeps its lock.
+// A range condition on a secondary index rejects that entry first, and a shared read may need only that index.
+func (s *lockingScan) locksRowBelowRange(isEquality, hasRows bool) bool {
+	isSemiConsistent := s.options.IsCandidate != nil && s.transaction.options.Isolation == ReadCommitted
+	return !isSemiConsistent && (hasRows || !isEquality) && (s.isPrimary || isEquality && s.options.Lock == LockExclusive)
 }
 
 // lockGapBelowLastRow follows a scan that its caller has stopped. InnoDB locks each entry together with the gap below it.
@@ -105,6 +126,13 @@ func (s *lockingScan) endsAtRow(isUpper bool, nearestKey string) bool {
 	}
 	isLower, isEnd := bytes.Equal(uniqueKey, s.options.Lower), bytes.Equal(rowcodec.AppendPrefixEnd(nil, uniqueKey), s.options.Upper)
 	return isLower && isEnd || s.isPrimary && !s.options.Reverse && generic.IfElse(isUpper, isEnd, isLower)
+}
+
+// lockGapsAroundValue follows the insert of a unique value that the transaction has deleted before. InnoDB's search for a duplicate
+// then locks the deleted entry and the next one, at every isolation level.
+func (w *rowWrite) lockGapsAroundValue(prefix []byte) {
+	w.transaction.scope.addGapPoint(w.state, string(prefix))
+	w.transaction.scope.addGapPoint(w.state, string(rowcodec.AppendPrefixEnd(nil, prefix)))
 }
 
 // findAdjacentGap returns the lock to pass to waitForScope if one of entries falls into the gap of another scope's point, or else nil.

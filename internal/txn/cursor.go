@@ -23,6 +23,8 @@ type ScanOptions struct {
 	ChecksExistence bool
 	// ChecksForeignKey leaves the gap before the first row unlocked, as InnoDB does.
 	ChecksForeignKey bool
+	// IsOnlyRange is true if the statement's search has no other range of the index.
+	IsOnlyRange bool
 	// IsCandidate, if set, gives InnoDB's semi-consistent read to an UPDATE in ReadCommitted: the
 	// scan waits for a locked row only if IsCandidate accepts its last committed version.
 	IsCandidate func(row []byte) (bool, error)
@@ -54,7 +56,9 @@ type Cursor struct {
 	stepCount            int
 	lookupCount          int
 	isDone               bool
-	err                  error
+	// hasSkippedOwnDeletion is true once the cursor has passed a secondary entry that the transaction has removed.
+	hasSkippedOwnDeletion bool
+	err                   error
 }
 
 // Scan opens a cursor on index, which is table.Primary or one of table.Indexes. The caller must
@@ -164,6 +168,7 @@ func (c *Cursor) skipHiddenEntries(ctx context.Context, isValid bool) (found boo
 		if _, isOwnEntry := findChange(c.changes, c.iterator.Key()); isOwnEntry {
 			return true, nil
 		}
+		c.hasSkippedOwnDeletion = true
 	}
 	return false, c.iterator.Err()
 }

@@ -164,8 +164,9 @@ func (s *lockingScan) lockNextRow(ctx context.Context) (found bool, err error) {
 		}
 		if key == "" {
 			s.recordDependency()
+			hasRows := s.lastKey != ""
 			s.lockAdjacentGaps("")
-			return false, s.lockGapBelowRange()
+			return false, s.lockEntryBelowRange(ctx, hasRows)
 		}
 		s.passEntry(key)
 		row, isChanged := findChange(t.changes.store, heldKey)

@@ -154,7 +154,9 @@ func compareSessionWithModel(t *testing.T, memoryBudget int64, transactionCount 
 				c.SetSavepoint("SAVED")
 				saved = current
 			case 1:
-				require.NoError(t, c.RollbackToSavepoint("saved"))
+				continued, err := c.RollbackToSavepoint("saved")
+				require.NoError(t, err)
+				c.Transaction = continued
 				current = saved
 			}
 			s := newStatement(random)

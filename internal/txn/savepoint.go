@@ -11,6 +11,8 @@ type savepoint struct {
 	name          string
 	mark          Mark
 	readLockCount int
+	// precedesFirstUse is true if the transaction had used no table.
+	precedesFirstUse bool
 }
 
 // hasName ignores case and accents, as MySQL does.
@@ -74,18 +76,31 @@ func (t *Transaction) ListSavepoints() (names []string) {
 // SetSavepoint is SAVEPOINT. It replaces a savepoint of the same name.
 func (t *Transaction) SetSavepoint(name string) {
 	t.savepoints = slices.DeleteFunc(t.savepoints, func(s savepoint) bool { return s.hasName(name) })
-	t.savepoints = append(t.savepoints, savepoint{name, t.Mark(), t.options.Session.countReadLocks()})
+	added := savepoint{name: name, mark: t.Mark(), readLockCount: t.options.Session.countReadLocks()}
+	// A READ ONLY transaction may have a part on another node, and LOCK TABLES counts as a use.
+	added.precedesFirstUse = !t.options.ReadOnly && !t.hasUsedTable && t.scope == nil && t.snapshot == nil && added.mark == (Mark{}) && added.readLockCount == 0 &&
+		t.options.Session != nil && t.options.Session.tables == nil
+	t.savepoints = append(t.savepoints, added)
 }
 
 // RollbackToSavepoint is ROLLBACK TO SAVEPOINT. It removes the later savepoints and, as in MySQL, the metadata locks of later plain reads.
-func (t *Transaction) RollbackToSavepoint(name string) error {
+// At a savepoint before the first use of a table, MySQL also ends InnoDB's transaction with its locks and snapshot. continued is
+// then a new transaction with the remaining savepoints, and otherwise t.
+func (t *Transaction) RollbackToSavepoint(name string) (continued *Transaction, err error) {
 	index, err := t.findSavepoint(name)
-	if err == nil {
-		t.RollbackTo(t.savepoints[index].mark)
-		t.options.Session.truncateReadLocks(t.savepoints[index].readLockCount)
-		t.savepoints = t.savepoints[:index+1]
+	if err != nil {
+		return t, err
 	}
-	return err
+	remaining := t.savepoints[:index+1]
+	if remaining[index].precedesFirstUse {
+		t.Rollback()
+		t = t.manager.Begin(t.options)
+	} else {
+		t.RollbackTo(remaining[index].mark)
+		t.options.Session.truncateReadLocks(remaining[index].readLockCount)
+	}
+	t.savepoints = remaining
+	return t, nil
 }
 
 // ReleaseSavepoint is RELEASE SAVEPOINT. It also removes the later savepoints.

@@ -346,13 +346,18 @@ func (w *rowWrite) checkUniqueness(ctx context.Context, entries []string, before
 		}
 	}
 	for position, index := range table.Indexes {
-		if index.Unique && !rowcodec.HasNullPart(table, index, w.after) && (w.before == nil || !rowcodec.EqualParts(index, w.before, w.after)) {
+		if !index.Unique || rowcodec.HasNullPart(table, index, w.after) {
+			continue
+		}
+		if w.before == nil || !rowcodec.EqualParts(index, w.before, w.after) {
 			if completion, err = lockParents(index, 1+position); completion != nil || err != nil {
 				return completion, err
 			}
 			if err := w.lockUniqueValue(ctx, index); err != nil {
 				return nil, err
 			}
+		} else if !bytes.Equal(w.oldKey, w.newKey) {
+			w.lockGapsAroundValue(rowcodec.AppendRowPrefix(nil, table, index, w.after))
 		}
 	}
 	return nil, nil
@@ -425,6 +430,9 @@ func (w *rowWrite) findDuplicate(ctx context.Context, index *catalog.Index, pref
 	defer cursor.Close()
 	for {
 		if found, err := cursor.locking.lockNextRow(ctx); !found {
+			if err == nil && cursor.hasSkippedOwnDeletion {
+				w.lockGapsAroundValue(prefix)
+			}
 			return err
 		}
 		if !bytes.Equal(cursor.primaryKey, w.oldKey) {

@@ -214,7 +214,11 @@ func (s *Session) runAtomically(ctx *expression.Context, needsLocks bool, body f
 		if errors.Is(err, commit.ErrNotLeader) && s.InTransaction() {
 			err = s.leaveFormerLeader(err, wasInTransaction)
 		}
-		// As in MySQL, a refused write does not start the transaction that SET TRANSACTION describes.
+		// As in MySQL, a refused write starts no transaction, not even the one that SET TRANSACTION describes.
+		if errors.Is(err, txn.ErrReadOnly) && !wasInTransaction && s.InTransaction() {
+			s.transaction.Rollback()
+			s.transaction = nil
+		}
 		if errors.Is(err, commit.ErrNotLeader) || errors.Is(err, txn.ErrReadOnly) && !wasInTransaction && s.transaction == nil {
 			s.next = next
 		}
@@ -373,7 +377,9 @@ func (s *Session) executeSavepoint(command *ast.Savepoint) error {
 	case s.transaction == nil:
 		return sqlerror.New(sqlerror.RoutineDoesNotExist, "SAVEPOINT %s does not exist", command.Name)
 	case command.Operation == ast.SavepointRollback:
-		return s.transaction.RollbackToSavepoint(command.Name)
+		continued, err := s.transaction.RollbackToSavepoint(command.Name)
+		s.transaction = continued
+		return err
 	case command.Operation == ast.SavepointRelease:
 		return s.transaction.ReleaseSavepoint(command.Name)
 	}
