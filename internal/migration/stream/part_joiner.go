@@ -38,3 +38,20 @@ func (j *partJoiner) addPart(part *binlog.Transaction) []*binlog.Transaction {
 	}
 	return []*binlog.Transaction{&joined}
 }
+
+// splitFirstPart reverses a partJoiner, because the rows of a part are decoded at once. first ends with the event that reaches partSize.
+// rest is nil if no event follows that one.
+func splitFirstPart(transaction *binlog.Transaction, partSize int) (first, rest *binlog.Transaction) {
+	eventCount, size := 0, 0
+	for ; eventCount < len(transaction.RowsEvents) && size < partSize; eventCount++ {
+		size += transaction.RowsEvents[eventCount].Size()
+	}
+	if eventCount == len(transaction.RowsEvents) || transaction.XID != "" {
+		return transaction, nil
+	}
+	first, rest = new(*transaction), new(*transaction)
+	first.RowsEvents, first.Size, first.HasMore, first.JoinedCount = transaction.RowsEvents[:eventCount:eventCount], size, true, 0
+	rest.RowsEvents, rest.Size, rest.IsContinuation = transaction.RowsEvents[eventCount:], transaction.Size-size, true
+	rest.Statement, rest.StatementWrites, rest.FileName, rest.ServerVersion = nil, nil, "", 0
+	return first, rest
+}

@@ -258,8 +258,8 @@ func (q *relayQueue) findWaitingOmission(base gtid.Set) (omission relayEntry, is
 	return relayEntry{}, false
 }
 
-// listNextSegment returns the transactions that directly follow base.
-func (q *relayQueue) listNextSegment(base gtid.Set) (transactions []*binlog.Transaction) {
+// listNextSegment returns the transactions that directly follow base. isFull means that a later entry is left out.
+func (q *relayQueue) listNextSegment(base gtid.Set) (transactions []*binlog.Transaction, isFull bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	size := 0
@@ -268,11 +268,11 @@ func (q *relayQueue) listNextSegment(base gtid.Set) (transactions []*binlog.Tran
 			continue
 		}
 		if size += entry.size; entry.transaction == nil || len(transactions) > 0 && size > maxSegmentBytes {
-			break
+			return transactions, true
 		}
 		transactions = append(transactions, entry.transaction)
 	}
-	return transactions
+	return transactions, false
 }
 
 // relayWriter maintains the relay log during one connection to the source.
@@ -313,7 +313,7 @@ func (w *relayWriter) run(ctx context.Context) {
 		isEmpty := w.queue.removeApplied(applied)
 		var err error
 		if !wasEmpty && applied.Equal(previous) || w.queue.isOverdue() {
-			err = w.writeSegments(ctx, applied)
+			err = w.writeSegments(ctx)
 		} else if deletions := listRelayRecordDeletions(state); len(deletions) > 0 && applied.ContainsSet(w.written) &&
 			(w.segmentCount > 0 || !HasRelayedTransactions(state, w.template.Address)) {
 			w.segmentCount, err = 0, w.epoch.Commit(ctx, &logentry.Transaction{Records: deletions})
@@ -325,10 +325,13 @@ func (w *relayWriter) run(ctx context.Context) {
 	}
 }
 
-func (w *relayWriter) writeSegments(ctx context.Context, applied gtid.Set) error {
+// writeSegments ends with the first segment that is not full, because a busy source sends more during each commit.
+func (w *relayWriter) writeSegments(ctx context.Context) error {
 	for {
+		applied := w.epoch.Machine().State().SourceGTIDSet()
+		w.queue.removeApplied(applied)
 		base := applied.Union(w.written)
-		transactions := w.queue.listNextSegment(base)
+		transactions, isFull := w.queue.listNextSegment(base)
 		if len(transactions) == 0 {
 			return nil
 		}
@@ -355,6 +358,8 @@ func (w *relayWriter) writeSegments(ctx context.Context, applied gtid.Set) error
 			return err
 		}
 		w.options.Logger.Debug("replicated received transactions", "gtid_set", segment.End)
-		w.written, w.segmentCount = end, w.segmentCount+1
+		if w.written, w.segmentCount = end, w.segmentCount+1; !isFull {
+			return nil
+		}
 	}
 }

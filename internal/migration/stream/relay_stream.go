@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
@@ -38,6 +39,9 @@ func (s *relayStream) Next() (*binlog.Transaction, error) {
 		s.decoded[0], s.decoded = nil, s.decoded[1:]
 		if s.reached.Contains(next.GTID) {
 			continue // The segments of successive connections may overlap.
+		}
+		if first, rest := splitFirstPart(next, source.StreamPartSize); rest != nil {
+			next, s.decoded = first, slices.Insert(s.decoded, 0, rest)
 		}
 		if !next.HasMore {
 			for id := range next.ScanGTIDs {
