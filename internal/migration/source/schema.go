@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
@@ -240,7 +241,12 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 	if _, isKnown := showCreateColumns[definition.Kind]; !isKnown {
 		return fmt.Errorf("%s has an unknown object type", definition.Describe())
 	}
-	rows, err := c.Query(ctx, "SHOW CREATE "+definition.Describe())
+	query := "SHOW CREATE " + definition.Describe()
+	rows, err := c.Query(ctx, query)
+	// MySQL 5.7 needs a default database for a view with nested derived tables. With the view's own, it would print unqualified names.
+	if GetErrorNumber(err) == sqlerror.NoDatabaseSelected && c.Execute(ctx, "USE information_schema") == nil {
+		rows, err = c.Query(ctx, query)
+	}
 	if definition.Kind == KindDatabase && c.Dialect() == MySQL8 && IsAccessDenied(err) {
 		rows, err = c.readDatabaseWithGlobalSelect(ctx, definition.Name, err)
 	}
