@@ -109,7 +109,7 @@ func (t stagingTable) formatCopy(to, from string) string {
 
 // create executes no DDL under the lock on all tables, because that takes several milliseconds for each.
 func (l lockedCopy) create(ctx context.Context, start func(context.Context) error) error {
-	setup := "SET max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20)"
+	setup := "SET SESSION max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20)"
 	if l.conn.Dialect() == MySQL57 {
 		// It would log the removal of the temporary tables.
 		setup += ", sql_log_bin = 0"
