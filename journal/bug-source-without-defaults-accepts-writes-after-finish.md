@@ -27,8 +27,10 @@ Earlier versions, and databases with excluded tables, get [triggers](bug-mysql57
 **Such an account** now creates the triggers on its own session, with `super_read_only` off and `read_only` on (`account_without_privileges_stores_no_fence.py`). A privileged client can write in that time,
 so it precedes the reading of the final GTID set, and is part of the freeze. After the cutover, the same step would lose those writes. MySQL demands `log_bin_trust_function_creators` of an account without `SUPER`; the record has its earlier value.
 The step starts no table after 2 s and ends no session, so that a large schema still reaches its cutover. With four privileged writers, the freeze took 0.76 s for 20 tables on 8.4, and 2.24 s on 8.0.21, where 89 of 300 tables got their triggers. No acknowledged row was missing.
+The first version did not require `SYSTEM_USER`. An independent model's test then showed that one administrator's read kept the source read-only after an abort, because its session could not be killed.
+A backup lock that is taken within the freeze blocks `DROP TRIGGER` too, so an abort now ends its holder.
 
-**Still open.** That account leaves the further tables, and those in use, without triggers, and `finish` then warns. It stores nothing on MySQL 5.7, without `CONNECTION_ADMIN`, or if the source hides its locks, because an abort could then not end the readers that block `DROP TRIGGER`.
+**Still open.** That account leaves the further tables, and those in use, without triggers, and `finish` then warns. It stores nothing on MySQL 5.7, without `CONNECTION_ADMIN` and `SYSTEM_USER`, or if the source hides its locks, because an abort could then not end the readers that block `DROP TRIGGER`.
 Nor does it lift an operator's `super_read_only`. The preflight names the two privileges that avoid all this. A database is unprotected until its readers from before the cutover have ended, for at most a minute, and in the last moments before a rollback.
 
 **A failed attempt** for that minute (`restart_behind_long_reader_accepts_writes.py`). Without a proxy, a build killed the holders directly after the freeze, and the script passed.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -33,6 +34,10 @@ func PlanDirectTriggerFence(ctx context.Context, conn *source.Conn, current stat
 	access, err := conn.ReadOwnAccess(ctx)
 	if err != nil || preflight.MayExecuteUnderFence(access) || !access.HasGlobal(accounts.Super, "CONNECTION_ADMIN") || !access.HasGlobal(accounts.Super, "SYSTEM_VARIABLES_ADMIN") {
 		return nil, err
+	}
+	// An abort must be able to end any reader that blocks DROP TRIGGER. SUPER does not imply SYSTEM_USER.
+	if !access.HasGlobal(0, "SYSTEM_USER") {
+		return nil, nil
 	}
 	databases, err := source.ListMigratedDatabases(ctx, conn, current.Selection)
 	if err != nil || !hasTriggerPrivilege(access, databases) {
@@ -106,6 +111,9 @@ func (s Session) dropDirectTriggers(ctx context.Context, current state.Record) e
 		return err
 	}
 	if len(removals) > 0 {
+		if err := s.endBackupLockHolders(ctx); err != nil {
+			return err
+		}
 		stop, err := s.startEndingLockHolders(ctx, current.Source, databases, fmt.Sprint("t.PROCESSLIST_ID = ", s.ConnectionID()))
 		if err != nil {
 			return err
@@ -113,6 +121,19 @@ func (s Session) dropDirectTriggers(ctx context.Context, current state.Record) e
 		defer stop()
 	}
 	return s.alterTablesUnderReadOnly(ctx, current, removals, func(removal tableAlteration) error { return s.Execute(ctx, removal.statements...) })
+}
+
+// endBackupLockHolders kills the sessions that have run LOCK INSTANCE FOR BACKUP, which blocks DROP TRIGGER. They have done so within the freeze.
+func (s Session) endBackupLockHolders(ctx context.Context) error {
+	rows, err := s.Query(ctx, "SELECT t.PROCESSLIST_ID FROM performance_schema.metadata_locks l JOIN performance_schema.threads t ON t.THREAD_ID = l.OWNER_THREAD_ID "+
+		"WHERE l.OBJECT_TYPE = 'BACKUP LOCK' AND l.LOCK_TYPE = 'SHARED' AND t.PROCESSLIST_ID IS NOT NULL")
+	for index := 0; err == nil && index < len(rows); index++ {
+		var id uint64
+		if id, err = strconv.ParseUint(rows[index][0], 10, 64); err == nil {
+			err = KillSession(ctx, s.Conn, id)
+		}
+	}
+	return err
 }
 
 // alterTablesUnderReadOnly calls alter without a binlog, and with super_read_only off. It also restores a trustVariable that an earlier session has left on.
