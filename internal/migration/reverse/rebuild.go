@@ -47,8 +47,8 @@ type rebuildState struct {
 	refusal atomic.Pointer[error]
 	// resentKeys are the tables of the latest running resend, or nil.
 	resentKeys atomic.Pointer[[]catalog.ObjectKey]
-	// required is the cluster's GTID set after the rows of the last rebuild, or nil.
-	required atomic.Pointer[gtid.Set]
+	// lastRows is nil before the first rebuild.
+	lastRows atomic.Pointer[rebuiltRows]
 	// These belong to the goroutine of the session.
 	retriedID gtid.GTID
 	log       changeLog
@@ -56,6 +56,14 @@ type rebuildState struct {
 	accountLog changeLog
 	// unsavedKeys are the tables that a resend has failed to save since the last rebuild.
 	unsavedKeys []catalog.ObjectKey
+}
+
+// rebuiltRows says when the source has the rows of a rebuild.
+type rebuiltRows struct {
+	// streamPassword is ReverseStream.Password, which is new at each cutover of a term.
+	streamPassword string
+	// required is the cluster's GTID set after those rows.
+	required gtid.Set
 }
 
 func (r *rebuildState) isAllowed() bool {
@@ -106,14 +114,14 @@ func (s *Stream) checkNoObjectIsStale(current state.Record) error {
 
 // checkRebuiltRowsAreApplied returns errResyncing until the source has the rows that the last rebuild has logged.
 func (s *Stream) checkRebuiltRowsAreApplied(ctx context.Context) error {
-	required := s.rebuilds.required.Load()
+	rows := s.rebuilds.lastRows.Load()
 	current, err := s.store.Read()
-	if err != nil || required == nil || current.Reverse == nil {
+	if err != nil || rows == nil || current.Reverse == nil || current.Reverse.Password != rows.streamPassword {
 		return err
 	}
 	return runStep(ctx, func(ctx context.Context) error {
 		// The status of the stream reports an unreachable source.
-		if executed, err := source.ReadExecutedGTIDSet(ctx, current.Source); err != nil || !executed.ContainsSet(*required) {
+		if executed, err := source.ReadExecutedGTIDSet(ctx, current.Source); err != nil || !executed.ContainsSet(rows.required) {
 			return errResyncing
 		}
 		return nil
@@ -198,8 +206,7 @@ func (r *rebuilder) rebuildObjects(ctx context.Context, expected, current state.
 			}
 		}
 	}
-	required := s.store.Machine.State().ExecutedGTIDSet()
-	s.rebuilds.required.Store(&required)
+	s.rebuilds.lastRows.Store(&rebuiltRows{streamPassword: current.Reverse.Password, required: s.store.Machine.State().ExecutedGTIDSet()})
 	s.rebuilds.unsavedKeys = nil
 	s.store.Logger.Info("objects of the old source were rebuilt", "objects", describeObjects(keys))
 	return s.store.CommitEvent(&expected, state.StaleObjectsRebuilt{Keys: keys})

@@ -38,6 +38,15 @@ func (c *objectComparison) addUncomparablePart(name string, isEqual bool) {
 	}
 }
 
+// addTranslatedPart is addPart for a part that the source stores in its own form. Unless isConclusive, one statement can cause the mismatch.
+func (c *objectComparison) addTranslatedPart(name string, isEqual, isConclusive bool) {
+	if isConclusive {
+		c.addPart(name, isEqual, true)
+	} else {
+		c.addUncomparablePart(name, isEqual)
+	}
+}
+
 // addText compares a text that both sides store as the client wrote it.
 func (c *objectComparison) addText(name string, onSource, inCluster []textToken) {
 	c.addPart(name, slices.Equal(onSource, inCluster), !slices.Equal(listPortableTokens(onSource), listPortableTokens(inCluster)))
@@ -123,11 +132,8 @@ func compareObject(ctx context.Context, queryConn *source.Conn, definition sourc
 	if object.Kind != catalog.ObjectView {
 		comparison.addUncomparablePart("database collation", hasCollation(definition.DatabaseCollation, databaseCollation, definition.ServerVersion))
 	}
-	if isEqual := hasDefiner(onSource, object, queryConn); object.Kind == catalog.ObjectEvent { // ALTER EVENT replaces the definer.
-		comparison.addUncomparablePart("definer", isEqual)
-	} else {
-		comparison.addPart("definer", isEqual, true)
-	}
+	// ALTER EVENT replaces the definer.
+	comparison.addTranslatedPart("definer", hasDefiner(onSource, object, queryConn), object.Kind != catalog.ObjectEvent)
 	comparison.addPart("SQL SECURITY", (onSource.Security == "INVOKER") == object.SecurityInvoker, true)
 	if object.Kind == catalog.ObjectView {
 		comparison.addPart("CHECK OPTION", onSource.CheckOption == object.CheckOption, true)
@@ -141,10 +147,10 @@ func compareObject(ctx context.Context, queryConn *source.Conn, definition sourc
 	comparison.addPart("table or event", strings.EqualFold(definition.Table, object.Table) && onSource.Timing == object.Timing && onSource.Event == object.Event, true)
 	if !slices.Equal(sourceResult, clusterResult) {
 		isEqual, isConclusive := compareResultTypes(sourceResult, clusterResult, object.SQLMode, databaseCollation)
-		comparison.addPart("result type", isEqual, isConclusive)
+		comparison.addTranslatedPart("result type", isEqual, isConclusive)
 	}
 	sourceModes, clusterModes := listSQLModes(definition.SQLMode), listSQLModes(object.SQLMode)
-	comparison.addPart("sql_mode", slices.Equal(sourceModes, clusterModes), !slices.Equal(listBasicModes(sourceModes), listBasicModes(clusterModes)))
+	comparison.addTranslatedPart("sql_mode", slices.Equal(sourceModes, clusterModes), !slices.Equal(listBasicModes(sourceModes), listBasicModes(clusterModes)))
 	if object.Kind == catalog.ObjectEvent {
 		sourceSchedule, clusterSchedule := listScheduleTokens(definition.SQL, definition.SQLMode), listScheduleTokens(object.SQL, object.SQLMode)
 		comparison.addPart("schedule", slices.Equal(sourceSchedule, clusterSchedule), isOtherInterval(sourceSchedule, clusterSchedule))

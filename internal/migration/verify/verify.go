@@ -147,7 +147,7 @@ type Report struct {
 	InconclusiveObjects []string `json:"inconclusive_objects,omitempty"`
 	// InconclusiveNames has the source.Definition.Describe of each.
 	InconclusiveNames map[string]bool `json:"-"`
-	// RollbackBlockers are the InconclusiveObjects whose texts, modes or connection collations were read on both sides, and do not match.
+	// RollbackBlockers are the InconclusiveObjects whose texts, schedules or connection collations were read on both sides, and do not match.
 	RollbackBlockers []string `json:"-"`
 	// ReplacedObjects, which Run leaves to its caller, were inconclusive and have got the source's definition.
 	ReplacedObjects []string `json:"replaced_objects,omitempty"`

@@ -1,6 +1,6 @@
 """K43: After a cutover, a function or view that `verify` reports as "may differ" must block the rollback until it is defined again.
 
-A view that neither side can resolve must not block it.
+A view that neither side can resolve, and a result type that MySQL stores in another form, must not block it.
 """
 from harness import Cluster, MySQL, expect, run_scenario
 
@@ -19,7 +19,8 @@ def check_scenario() -> None:
     print(cluster.run("migrate", "verify", check=False).stdout)
     result = cluster.run("migrate", "rollback", check=False)
     expect("`get_label` may differ" in result.stderr and "`matches` may differ" in result.stderr, f"the rollback was not refused for both objects: {result.stderr}")
-    node.query("DROP FUNCTION d.get_label", FUNCTION.format("é"), VIEW, "DROP TABLE d.t")
+    node.query("DROP FUNCTION d.get_label", FUNCTION.format("é"), VIEW, "DROP TABLE d.t",
+               "CREATE FUNCTION d.get_text() RETURNS TEXT(100) DETERMINISTIC RETURN 1")
     print(cluster.run("migrate", "verify", check=False).stdout)
     cluster.run("migrate", "rollback")
     rows = source.query("SELECT d.get_label(), is_equal FROM d.matches")
