@@ -86,7 +86,7 @@ func bindSum(b *binder, isAverage bool) *Aggregate {
 		precision, scale = t.Precision+b.DivisionScaleIncrement, t.Scale+b.DivisionScaleIncrement
 	}
 	if t.Class() == sqlvalue.ClassDouble {
-		return &Aggregate{Type: sqlvalue.NewDouble(scale), NewAccumulator: func() Accumulator { return &doubleSum{isAverage: isAverage} }}
+		return &Aggregate{Type: b.inheritPaddedScale(sqlvalue.NewDouble(scale)), NewAccumulator: func() Accumulator { return &doubleSum{isAverage: isAverage} }}
 	}
 	resultType := sqlvalue.NewDecimal(precision, scale)
 	resultType.IsAverage = isAverage

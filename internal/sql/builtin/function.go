@@ -171,7 +171,7 @@ func Bind(settings *sqlvalue.Settings, name string, arguments []Argument) (*Func
 		return nil, err
 	}
 	function.arguments, function.constantChecks, function.number = arguments, b.constantChecks, lastFunctionNumber.Add(1)
-	function.equalityChecks = b.equalityChecks
+	function.Type, function.equalityChecks = b.inheritPaddedScale(function.Type), b.equalityChecks
 	function.hasNoBackslashEscapes, function.collations = settings.Mode.NoBackslashEscapes, b.collations
 	function.isConstant = !function.IsVolatile && !slices.ContainsFunc(arguments, func(argument Argument) bool { return !argument.IsConstant })
 	function.ReadsClock = function.ReadsClock || slices.ContainsFunc(arguments, func(argument Argument) bool { return argument.ReadsClock })
@@ -187,6 +187,15 @@ type binder struct {
 	// constantChecks is filled by checkConstants. equalityChecks are the steps of Call.CheckEquality.
 	constantChecks, equalityChecks []step
 	collations                     []catalog.Collation
+}
+
+// inheritPaddedScale returns resultType, with HasPaddedScale if it is a DOUBLE with a fixed scale and an argument has that mark.
+func (b *binder) inheritPaddedScale(resultType *sqlvalue.Type) *sqlvalue.Type {
+	if !slices.ContainsFunc(b.types, func(t *sqlvalue.Type) bool { return t.HasPaddedScale }) ||
+		resultType.Kind != catalog.KindDouble || resultType.Scale == sqlvalue.VariableScale {
+		return resultType
+	}
+	return resultType.With(func(t *sqlvalue.Type) { t.HasPaddedScale = true })
 }
 
 // recordCollation adds collation to those that Function.DependsOnCollation reports.

@@ -98,6 +98,8 @@ func TestGroupsAndNumbersFollowMySQL57(t *testing.T) {
 	client.RequireRows("SELECT GREATEST(n, '10'), ROUND(price, 4), TRUNCATE(price, 3), ROUND(n * 1e0, 2) FROM t WHERE id = 1", "10,1.5000,1.500,3.00")
 	client.RequireRows("SELECT ROUND(5 / n, 6), TRUNCATE(5 / n, 6), ROUND(5 / n * 100, 6), ROUND(price, '3') FROM t WHERE id = 1", "1.666667,1.666666,166.666667,1.500")
 	client.RequireRows("SELECT ROUND(n / 2e0, 2) FROM t WHERE id = 1 UNION ALL SELECT 0", "1.5; 0")
+	client.RequireRows("SELECT ROUND(n / 2e0, 2) + 1, COALESCE(ROUND(n / 2e0, 2), 0), ROUND(n / 2e0, 2) FROM t WHERE id = 1 UNION ALL SELECT 0, 0, 'a'", "2.5,1.5,1.5; 0,0,a")
+	client.RequireRows("SELECT SUM(ROUND(n / 2e0, 2)) FROM t UNION ALL SELECT 0", "3; 0")
 	client.MustExecute("CREATE TABLE scaled (price DOUBLE(10,2)); INSERT INTO scaled VALUES (1.5)")
 	client.RequireRows("SELECT AVG(price) FROM scaled UNION ALL SELECT price FROM scaled", "1.500000; 1.500000")
 }

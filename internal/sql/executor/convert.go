@@ -18,6 +18,8 @@ type Conversion struct {
 	MayNotFit bool
 	// MayBeStored says that MySQL may have read a DECIMAL in Source from a temporary table.
 	MayBeStored bool
+	// IsSetOperand says that Target is a column of a set operation or recursion, and not of VALUES.
+	IsSetOperand bool
 }
 
 func applyConversions(ctx *expression.Context, conversions []Conversion) error {
@@ -53,6 +55,9 @@ func (c *Conversion) convert(state *expression.State, v sqlvalue.Value) sqlvalue
 			text := number.StringFixed(int32(max(scale, 0)))
 			v = sqlvalue.Value{Type: expression.GetTextType(catalog.CollationDefault, sqlvalue.CoercibilityLiteral), Datum: text[:min(len(text), target.Length)]}
 		}
+	}
+	if c.IsSetOperand && v.Type.Kind == catalog.KindDouble && target.Class() == sqlvalue.ClassString { // A string column ignores the scale and ZEROFILL of a DOUBLE.
+		v.Type = sqlvalue.TypeDouble
 	}
 	converted := state.Coerce(v, target)
 	if number, isDouble := converted.(float64); isDouble && target.Kind == catalog.KindDouble && target.Scale != sqlvalue.VariableScale {

@@ -37,8 +37,9 @@ func (b *Builder) buildOperand(operand plan.Node, output []*plan.Column, unread 
 		if target := output[i]; !unread.Contains(target.ID) {
 			isFormatted := source.ValueType.Kind == catalog.KindDecimal && target.ValueType.Class() == sqlvalue.ClassString
 			sources = append(sources, source)
-			convert.Conversions = append(convert.Conversions,
-				executor.Conversion{Source: source, Target: target, MayNotFit: mayNotFit, MayBeStored: isFormatted && mayStoreDecimals(operand, nil, false)})
+			convert.Conversions = append(convert.Conversions, executor.Conversion{
+				Source: source, Target: target, MayNotFit: mayNotFit, MayBeStored: isFormatted && mayStoreDecimals(operand, nil, false), IsSetOperand: true,
+			})
 		}
 	}
 	convert.Input = b.buildAll(operand, expression.NewColumnSet(sources...))

@@ -91,7 +91,7 @@ type Type struct {
 	IsQuietAsDouble bool
 	// TruncatesToInteger marks a result of UNIX_TIMESTAMP or CAST AS DOUBLE, which is not rounded where an integer is expected.
 	TruncatesToInteger bool
-	// HasPaddedScale marks a DOUBLE from ROUND or TRUNCATE whose fixed scale is due to Settings.PadsRoundedNumbers.
+	// HasPaddedScale marks a DOUBLE whose fixed scale derives from a ROUND or TRUNCATE under Settings.PadsRoundedNumbers.
 	HasPaddedScale bool
 	// IsAverage marks a DECIMAL from AVG, which MySQL rounds to an integer as a DOUBLE, so that a half goes to the even number.
 	IsAverage bool
