@@ -124,3 +124,16 @@ func TestStatementCheckReportsValueDependentRejections(t *testing.T) {
 	}
 	require.NoError(t, engine.CheckStatement(t.Context(), catalog.New(), "", "", "SELECT 100 * ? / ?, 1.5 * (? / ?)"))
 }
+
+// The expected values are those of MySQL 5.7.20 and 8.0.21.
+func TestUserVariableHasCurrentTypeBeforeMySQL8022(t *testing.T) {
+	t.Parallel()
+	engine := enginetest.Start(t)
+	engine.Connect(t).MustExecute("SET GLOBAL transload_mysql_version = 80021")
+	client := engine.Connect(t)
+	const insert = "INSERT INTO t (amount, reference) VALUES (@amount, @reference)"
+	client.MustExecute("CREATE TABLE t (id SERIAL, amount DECIMAL(10,2), reference VARCHAR(20)); CREATE PROCEDURE pay() " + insert)
+	client.MustExecute("SET @amount = 20, @reference = 1001; PREPARE pay FROM '" + insert + "'; CALL pay()")
+	client.MustExecute("SET @amount = 19.49, @reference = 'INV-7'; CALL pay(); EXECUTE pay")
+	client.RequireRows("SELECT amount, reference FROM t ORDER BY id", "20.00,1001; 19.49,INV-7; 19.49,INV-7")
+}

@@ -63,6 +63,9 @@ func (s *Session) recordPreparedTypes(query *ast.Query, statement *Statement) {
 // GetUserVariableType implements expression.Session.
 func (s *Session) GetUserVariableType(name string) *sqlvalue.Type {
 	v, currentType := &s.variableTypes, s.GetUserVariable(name).Type
+	if !s.values.DerivesParameterTypes() { // Such a version resolves the statement again for each execution.
+		return currentType
+	}
 	firstType := currentType
 	if v.program != nil {
 		object := v.program.Program.Object
