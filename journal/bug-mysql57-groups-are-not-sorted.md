@@ -10,7 +10,7 @@
 
 **Cause.** The semantics were those of 8.4 at every version. A table's own expressions keep them, because an index may hold their values.
 
-**Remaining, not attempted.** 5.7's regular expressions work on bytes and lack `\d`. Its JSON shows `1.0` as `1`, and finds nothing for `j->'$.b' IN ('x', 'y')`. Both versions end `FROM_UNIXTIME` in 2038,
-and accept February 30 in `STR_TO_DATE`. A comparison with a constant that is no date gets error 1235 for 5.7.
+**Remaining, not attempted.** 5.7's JSON shows `1.0` as `1`, and finds nothing for `j->'$.b' IN ('x', 'y')`. Both versions end `FROM_UNIXTIME` in 2038.
+[`REGEXP` and `STR_TO_DATE`](bug-mysql57-regexp-changes-at-cutover.md) were fixed later. A comparison with a constant that is no date gets error 1235 for 5.7.
 
 **Test.** `TestGroupsAndNumbersFollowMySQL57`. **Cost.** A sort of the groups, which `ORDER BY NULL` avoids as in MySQL.

@@ -19,7 +19,7 @@ var mysql57Differences = []struct{ subject, problem, hint string }{
 	{"removed features", "tx_isolation, tx_read_only, the query cache and its variables, NO_AUTO_CREATE_USER, GRANT ... IDENTIFIED BY, " +
 		"PASSWORD(), ENCRYPT(), ENCODE() and DECODE() are not part of MySQL 8", "use a driver that supports MySQL 8, and replace the others"},
 	{"DDL", "new CHECK constraints are enforced, new DESC indexes are descending, and integer types have no display width", "review the application's DDL"},
-	{"expressions", "REGEXP matches characters, not bytes; JSON prints the DOUBLE 1 as 1.0; comparing a date with an invalid string is an error",
+	{"expressions", "in a generated column, REGEXP matches characters, not bytes; JSON prints the DOUBLE 1 as 1.0; comparing a date with an invalid string is an error",
 		"test the application against the cluster before the cutover, because MySQL 5.7 records no statement texts for this check to plan"},
 	{"defaults", "concurrent bulk inserts get interleaved AUTO_INCREMENT values, new accounts use caching_sha2_password, " +
 		"a statement keeps up to 1024 warnings, and TLS needs version 1.2", "check that the application does not depend on the earlier defaults"},

@@ -55,7 +55,7 @@ func LookupSQLState(number uint16) string {
 
 // additionalSQLStates holds the states that the protocol library lacks or has from older versions.
 var additionalSQLStates = map[uint16]string{
-	QueryInterrupted: "70100", DataOutOfRange: "22003", TruncateIllegalForeignKey: "42000", CannotExecuteInReadOnlyTransaction: "25006", AlterOperationNotSupported: "0A000", AlterOperationNotSupportedReason: "0A000",
+	RegexpError: "42000", QueryInterrupted: "70100", DataOutOfRange: "22003", TruncateIllegalForeignKey: "42000", CannotExecuteInReadOnlyTransaction: "25006", AlterOperationNotSupported: "0A000", AlterOperationNotSupportedReason: "0A000",
 	InvalidArgumentForLogarithm: "2201E", GISInvalidData: "22023", InvalidJSONText: "22032", InvalidJSONTextInParameter: "22032", InvalidJSONPath: "42000", InvalidJSONCharset: "22032",
 	InvalidTypeForJSON: "22032", InvalidJSONPathWildcard: "42000", JSONValueTooBig: "22032", JSONKeyTooBig: "22032", JSONUsedAsKey: "42000", JSONVacuousPath: "42000",
 	JSONBadOneOrAllArgument: "42000", InvalidJSONValueForCast: "22018", JSONDocumentTooDeep: "22032", JSONDocumentNullKey: "22032", InvalidJSONPathArrayCell: "42000", SRSNotFound: "SR001", FunctionalIndexOnJSONOrGeometryFunction: "42000",

@@ -64,6 +64,7 @@ const (
 	WrongValueCountOnRow                                  = 1136
 	CannotReopenTable                                     = 1137
 	InvalidUseOfNull                                      = 1138
+	RegexpError                                           = 1139
 	MixOfGroupFunctionAndFields                           = 1140
 	NonexistingGrant                                      = 1141
 	TableAccessDenied                                     = 1142

@@ -17,6 +17,9 @@ func (b *binder) newVersionedCall(name string, operands []plan.Expression) plan.
 	if (name == "greatest" || name == "least") && b.ctx.ComparesMixedExtremesAsNumbers() {
 		b.convertTextBesideNumbers(operands)
 	}
+	if name == "str_to_date" && len(operands) == 2 && b.ctx.AcceptsInvalidParsedDays() {
+		name = "unchecked str_to_date"
+	}
 	call := b.newCall(name, operands...)
 	if (name == "round" || name == "truncate") && len(operands) == 2 && b.ctx.PadsRoundedNumbers() {
 		return b.padRoundedNumber(call)

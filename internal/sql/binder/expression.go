@@ -3,6 +3,7 @@ package binder
 import (
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
@@ -133,6 +134,8 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 			operands[2] = s.bindLiteral(name)
 		}
 		return s.newCall(e.Name, operands...)
+	case "regexp_like": // MySQL 5.7 has only the operator.
+		return s.newCall(generic.IfElse(s.ctx.MatchesPOSIXRegexps() && !s.isTableDefinition, "posix regexp", e.Name), operands...)
 	case "case of":
 		s.convertTemporalCase(operands)
 		s.convertTimeCase(operands)

@@ -8,7 +8,7 @@ import (
 
 // Where MySQL expects a time and gets a DATETIME, it depends on the source of that value whether the date is dropped first.
 var (
-	dateKeepingFunctions  = []string{"+ interval", "- interval", "addtime", "subtime", "str_to_date"}
+	dateKeepingFunctions  = []string{"+ interval", "- interval", "addtime", "subtime", "str_to_date", "unchecked str_to_date"}
 	dateDroppingFunctions = []string{
 		"now", "curdate", "utc_timestamp", "utc_date", "sysdate",
 		"cast as date", "cast as datetime", "date", "last_day", "from_days", "makedate", "from_unixtime", "convert_tz", "coalesce",

@@ -25,7 +25,9 @@ var dateFormatDefinitions = map[string]definition{
 		})
 	}},
 	"str_to_date": {2, 2, bindDateParser},
-	"get_format":  {2, 2, bindStandardFormat},
+	// "unchecked str_to_date" accepts up to 31 days in each month.
+	"unchecked str_to_date": {2, 2, bindDateParser},
+	"get_format":            {2, 2, bindStandardFormat},
 }
 
 // standardFormats holds the formats of a date, a time and both, by the lowercase name of a standard.
@@ -192,9 +194,10 @@ func bindDateParser(b *binder) *Function {
 		}
 	}
 	b.checkConstants(asIs(1))
+	checksDay := b.name == "str_to_date"
 	return newExhaustive(resultType, listSteps(2, asIs), func(c *Call) datum {
 		text := c.getUTF8(0)
-		parser := dateParser{call: c, rest: text}
+		parser := dateParser{call: c, rest: text, checksDay: checksDay}
 		isValid := parser.parse(c.getUTF8(1)) && parser.finish(resultType.Kind == catalog.KindTime && !hasDay)
 		if !isValid {
 			c.HasReadInvalidDate = true
@@ -217,6 +220,7 @@ type dateParser struct {
 	rest              string
 	dayOfYear         int
 	isClockHour, isPM bool
+	checksDay         bool
 }
 
 func (p *dateParser) readNumber(maxLength int, target *int) (length int) {
@@ -336,6 +340,6 @@ func (p *dateParser) finish(isTime bool) (isValid bool) {
 	case p.Month == 0 || p.Day == 0:
 		return !mode.NoZeroDate && (!mode.NoZeroInDate || p.IsZero())
 	default:
-		return mode.AllowInvalidDates || p.IsValidDate()
+		return mode.AllowInvalidDates || !p.checksDay || p.IsValidDate()
 	}
 }

@@ -18,6 +18,7 @@ var regexpDefinitions = map[string]definition{
 	"regexp_instr":   {2, 6, bindRegexpPosition},
 	"regexp_substr":  {2, 5, bindRegexpSubstring},
 	"regexp_replace": {3, 6, bindRegexpReplace},
+	"posix regexp":   {2, 2, bindPOSIXRegexp},
 }
 
 // compileErrorNumbers maps ICU's errors to MySQL's.

@@ -29,7 +29,7 @@ const (
 // textOperandFunctions read their operands as text, although their result is a number.
 var textOperandFunctions = []string{
 	"like", "find_in_set", "instr", "locate", "position", "strcmp", "char_length", "character_length", "length", "octet_length", "bit_length",
-	"ascii", "ord", "crc32", "inet_aton", "regexp_instr", "regexp_like",
+	"ascii", "ord", "crc32", "inet_aton", "regexp_instr", "regexp_like", "posix regexp",
 }
 
 // temporalOperandFunctions read their operands as dates or times, although their result is a number.

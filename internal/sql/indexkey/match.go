@@ -135,6 +135,8 @@ func normalizeCall(call *expression.Call) (name string, operands []plan.Expressi
 		return "cast as " + name, operands
 	case name == "collate" && isCallOf(0, "cast as char"): // The cast has the session's collation, which this replaces.
 		return "collated cast", listSignificantOperands(operands[0].(*expression.Call))
+	case name == "unchecked str_to_date": // It differs only for a day that no key can hold, in MySQL too.
+		return "str_to_date", operands
 	case name == "instr":
 		return "locate", []plan.Expression{operands[1], operands[0]}
 	case name == "-" && isCallOf(0, "to_days") && isCallOf(1, "to_days"):

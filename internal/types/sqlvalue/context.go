@@ -107,6 +107,12 @@ func (s *Settings) ComparesMixedExtremesAsNumbers() bool { return s.isBefore(800
 // DropsScaleOfWideUnions reports whether a UNION of MySQLVersion has no fixed scale for a DOUBLE that needs more than 17 characters.
 func (s *Settings) DropsScaleOfWideUnions() bool { return s.isBefore(80000) }
 
+// MatchesPOSIXRegexps reports whether the REGEXP operator of MySQLVersion matches bytes with a POSIX pattern, instead of using ICU.
+func (s *Settings) MatchesPOSIXRegexps() bool { return s.isBefore(80000) }
+
+// AcceptsInvalidParsedDays reports whether STR_TO_DATE of MySQLVersion returns a day that its month lacks.
+func (s *Settings) AcceptsInvalidParsedDays() bool { return s.isBefore(80035) }
+
 // PadsRoundedNumbers reports whether ROUND and TRUNCATE of MySQLVersion add trailing zeros up to the requested scale.
 func (s *Settings) PadsRoundedNumbers() bool { return s.isBefore(80022) }
 

@@ -1,11 +1,10 @@
-"""After a takeover from MySQL 5.7, regular expressions, JSON numbers and STR_TO_DATE give the results of MySQL 8.4.
+"""After a takeover from MySQL 5.7, an integral DOUBLE in JSON has the text of MySQL 8.4, with a fraction.
 
 Control: the arguments give one result in both versions.
 """
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
-QUERY = ("SELECT '1' REGEXP '[0-9]', CAST('1.5' AS JSON), CAST(STR_TO_DATE('2024-02-28', '%Y-%m-%d') AS CHAR)" if IS_CONTROL else
-         r"SELECT '1' REGEXP '\\d', CAST('1.0' AS JSON), CAST(STR_TO_DATE('2024-02-30', '%Y-%m-%d') AS CHAR)")
+QUERY = f"SELECT CAST('{1.5 if IS_CONTROL else 1.0}' AS JSON)"
 
 
 def check_results() -> None:
