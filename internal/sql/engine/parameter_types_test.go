@@ -137,3 +137,16 @@ func TestUserVariableHasCurrentTypeBeforeMySQL8022(t *testing.T) {
 	client.MustExecute("SET @amount = 19.49, @reference = 'INV-7'; CALL pay(); EXECUTE pay")
 	client.RequireRows("SELECT amount, reference FROM t ORDER BY id", "20.00,1001; 19.49,INV-7; 19.49,INV-7")
 }
+
+// The expected values are those of MySQL 5.7.20 and 8.0.21.
+func TestPlaceholderHasCurrentTypeBeforeMySQL8022(t *testing.T) {
+	t.Parallel()
+	engine := enginetest.Start(t)
+	engine.Connect(t).MustExecute("SET GLOBAL transload_mysql_version = 80021")
+	client := engine.Connect(t)
+	client.MustExecute("CREATE TABLE t (id BIGINT PRIMARY KEY, code VARCHAR(20)); INSERT INTO t VALUES (9007199254740992, 'a'), (9007199254740993, 'b')")
+	client.MustExecute("SET @number = 5e0, @code = 'b', @id = 9007199254740993; PREPARE by_code FROM 'SELECT id FROM t WHERE code = ?'; " +
+		"PREPARE by_id FROM 'SELECT code FROM t WHERE id = ?'; EXECUTE by_code USING @number; EXECUTE by_id USING @number")
+	client.RequireRows("EXECUTE by_code USING @code", "9007199254740993")
+	client.RequireRows("EXECUTE by_id USING @id", "b")
+}

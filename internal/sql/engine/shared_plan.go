@@ -54,7 +54,7 @@ func (s *Session) getSchemaDependency() *schemaDependency {
 // getPlan returns the plan of query and sets the parameters for its execution.
 func (s *Session) getPlan(ctx *expression.Context, f *frame, query *ast.Query) (*queryPlan, error) {
 	parameters := f.parameters[query.FirstParameter:][:query.ParameterCount]
-	if f.history == nil || len(parameters) != len(f.parameters) {
+	if f.history == nil || len(parameters) != len(f.parameters) || !s.values.DerivesParameterTypes() {
 		return s.getPlanForParameters(ctx, f, query, parameters)
 	}
 	f.history.AssignNullTypes(parameters)

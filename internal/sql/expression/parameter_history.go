@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -22,9 +23,15 @@ const (
 	useBitOperand
 	// useYearBitOperand is useBitOperand beside a YEAR, where an earlier integer changes nothing.
 	useYearBitOperand
+	// useListedInteger is useNumber in IN or BETWEEN of an integer column, where an index range has all digits of a number.
+	useListedInteger
+	// useText is an operand that is read as text. It is not converted, but a number makes MySQL resolve the statement again.
+	useText
 	// useAnyType is any other operand.
 	useAnyType
 )
+
+func (u parameterUse) isBesideNumber() bool { return u == useNumber || u == useListedInteger }
 
 // textOperandFunctions read their operands as text, although their result is a number.
 var textOperandFunctions = []string{
@@ -53,10 +60,13 @@ func (f *Properties) recordParameterUses(c *Call) {
 	}
 	use := useAnyType
 	switch {
-	case strings.HasPrefix(c.Name, "cast as"), slices.Contains(textOperandFunctions, c.Name), c.Function.Type.Class() == sqlvalue.ClassString,
-		slices.Contains(temporalOperandFunctions, c.Name), c.Function.Type.Kind.IsTemporal(),
+	case strings.HasPrefix(c.Name, "cast as"), slices.Contains(temporalOperandFunctions, c.Name), c.Function.Type.Kind.IsTemporal(),
 		hasOperand(func(t *sqlvalue.Type) bool { return t.Kind.IsTemporal() }):
 		return
+	case slices.Contains(textOperandFunctions, c.Name), c.Function.Type.Class() == sqlvalue.ClassString:
+		use = useText
+	case (c.Name == "in" || c.Name == "between") && c.operandList[0].Type().IsColumn && c.operandList[0].Type().Kind.IsInteger():
+		use = useListedInteger
 	case hasOperand((*sqlvalue.Type).IsNumber), c.Function.Type.IsNumber() && !c.Function.Type.IsBoolean:
 		use = useNumber
 	case slices.Contains([]string{"=", "<=>", "<", "<=", ">", ">=", "in", "between"}, c.Name) &&
@@ -81,7 +91,7 @@ func (f *Properties) recordBitOperandUse(operand, other Expression) {
 
 func (f *Properties) recordUse(operands []Expression, use parameterUse) {
 	for _, operand := range operands {
-		if invalid, isInvalid := operand.(*InvalidParameter); isInvalid && use == useNumber {
+		if invalid, isInvalid := operand.(*InvalidParameter); isInvalid && use.isBesideNumber() {
 			operand = &invalid.Parameter
 		}
 		if parameter, isParameter := operand.(*Parameter); isParameter {
@@ -144,31 +154,57 @@ func (h *ParameterHistory) reset(parameters []sqlvalue.Value) {
 	}
 }
 
+// widenClasses gives each placeholder the class of its value, if any parameter makes MySQL resolve the statement again.
+func (h *ParameterHistory) widenClasses(state *State, properties *Properties, parameters []sqlvalue.Value) {
+	classes, isWider := make([]sqlvalue.Class, len(parameters)), false
+	for index, parameter := range parameters {
+		previous := h.classes[index]
+		classes[index] = getConvertedClass(state, parameter, previous)
+		switch use, isUsed := properties.parameterUses[index]; {
+		case !isUsed && previous == sqlvalue.ClassNull: // It has the type of its column or cast, which takes any value.
+			continue
+		case use == useAnyType, use == useBitOperand, use == useYearBitOperand: // Convert refuses a text for the first, and a YEAR truncates one.
+			classes[index] = getNumericClass(parameter)
+		case isUsed && use.isBesideNumber(): // It has a numeric class from the start, and every one holds an integer.
+			previous = max(previous, sqlvalue.ClassInteger)
+		}
+		isWider = isWider || classes[index] > previous
+	}
+	if isWider {
+		h.classes = classes
+	}
+}
+
+// getConvertedClass is getNumericClass after MySQL has converted a text that is wholly a number to the class of its placeholder.
+func getConvertedClass(state *State, parameter sqlvalue.Value, previous sqlvalue.Class) sqlvalue.Class {
+	if previous == sqlvalue.ClassNull || parameter.IsNull() || !parameter.Type.Kind.IsText() || isInvalidNumber(state, parameter) {
+		return getNumericClass(parameter)
+	}
+	var number sqlvalue.Decimal
+	if state.Try(func(dryRun *sqlvalue.Context) { number = dryRun.ToDecimal(parameter) }) && number.Equal(number.Round(0)) {
+		return previous
+	}
+	return max(previous, sqlvalue.ClassDecimal)
+}
+
 // Convert returns parameters in the classes that MySQL gives them in a plan with facts. It does not modify parameters.
 func (h *ParameterHistory) Convert(state *State, properties *Properties, parameters []sqlvalue.Value) ([]sqlvalue.Value, error) {
-	for index, use := range properties.parameterUses {
-		// A placeholder beside a number has a numeric class from the start, and every one holds an integer.
-		if class := getNumericClass(parameters[index]); class > h.classes[index] && (use != useNumber || class > sqlvalue.ClassInteger) {
-			h.reset(parameters)
-			return parameters, nil
-		}
-	}
+	h.widenClasses(state, properties, parameters)
 	converted := slices.Clone(parameters)
 	for index, use := range properties.parameterUses {
 		v, class := parameters[index], h.classes[index]
 		switch {
-		case v.IsNull() || class <= getNumericClass(parameters[index]):
-		case use == useNumber && (class == sqlvalue.ClassDouble || class == sqlvalue.ClassDecimal && properties.Contexts[index].isInteger()) &&
+		case use == useText || v.IsNull() || class <= getNumericClass(parameters[index]):
+		case use == useListedInteger && v.Type.IsNumber() && math.Abs(state.ToDouble(v)) >= 1<<53:
+		case use.isBesideNumber() && (class == sqlvalue.ClassDouble || class == sqlvalue.ClassDecimal && properties.Contexts[index].isInteger()) &&
 			v.Type.Kind.IsText() && isInvalidNumber(state, v):
-			if state.DerivesParameterTypes() {
-				number, _ := ParameterContexts{0: numericContexts[class]}.Convert(state, []sqlvalue.Value{v})
-				converted[index] = number[0]
-			}
+			number, _ := ParameterContexts{0: numericContexts[class]}.Convert(state, []sqlvalue.Value{v})
+			converted[index] = number[0]
 		case class == sqlvalue.ClassDouble && (use != useAnyType || v.Type.IsNumber()), use == useCompared && !v.Type.IsNumber():
 			converted[index] = sqlvalue.Value{Datum: state.ToDouble(v), Type: sqlvalue.TypeDouble}
 		case class == sqlvalue.ClassDecimal && v.Type.IsNumber():
 			converted[index] = sqlvalue.Value{Datum: state.ToDecimal(v), Type: decimalParameterTypes[0]}
-		case (use == useBitOperand || use == useYearBitOperand && class == sqlvalue.ClassDecimal) && v.Type.Kind.IsText() && state.DerivesParameterTypes():
+		case (use == useBitOperand || use == useYearBitOperand && class == sqlvalue.ClassDecimal) && v.Type.Kind.IsText():
 			converted[index] = sqlvalue.Value{Datum: state.ToDecimal(v), Type: decimalParameterTypes[sqlvalue.MaxScale]}
 		case use == useAnyType:
 			return nil, sqlerror.NewUnsupported("a string for parameter %d, which was a number in an earlier execution; prepare the statement again", index+1)

@@ -16,8 +16,8 @@ type Properties struct {
 	// checkedCalls have constant arguments that MySQL evaluates before it reads a row.
 	checkedCalls      []*Call
 	rebuiltEqualities []rebuiltEquality
-	// parameterUses maps the index of a placeholder to its use. It omits those that are stored, cast, read as text or
-	// compared with a date, whose earlier types do not matter.
+	// parameterUses maps the index of a placeholder to its use. It omits those that are stored, cast or
+	// compared with a date, which are not converted to their earlier types.
 	parameterUses   map[int]parameterUse
 	variableReads   []*UserVariable
 	storedTexts     []storedText

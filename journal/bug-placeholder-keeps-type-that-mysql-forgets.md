@@ -1,0 +1,16 @@
+# A reused statement converted a parameter to a type that MySQL had forgotten
+
+**Found by** an independent model's test.
+
+**Showed.** `UPDATE t SET price = ? WHERE code = ?` with (1, 123) and then (2.50, 'abc') changed every row. After a `DOUBLE`, `id IN (?, ?)` deleted the neighbor of an ID above 2^53.
+
+**Cause.** A wider value for any placeholder makes MySQL resolve the whole statement again. The cluster ignored those that are stored or read as text. An index range for `IN` or `BETWEEN` has the integer's own digits.
+
+**Fix.** `widenClasses` looks at all parameters. A large integer in `IN` or `BETWEEN` of an integer column is not converted.
+
+**What failed.** Forgetting all types at any wider value made 88 of 2,500 generated sequences differ from 8.4, instead of 80. MySQL first converts a text that is wholly a number, which so keeps its class.
+A stored placeholder that has had no number takes any value.
+
+**Remaining.** 36 differ. Most have a text that MySQL stores or computes as a `DOUBLE`. In a few, a stored placeholder first had a number while MySQL had not yet resolved the statement again, or had a text and later a number.
+
+**Test.** `earlier_parameter_types.txt`. **Cost.** None for parameters that keep their types.
