@@ -125,7 +125,7 @@ func CheckKey(table *catalog.Table, index *catalog.Index, row rowcodec.Row, err 
 	if err != nil && !isWarning {
 		return describeKeyError(index, err)
 	}
-	if index.Unique && index.HasComputedKey() && rowcodec.HasUnknownPart(table, index, row) {
+	if index.Unique && index.HasComputedKey() && rowcodec.HasUnknownPart(table, index, row) && !rowcodec.HasNullComputedPart(table, index, row) {
 		return sqlerror.NewUnsupported("a row whose value in the unique functional index %s depends on sql_mode or cannot be computed", index.Name)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -29,6 +30,8 @@ type evaluation struct {
 	hasWarned bool
 	// isRounded tells that the last key lacks digits of its value.
 	isRounded bool
+	// isNull tells that the last value was NULL without an error or a warning.
+	isNull bool
 }
 
 func newEvaluation() *evaluation {
@@ -70,6 +73,23 @@ func (evaluator) EvaluateKey(table *catalog.Table, part *catalog.IndexPart, row 
 	return value, isKnown
 }
 
+// IsKeyNull implements rowcodec.KeyEvaluator. A date function reads the clock for a NULL operand, so existing entries of such rows are
+// unknown. They must stay so, or an update would not find them.
+func (evaluator) IsKeyNull(table *catalog.Table, part *catalog.IndexPart, row rowcodec.Row) bool {
+	key := getCompiledKey(table, part)
+	if key == nil || !slices.ContainsFunc(key.inputs, func(columnIndex int) bool { return row[columnIndex] == nil }) {
+		return false
+	}
+	e := newEvaluation()
+	e.DivisionScaleIncrement = key.getDivisionScaleIncrement(&part.Key.Type)
+	for _, mode := range []sqlvalue.Mode{defaultSettings.Mode, lenientMode} {
+		if e.evaluateInMode(mode, key, &part.Key.Type, row); !e.isNull {
+			return false
+		}
+	}
+	return true
+}
+
 func (e *evaluation) evaluateInMode(mode sqlvalue.Mode, key *compiledKey, keyType *catalog.Type, row rowcodec.Row) (cell rowcodec.Value, isKnown bool) {
 	defer e.EndExecution(e.BeginExecution())
 	e.Mode, e.hasWarned, e.HasReadClock = mode, false, false
@@ -79,7 +99,8 @@ func (e *evaluation) evaluateInMode(mode sqlvalue.Mode, key *compiledKey, keyTyp
 	}
 	result, err := expression.EvaluateValue(&e.Context, key.Value)
 	// A TIME as a date depends on the current day.
-	isKnown = cmp.Or(e.TakeError(), err) == nil && !e.HasReadClock
+	err = cmp.Or(e.TakeError(), err)
+	isKnown, e.isNull = err == nil && !e.HasReadClock, err == nil && result.IsNull() && !e.hasWarned
 	if !isKnown || e.hasWarned || key.hasDates || mode == lenientMode { // A cached constant would hide its warning from the next row, or outlive the mode.
 		e.ClearCache()
 	}

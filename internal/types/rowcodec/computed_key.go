@@ -11,6 +11,8 @@ type KeyEvaluator interface {
 	// EvaluateKey returns the value of a part that has a Key. It reports false if the expression fails for row, or if sessions
 	// would disagree on its value.
 	EvaluateKey(table *catalog.Table, part *catalog.IndexPart, row Row) (_ Value, isKnown bool)
+	// IsKeyNull reports whether a part that has a Key is NULL for row in every session, also if EvaluateKey does not know it.
+	IsKeyNull(table *catalog.Table, part *catalog.IndexPart, row Row) bool
 }
 
 var keyEvaluator KeyEvaluator
@@ -38,6 +40,16 @@ const unknownMarker = 0x80
 func GetUnknownBounds(indexID uint32) (lower, upper []byte) {
 	lower = append(IndexPrefix(indexID), unknownMarker)
 	return lower, AppendPrefixEnd(nil, lower)
+}
+
+// HasNullComputedPart reports whether KeyEvaluator.IsKeyNull holds for a part of index. Such a row is no duplicate of another.
+func HasNullComputedPart(table *catalog.Table, index *catalog.Index, row Row) bool {
+	for i := range index.Parts {
+		if part := &index.Parts[i]; part.Key != nil && keyEvaluator != nil && keyEvaluator.IsKeyNull(table, part, row) {
+			return true
+		}
+	}
+	return false
 }
 
 // HasUnknownPart reports whether KeyEvaluator.EvaluateKey does not know a part of index for row.
