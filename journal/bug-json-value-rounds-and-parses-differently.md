@@ -26,5 +26,8 @@ Truncating the operand to the result's scale was tried first. It failed for nega
 `CASE v WHEN v` also restored the fields on one side only, and found no match.
 An independent model's test then found that `TIMEDIFF` of two dates had become `NULL`, so it keeps a `DATE` truncated.
 
+**Stores.** An independent model's test found that `SET due = JSON_VALUE(...) + INTERVAL 1 DAY` stored another second or day. MySQL gives a temporal column all fields of such arithmetic, and so does `restoreStoredFields`.
+Of 825 statements, 74 differed and 13 do (`json_value_arithmetic_in_stores.txt`): `TIMEDIFF` of a `DATE`, and a `TIME` in a date column or the reverse, which MySQL rejects. `INSERT ... SELECT` with groups, windows, `DISTINCT` or `LIMIT` was not compared.
+
 **Remaining** (`open/answers/json_value_loses_fraction_in_functions.py`). `MAX`, `UNIX_TIMESTAMP` and `TIMEDIFF` of a `DATE` whose text has a time, rows, merged views, `ROLLUP`, and a table's own expressions, whose values may be in an index.
 MySQL rounds the hidden fraction of an interval's result in a temporary table.

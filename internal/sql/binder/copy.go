@@ -63,6 +63,22 @@ func (b *binder) convertStoredParameter(value plan.Expression, target *catalog.C
 	return value
 }
 
+// restoreSelectedFields returns the column of source at index, or adds one with the result of restoreStoredFields to its select list.
+func (b *binder) restoreSelectedFields(source relation, index int, target *catalog.Column) *plan.Column {
+	project, isProject := source.node.(*plan.Project)
+	if !isProject || source.block.isGrouped() || len(source.block.windowCalls) > 0 {
+		return source.node.Columns()[index]
+	}
+	selected := project.Items[index]
+	restored := restoreStoredFields(selected.Value, target)
+	if restored == selected.Value || expression.IsVolatile(restored) || expression.HasSubquery(restored) {
+		return selected.Column
+	}
+	added := b.Allocator.NewColumn(selected.Column.Name, restored.Type())
+	project.Items = append(project.Items, plan.Definition{Column: added, Value: restored})
+	return added
+}
+
 // convertCopiedColumns applies convertCopiedValue to the result of a query. It appends the original columns, for an upsert to read.
 func (b *binder) convertCopiedColumns(source relation, targets []*column) plan.Node {
 	originals := expression.ToExpressions(source.node.Columns())
@@ -73,6 +89,7 @@ func (b *binder) convertCopiedColumns(source relation, targets []*column) plan.N
 			rejectTextConversion(values[i], target.definition)
 		case source.columns[i].Origin.Table == nil:
 			rejectTextConversion(source.block.items[i].value, target.definition)
+			values[i] = b.restoreSelectedFields(source, i, target.definition)
 		default:
 			values[i] = b.convertCopiedValue(values[i], target.definition)
 		}

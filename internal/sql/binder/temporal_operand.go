@@ -156,6 +156,14 @@ func (s *scope) readHiddenFields(trees []ast.Expression, bound plan.Expression) 
 	return s.newCall("truncated temporal", untruncated, &expression.Constant{Value: sqlvalue.Value{Type: call.Type()}})
 }
 
+// restoreStoredFields returns what MySQL stores in target for value. Date arithmetic passes its hidden fields on to a temporal column.
+func restoreStoredFields(value plan.Expression, target *catalog.Column) plan.Expression {
+	if isCallOf(value, "truncated temporal") && target.Type.Kind.IsTemporal() && !expression.ReturnsOperand(value.Operands()[0]) {
+		return value.Operands()[0]
+	}
+	return value
+}
+
 // listOperandsWithHiddenFields returns the operands whose hidden fields can change the result of call.
 func listOperandsWithHiddenFields(call *expression.Call) []plan.Expression {
 	t, operands := call.Type(), call.Operands()

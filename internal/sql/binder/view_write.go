@@ -190,7 +190,7 @@ func (s *scope) bindAssignedValue(stored *column, value ast.Expression) plan.Exp
 		return s.convertCopiedValue(bound, stored.definition)
 	}
 	rejectTextConversion(bound, stored.definition)
-	return s.convertStoredParameter(bound, stored.definition)
+	return s.convertStoredParameter(restoreStoredFields(bound, stored.definition), stored.definition)
 }
 
 // rejectGeneratedColumn is called for a column that gets a value other than DEFAULT.
