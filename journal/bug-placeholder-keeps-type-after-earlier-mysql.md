@@ -8,7 +8,7 @@
 
 **Fix.** Below 80022, a statement has no history.
 
-**Siblings.** [User variables](bug-user-variable-keeps-type-after-earlier-mysql.md). Of 2,500 generated sequences of executions, 264 differed from 5.7.20, and 96 do now.
-All of those have a text parameter in arithmetic, which is exact here at every version and a `DOUBLE` in 5.7.
+**Siblings.** [User variables](bug-user-variable-keeps-type-after-earlier-mysql.md). Of 2,500 generated sequences of executions, 264 differed from 5.7.20, and 96 did after this fix.
+All of those had [a text parameter in arithmetic](bug-text-parameter-is-exact-after-earlier-mysql.md).
 
 **Tests.** `TestPlaceholderHasCurrentTypeBeforeMySQL8022`; the tester's script passes with both sources. **Cost.** None.

@@ -34,8 +34,7 @@ func (b *binder) convertTextBesideNumbers(operands []plan.Expression) {
 		return
 	}
 	for i, operand := range operands {
-		// A placeholder gets the type of the other operands.
-		if operand.Type().Kind.IsText() && !expression.HasPlaceholder(operand) {
+		if operand.Type().Kind.IsText() {
 			operands[i] = b.newCall("cast as double", operand)
 		}
 	}

@@ -50,3 +50,15 @@ func TestTableExpressionsIgnoreMySQL57(t *testing.T) {
 	client.RequireRows(`SELECT SUM(has_digit), SUM(REGEXP_LIKE(s, '\\d')), SUM(s REGEXP '\\d') FROM t`, "3,3,0")
 	require.Contains(t, client.MustExecute("EXPLAIN SELECT s FROM t FORCE INDEX (by_day) WHERE STR_TO_DATE(s, '%Y-%m-%d') = DATE'2024-02-03'").String(), "by_day")
 }
+
+// The expected values are those of MySQL 5.7.20.
+func TestParameterActsAsLiteralInMySQL57(t *testing.T) {
+	t.Parallel()
+	engine := enginetest.Start(t)
+	engine.Connect(t).MustExecute("SET GLOBAL transload_mysql_version = 50720")
+	client := engine.Connect(t)
+	client.MustExecute("CREATE TABLE t (price DECIMAL(12,2), n INT, due DATE); INSERT INTO t VALUES (19.99, 10, '2024-01-01'); SET @text = '2.5', @decimal = 2.5")
+	client.MustExecute("PREPARE p FROM 'UPDATE t SET price = price * ?, n = GREATEST(n, ?), due = due + INTERVAL ? DAY'; EXECUTE p USING @text, @text, @text")
+	client.MustExecute("PREPARE p FROM 'SELECT price, n + ?, due FROM t'")
+	client.RequireRows("EXECUTE p USING @decimal", "49.97,12.5,2024-01-03")
+}

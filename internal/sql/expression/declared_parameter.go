@@ -36,7 +36,7 @@ func (p ParameterContexts) ListDeclaredTypes(parameterCount int) []wire.Type {
 		if context := p[index]; context == contextUnsigned || context.isUnsignedQuotient() {
 			types[index] = wire.TypeUint64
 		} else if context.isInteger() || context == contextComparedInteger || context == contextIntegerOperand || context == contextDerivedUnsigned ||
-			quotientOperandTypes[context] != nil {
+			context == contextIntervalCount || quotientOperandTypes[context] != nil {
 			types[index] = wire.TypeInt64
 		}
 	}

@@ -81,6 +81,8 @@ const (
 	contextValidDecimal
 	// contextStoredTime is contextTime for the result of NULLIF in a TIME column. No other context replaces it.
 	contextStoredTime
+	// contextIntervalCount is contextComparedInteger where the versions that derive no types take the leading integer of any string.
+	contextIntervalCount
 )
 
 var numericContexts = map[sqlvalue.Class]parameterContext{
@@ -289,7 +291,7 @@ func (f *Properties) recordParameterContexts(c *Call) {
 		f.recordComparedTimes(compared)
 	case "+ interval", "- interval":
 		if unit := c.Function.Arguments()[2].Known; unit != nil && slices.Contains(integerUnits, unit.Datum) {
-			f.recordIntegerOperands(contextComparedInteger, c.operandList[1:2])
+			f.recordIntegerOperands(contextIntervalCount, c.operandList[1:2])
 		} else if unit != nil && unit.Datum == "second" && isUntypedQuotient(c.operandList[1]) {
 			f.setContext(contextDecimal, c.operandList[1:2])
 		}

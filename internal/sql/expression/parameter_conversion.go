@@ -92,6 +92,7 @@ var versionDependentContexts = []parameterContext{
 	contextTruncatedInteger, contextIntegerOperand, contextSignedOperand, contextDecimalOperand, contextDoubleOperand, contextSeconds,
 	contextQuotient, contextStoredQuotient, contextFlooredQuotient, contextCeiledQuotient, contextDecimalQuotient, contextDoubleQuotient, contextUnconverted,
 	contextValidDate, contextValidInteger, contextDerivedInteger, contextDerivedUnsigned, contextValidDecimal,
+	contextInteger, contextUnsigned, contextDecimal, contextDividedInteger, contextUnsignedQuotient, contextStoredUnsignedQuotient,
 }
 
 func (c parameterContext) convertValue(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
@@ -145,14 +146,14 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return sqlvalue.Value{Type: sqlvalue.TypeNull}, true
 	case !isString:
 		return v, true
-	case c == contextInteger && state.DerivesParameterTypes() && strings.HasPrefix(v.Datum.(string), "-"):
+	case c == contextInteger && strings.HasPrefix(v.Datum.(string), "-"):
 		return contextUnsigned.convertToNumber(state, v) // MySQL converts no text with a minus sign to an integer.
 	case c == contextDerivedInteger:
 		return contextInteger.convertString(state, v)
 	case c == contextDerivedUnsigned:
 		return contextUnsigned.convertString(state, v)
 	case c == contextDividedInteger:
-		if number, isValid := contextInteger.convertString(state, v); isValid || !state.DerivesParameterTypes() {
+		if number, isValid := contextInteger.convertString(state, v); isValid {
 			return number, isValid
 		}
 		number, _ := contextDecimal.convertToNumber(state, v)
@@ -176,7 +177,10 @@ func (c parameterContext) convertString(state *State, v sqlvalue.Value) (_ sqlva
 		return v, true
 	case c == contextIntegerOperand, c == contextValidInteger:
 		return contextUnsigned.convertComparedNumber(state, v)
-	case c == contextComparedInteger:
+	case c == contextIntervalCount && !state.DerivesParameterTypes():
+		number, _ := truncateToInteger(state, v)
+		return number, true
+	case c == contextComparedInteger, c == contextIntervalCount:
 		return contextInteger.convertComparedNumber(state, v)
 	case c == contextComparedDecimal:
 		return contextDecimal.convertComparedNumber(state, v)

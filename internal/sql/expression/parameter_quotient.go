@@ -35,7 +35,7 @@ func (c parameterContext) isUnsignedQuotient() bool {
 // convertIntegerQuotientOperand is convertValue for the keys of quotientOperandTypes.
 func (c parameterContext) convertIntegerQuotientOperand(state *State, v sqlvalue.Value) (_ sqlvalue.Value, isValid bool) {
 	// A signed parameter for an unsigned placeholder makes MySQL prepare the statement again at once.
-	keepsFraction := !state.DerivesParameterTypes() || c.isUnsignedQuotient() && v.Type.Class() == sqlvalue.ClassInteger && !v.Type.Unsigned
+	keepsFraction := c.isUnsignedQuotient() && v.Type.Class() == sqlvalue.ClassInteger && !v.Type.Unsigned
 	v, isValid = generic.IfElse(c.isUnsignedQuotient(), contextUnsigned, contextInteger).convertValue(state, v)
 	if number, isUnsigned := v.Datum.(uint64); isUnsigned && number <= math.MaxInt64 && c.isUnsignedQuotient() && !keepsFraction {
 		v = sqlvalue.Value{Type: sqlvalue.TypeSigned, Datum: int64(number)}

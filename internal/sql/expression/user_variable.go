@@ -255,6 +255,9 @@ func NewUserVariable(ctx *Context, parameter wire.Value, collation catalog.Colla
 
 // ConvertUserVariable returns the argument of EXECUTE for variable. A string takes the collation of any other parameter.
 func ConvertUserVariable(ctx *Context, variable sqlvalue.Value) (sqlvalue.Value, error) {
+	if number, isDecimal := variable.GetExactDatum().(sqlvalue.Decimal); isDecimal && !ctx.DerivesParameterTypes() { // It acts as a literal.
+		variable.Type = decimalParameterTypes[min(max(-number.Exponent(), 0), sqlvalue.MaxScale)]
+	}
 	if GetUserVariableCollation(variable.Type) == 0 {
 		return variable, nil
 	}
