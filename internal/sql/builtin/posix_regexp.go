@@ -145,7 +145,7 @@ var (
 // translatePiece reads an atom and its optional repetition.
 func (t *posixTranslator) translatePiece(depth int) {
 	const maxCount, invalidOperand = 255, "repetition-operator operand invalid"
-	t.require(!repetitionStartPattern.MatchString(t.rest) && !(strings.HasPrefix(t.rest, "^") && repetitionStartPattern.MatchString(t.rest[1:])), invalidOperand)
+	t.require(!repetitionStartPattern.MatchString(strings.TrimPrefix(t.rest, "^")), invalidOperand)
 	if t.translateAtom(depth); !repetitionStartPattern.MatchString(t.rest) {
 		return
 	}
