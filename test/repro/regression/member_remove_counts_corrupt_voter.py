@@ -5,7 +5,7 @@ ROW_COUNT = 100
 
 
 def check_scenario() -> None:
-    cluster = Cluster()
+    cluster = Cluster(flags=["--election-timeout=1s"])  # It also bounds the check for corruption.
     leader, (damaged, healthy) = cluster.get_leader(), cluster.get_followers()
     leader.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, body TEXT)",
                  *(f"INSERT INTO d.t VALUES ({number}, REPEAT(MD5({number}), 9))" for number in range(ROW_COUNT)))
