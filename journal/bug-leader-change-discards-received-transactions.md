@@ -21,7 +21,8 @@ Now a transaction that the queue has omitted, and that has waited for 2 s, is re
 The ordinary reader is unchanged. Its digest of that transaction must match, so a restored source cannot substitute another. Writing the parts on receipt was rejected: it doubles the log for every large transaction.
 The copy stops once the transaction is applied, needs free space for four times its size, and waits for entry version 11. Its record has a name that earlier builds do not read.
 It costs a second transfer and a temporary copy on each node, only for a transaction that waits.
-Also run on real processes: mixed writes of 50 MB from 8.4 and 5.7, one row of 39 MB, two copies in a row, and a cutover and a discard after a copy.
+Also run on real processes: mixed writes of 50 MB from 8.4 and 5.7, one row of 39 MB, two copies in a row, a cutover and a discard after a copy, and a standby.
+On disks of 330 MB the copy of 60 MB was abandoned, and beside a member of `96ea947` none began. The stream then applied the transaction as before.
 
 **Still open.** No design saves a transaction between its receipt and its replication: the source waits for no acknowledgement, so a leader that dies in that time is equal to one that has received nothing.
 That time is up to 500 ms in a stall, and about 2 s otherwise. Beyond 32 MiB it is 2 s plus the copy, which needs the source. `promote` requires `--accept-data-loss` then.

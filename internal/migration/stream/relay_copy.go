@@ -34,7 +34,8 @@ const (
 	relayChunkSize   = 4 << 20
 	// relayCopySpaceFactor leaves the disk space that the copied transactions need when they are applied.
 	relayCopySpaceFactor = 4
-	relayCopyRetryDelay  = 10 * time.Second
+	// relayCopyRetryDelay doubles with each consecutive failure, because a copy that does not fit on the disks fails late.
+	relayCopyRetryDelay = 10 * time.Second
 )
 
 var errRelayCopyObsolete = errors.New("the copied transactions are applied")
@@ -67,9 +68,11 @@ func (w *relayWriter) updateCopy(ctx context.Context, state *statemachine.State)
 	}
 	err := w.writeCopy(ctx, base, last)
 	if err == nil || errors.Is(err, errRelayCopyObsolete) {
+		w.copyRetryDelay = 0
 		return nil
 	}
-	w.nextCopyTime = time.Now().Add(relayCopyRetryDelay)
+	w.copyRetryDelay = min(max(2*w.copyRetryDelay, relayCopyRetryDelay), time.Hour)
+	w.nextCopyTime = time.Now().Add(w.copyRetryDelay)
 	return err
 }
 

@@ -282,9 +282,10 @@ type relayWriter struct {
 	// template has the fields that all segments share.
 	template relaySegment
 	// written is the End of the last segment. segmentCount does not count a copy.
-	written      gtid.Set
-	segmentCount int
-	nextCopyTime time.Time
+	written        gtid.Set
+	segmentCount   int
+	nextCopyTime   time.Time
+	copyRetryDelay time.Duration
 }
 
 // startRelayWriter returns a nil queue if the Follower has no relay log.
