@@ -19,10 +19,12 @@ The relay log now joins the parts, and is also written once the oldest transacti
 **Beyond 32 MiB** (`leader_crash_discards_transaction_over_32_mib.py`). A limit of 512 MiB failed: the record of a transaction of 80 MB exceeds the 64 MiB of a log entry, and every member keeps its records in memory.
 Now a transaction that the queue has omitted, and that has waited for 2 s, is read again on a second connection. Its parts are replicated in chunks of 4 MiB under index ID 0, and a last record makes them a segment (`stream/relay_copy.go`).
 The ordinary reader is unchanged. Its digest of that transaction must match, so a restored source cannot substitute another. Writing the parts on receipt was rejected: it doubles the log for every large transaction.
-The copy stops once the transaction is applied, needs free space for four times its size, and waits for entry version 11. Its record has a name that earlier builds do not read.
-It costs a second transfer and a temporary copy on each node, only for a transaction that waits.
+The copy stops once the transaction is applied, needs spare space of 512 MiB plus ten times its size, and waits for entry version 11. Its record has a name that earlier builds do not read.
+It costs two more transfers and a temporary copy on each node, only for a transaction that waits.
 Also run on real processes: mixed writes of 50 MB from 8.4 and 5.7, one row of 39 MB, two copies in a row, a cutover and a discard after a copy, and a standby.
-On disks of 330 MB the copy of 60 MB was abandoned, and beside a member of `96ea947` none began. The stream then applied the transaction as before.
+Beside a member of `96ea947` no copy began, and the stream applied the transaction as before.
+The first version checked the space chunk by chunk. An independent model's test showed that the Raft log kept the chunks of failed copies, so that a transaction of 60 MB never fitted into 500 MiB.
+A first read now measures the size before anything is written (`full_disk/relay_copy_keeps_disk_too_full_for_its_transaction.py`).
 
 **Still open.** No design saves a transaction between its receipt and its replication: the source waits for no acknowledgement, so a leader that dies in that time is equal to one that has received nothing.
 That time is up to 500 ms in a stall, and about 2 s otherwise. Beyond 32 MiB it is 2 s plus the copy, which needs the source. `promote` requires `--accept-data-loss` then.

@@ -9,3 +9,6 @@
 **Fix.** The loop removes applied transactions before each segment, and ends with the first segment that is not full.
 
 **Test.** `TestRelayWriterReturnsWhileTransactionsArrive`. The finder's script depends on timing and is not kept; it fails on `585ffff7` and passes now.
+
+**A sibling.** A new leader that had written a segment deleted all records once that one was applied, including its predecessor's later ones. It now deletes them only if none continues the applied set.
+`TestRelayWriterKeepsUnappliedSegmentsOfItsPredecessor` shows it.

@@ -32,9 +32,11 @@ const (
 	// relayCopyIndexID is the prefix of the chunks. A catalog assigns IDs from 1.
 	relayCopyIndexID = 0
 	relayChunkSize   = 4 << 20
-	// relayCopySpaceFactor leaves the disk space that the copied transactions need when they are applied.
-	relayCopySpaceFactor = 4
-	// relayCopyRetryDelay doubles with each consecutive failure, because a copy that does not fit on the disks fails late.
+	// A copy needs minRelayCopySpace and relayCopySpaceFactor times its size. The Raft log keeps the chunks even after their deletion,
+	// and the stream must still find the space to apply the transactions.
+	minRelayCopySpace    = 512 << 20
+	relayCopySpaceFactor = 10
+	// relayCopyRetryDelay doubles with each consecutive failure, because a copy that does not fit on the disks may be read almost whole.
 	relayCopyRetryDelay = 10 * time.Second
 )
 
@@ -78,14 +80,13 @@ func (w *relayWriter) updateCopy(ctx context.Context, state *statemachine.State)
 
 // writeCopy replicates the transactions after base, up to the end of the commit of last.
 func (w *relayWriter) writeCopy(ctx context.Context, base gtid.Set, last relayEntry) error {
-	if err := w.epoch.CheckSpace(true, relayCopySpaceFactor*relayChunkSize); err != nil {
+	if err := w.epoch.CheckSpace(true, minRelayCopySpace); err != nil {
 		return err
 	}
-	stream, err := source.OpenBinlogStream(ctx, w.options.Source, base)
-	if err != nil {
+	// Only a first read gives the size: the binlog of MySQL 5.7 lacks it, and a compressed one understates it.
+	if _, err := w.copyParts(ctx, &relaySpaceChecker{epoch: w.epoch, lastGTID: last.id}, base, last); err != nil {
 		return err
 	}
-	defer stream.Close()
 	segment := w.template
 	marker, err := segment.encodeRecord(relayCopyRecordName)
 	if err != nil {
@@ -96,7 +97,7 @@ func (w *relayWriter) writeCopy(ctx context.Context, base gtid.Set, last relayEn
 	}
 	chunks := &relayChunkWriter{ctx: ctx, epoch: w.epoch, lastGTID: last.id, conditions: logentry.Conditions{Records: []logentry.RecordWrite{marker}}}
 	output := bufio.NewWriterSize(chunks, relayChunkSize)
-	end, err := w.copyParts(gob.NewEncoder(output), stream, base, last)
+	end, err := w.copyParts(ctx, output, base, last)
 	if err != nil {
 		return err
 	}
@@ -116,8 +117,14 @@ func (w *relayWriter) writeCopy(ctx context.Context, base gtid.Set, last relayEn
 	return nil
 }
 
-// copyParts returns base with the GTIDs of the parts that it has encoded.
-func (w *relayWriter) copyParts(encoder *gob.Encoder, stream transactionStream, base gtid.Set, last relayEntry) (end gtid.Set, err error) {
+// copyParts returns base with the GTIDs of the parts that it has written to output.
+func (w *relayWriter) copyParts(ctx context.Context, output io.Writer, base gtid.Set, last relayEntry) (end gtid.Set, err error) {
+	stream, err := source.OpenBinlogStream(ctx, w.options.Source, base)
+	if err != nil {
+		return end, err
+	}
+	defer stream.Close()
+	encoder := gob.NewEncoder(output)
 	end, known := base.Clone(), w.options.Progress.GetKnownGTIDSet()
 	for {
 		part, err := stream.Next()
@@ -147,6 +154,20 @@ func (w *relayWriter) copyParts(encoder *gob.Encoder, stream transactionStream, 
 	}
 }
 
+// relaySpaceChecker discards what it is given. It fails once lastGTID is applied, or a copy of that size would not fit.
+type relaySpaceChecker struct {
+	epoch    *commit.Epoch
+	lastGTID gtid.GTID
+	size     int64
+}
+
+func (c *relaySpaceChecker) Write(data []byte) (int, error) {
+	if c.size += int64(len(data)); c.epoch.State().SourceGTIDSet().Contains(c.lastGTID) {
+		return 0, errRelayCopyObsolete
+	}
+	return len(data), c.epoch.CheckSpace(true, minRelayCopySpace+relayCopySpaceFactor*c.size)
+}
+
 // relayChunkWriter commits what it is given as chunks, until lastGTID is applied.
 type relayChunkWriter struct {
 	ctx      context.Context
@@ -171,7 +192,7 @@ func (w *relayChunkWriter) commitChunk(chunk []byte) error {
 	if w.epoch.State().SourceGTIDSet().Contains(w.lastGTID) {
 		return errRelayCopyObsolete
 	}
-	if err := w.epoch.CheckSpace(true, relayCopySpaceFactor*relayChunkSize*int64(w.count+1)); err != nil {
+	if err := w.epoch.CheckSpace(true, minRelayCopySpace); err != nil {
 		return err
 	}
 	// Commit waits for disk space, which only the deletion of the earlier chunks may provide.

@@ -281,9 +281,8 @@ type relayWriter struct {
 	queue *relayQueue
 	// template has the fields that all segments share.
 	template relaySegment
-	// written is the End of the last segment. segmentCount does not count a copy.
+	// written is the End of the last segment.
 	written        gtid.Set
-	segmentCount   int
 	nextCopyTime   time.Time
 	copyRetryDelay time.Duration
 }
@@ -316,8 +315,8 @@ func (w *relayWriter) run(ctx context.Context) {
 		if !wasEmpty && applied.Equal(previous) || w.queue.isOverdue() {
 			err = w.writeSegments(ctx)
 		} else if deletions := listRelayRecordDeletions(state); len(deletions) > 0 && applied.ContainsSet(w.written) &&
-			(w.segmentCount > 0 || !HasRelayedTransactions(state, w.template.Address)) {
-			w.segmentCount, err = 0, w.epoch.Commit(ctx, &logentry.Transaction{Records: deletions})
+			!HasRelayedTransactions(state, w.template.Address) { // An earlier connection may have relayed more than this one.
+			err = w.epoch.Commit(ctx, &logentry.Transaction{Records: deletions})
 		}
 		if err = cmp.Or(err, w.updateCopy(ctx, state)); err != nil && ctx.Err() == nil {
 			w.options.Logger.Warn("received transactions could not be replicated", "error", err)
@@ -359,7 +358,7 @@ func (w *relayWriter) writeSegments(ctx context.Context) error {
 			return err
 		}
 		w.options.Logger.Debug("replicated received transactions", "gtid_set", segment.End)
-		if w.written, w.segmentCount = end, w.segmentCount+1; !isFull {
+		if w.written = end; !isFull {
 			return nil
 		}
 	}

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"context"
 	"encoding/binary"
 	"hash/crc32"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/store/commit/committest"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 // callbackWriter calls itself for each write.
@@ -36,7 +38,7 @@ func TestRelayWriterReturnsWhileTransactionsArrive(t *testing.T) {
 	writer := &relayWriter{Follower: New(committest.Start(t).WaitForEpoch(t), Options{Logger: logger}), queue: queue}
 	receiveTransaction()
 	require.NoError(t, writer.writeSegments(t.Context()))
-	require.Equal(t, 1, writer.segmentCount)
+	require.Equal(t, uint64(1), writer.written.Count())
 }
 
 func TestRelayStreamSplitsAJoinedTransaction(t *testing.T) {
@@ -62,4 +64,23 @@ func TestRelayStreamSplitsAJoinedTransaction(t *testing.T) {
 	}
 	_, err = stream.Next()
 	require.ErrorIs(t, err, source.ErrEndOfReceived)
+}
+
+func TestRelayWriterKeepsUnappliedSegmentsOfItsPredecessor(t *testing.T) {
+	epoch := committest.Start(t).WaitForEpoch(t)
+	relayTransactions := func(count uint64) *relayWriter {
+		writer := &relayWriter{Follower: New(epoch, Options{Logger: slog.New(slog.DiscardHandler)}), queue: &relayQueue{}}
+		for index := range count {
+			writer.queue.add(&binlog.Transaction{GTIDEvent: binlog.GTIDEvent{GTID: gtid.GTID{Source: gtid.Source{UUID: [16]byte{1}}, Number: index + 1}}})
+		}
+		require.NoError(t, writer.writeSegments(t.Context()))
+		return writer
+	}
+	relayTransactions(2)
+	successor := relayTransactions(1)
+	require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{ResetGTIDs: &successor.written}))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*relayInterval)
+	defer cancel()
+	successor.run(ctx)
+	require.True(t, HasRelayedTransactions(epoch.Machine().State(), ""))
 }
