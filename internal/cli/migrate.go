@@ -118,14 +118,25 @@ func newMigrationStatusCommand() *cobra.Command {
 	return newRemoteCommand(&cobra.Command{Use: "status", Short: "Show the phase, progress and lag"},
 		func(ctx context.Context, session *remote) error {
 			status, err := session.client.WaitForLeader(ctx)
-			if err == nil {
-				err = printResult(session, status.Migration, printMigrationStatus)
+			if err != nil {
+				return err
 			}
-			if err == nil && status.Migration.Failure != "" {
-				return errors.New("the migration has stopped")
-			}
-			return err
+			return reportMigrationStatus(session, status.Migration)
 		})
+}
+
+// reportMigrationStatus prints status, and returns an error if the operator must act.
+func reportMigrationStatus(session *remote, status migration.Status) error {
+	switch err := printResult(session, status, printMigrationStatus); {
+	case err != nil:
+		return err
+	case status.Failure != "":
+		return errors.New("the migration has stopped")
+	case status.RecopyCommand != "":
+		return errors.New("a table differs from its source. To copy it again, run: " + status.RecopyCommand)
+	default:
+		return nil
+	}
 }
 
 func newWaitCommand() *cobra.Command {
@@ -143,7 +154,7 @@ func newWaitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(session, status, printMigrationStatus)
+		return reportMigrationStatus(session, status)
 	})
 }
 

@@ -50,11 +50,19 @@ func (k *takeover) executeDespiteSchemaFence(session *sql.Conn, statement string
 func (k *takeover) waitForChecks() (output string) {
 	k.t.Helper()
 	clustertest.WaitUntil(k.t, func() error {
-		if output = k.RunCLI("migrate", "status"); strings.Contains(output, "Unchecked tables") {
+		if output = k.runStatusCommand("migrate", "status"); strings.Contains(output, "Unchecked tables") {
 			return fmt.Errorf("a comparison is pending: %s", output)
 		}
 		return nil
 	})
+	return output
+}
+
+// runStatusCommand returns the output of `migrate status` or `wait`, which must fail if and only if it prints a recopy command.
+func (k *takeover) runStatusCommand(arguments ...string) string {
+	k.t.Helper()
+	output, err := k.TryCLI(arguments...)
+	require.Equal(k.t, strings.Contains(output, "Repair with"), err != nil, "error %v, output %s", err, output)
 	return output
 }
 
@@ -71,6 +79,9 @@ func TestDifferenceAfterDDLSurvivesFailoverAndBlocksCutover(t *testing.T) {
 	k.execute("ALTER TABLE totals MODIFY entry_count BIGINT NOT NULL")
 	k.waitUntilApplied()
 	require.Contains(t, k.waitForChecks(), "`shop`.`totals`: row")
+	for _, command := range []string{"status", "wait"} {
+		k.requireRejection("--tables shop.totals", "migrate", command)
+	}
 	k.KillLeader()
 	require.Contains(t, k.requireRejection("`shop`.`totals`: row", "migrate", "cutover"), "--tables shop.totals")
 	require.Empty(t, k.Status().Migration.CutoverFailure, "the refusal must precede the freeze")
@@ -127,7 +138,7 @@ func TestCutoverComparesDDLOfTheLoad(t *testing.T) {
 	k.RunCLI("migrate", "throttle", "--max-rate", "0")
 	k.executeUnlogged("ALTER TABLE totals ALTER entry_count SET DEFAULT 3")
 	k.RunCLI("migrate", "resume")
-	k.RunCLI("migrate", "wait")
+	k.runStatusCommand("migrate", "wait")
 	k.requireRejection("`shop`.`totals`: only the source has `entry_count` bigint NOT NULL DEFAULT '3'", "migrate", "cutover")
 }
 

@@ -29,9 +29,11 @@ def check_scenario() -> None:
 
     writer = threading.Thread(target=increment_counter)
     writer.start()
-    cluster.follow(source, "--load-from", replica.url)
+    cluster.run("migrate", "start", "--source", source.url, "--load-from", replica.url)
+    result = cluster.run("migrate", "wait", check=False)
     is_stopped.set()
     writer.join()
+    expect(result.returncode == 0 or not IS_CONTROL and "--tables d.t" in result.stderr, f"`migrate wait` failed: {result.stderr}")
     expect(cluster.nodes[0].query("SELECT id FROM d.counter", user="app") == [(1,)], "the equal table lacks its row")
     try:
         rows = cluster.nodes[0].query("TABLE d.t", user="app")

@@ -17,7 +17,10 @@ def check_scenario() -> None:
     source.query("CREATE DATABASE d", "USE d", f"CREATE USER app IDENTIFIED BY '{PASSWORD}'", "GRANT SELECT ON d.* TO app",
                  "CREATE TABLE staging (id INT PRIMARY KEY)", "INSERT INTO staging VALUES (1), (2)",
                  "CREATE TABLE live (id INT PRIMARY KEY) PARTITION BY RANGE (id) (PARTITION p VALUES LESS THAN MAXVALUE)")
-    cluster.follow(source, "--dump", make_dump(source, "--databases", "d", "--skip-comments", *([] if IS_CONTROL else ["--where=id=1"])))
+    dump_path = make_dump(source, "--databases", "d", "--skip-comments", *([] if IS_CONTROL else ["--where=id=1"]))
+    cluster.run("migrate", "start", "--source", source.url, "--dump", dump_path)
+    result = cluster.run("migrate", "wait", check=IS_CONTROL)
+    expect(IS_CONTROL or "--tables d.staging" in result.stderr, f"`migrate wait` names no recopy command: {result.stderr}")
     source.query("ALTER TABLE d.live EXCHANGE PARTITION p WITH TABLE d.staging")
     for _ in range(100):
         with contextlib.suppress(pymysql.OperationalError):
