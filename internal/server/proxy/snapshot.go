@@ -125,12 +125,18 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 		}
 		index++
 	}
+	var userAssignments []string
 	for ; index < len(row); index += columnsPerUserVariable {
 		if unchecked := formatInvalidTextAssignment(expressions[index], string(row[index+1]), string(row[index+2])); unchecked != nil {
 			statements = append(statements, unchecked...)
 			continue
 		}
-		assignments = append(assignments, expressions[index]+" = "+formatUserValue(row[index], row[index+1], string(row[index+2]), columns[index]))
+		userAssignments = append(userAssignments, expressions[index]+" = "+formatUserValue(row[index], row[index+1], string(row[index+2]), columns[index]))
+	}
+	if len(request.namedSettings) > 0 && len(userAssignments) > 0 { // MySQL fixes the type of a user variable at PREPARE.
+		statements = append(statements, "SET character_set_client = utf8mb4", "SET "+strings.Join(userAssignments, ", "))
+	} else {
+		assignments = append(assignments, userAssignments...)
 	}
 	if !sqlvalue.IsASCII(string(database) + string(role)) {
 		statements = append(statements, "SET character_set_client = utf8mb4")

@@ -78,7 +78,9 @@ func (s *Session) prepareQuery(ctx *expression.Context, statement *Statement, qu
 		bound, err := s.bindDescribedPlan(ctx, described)
 		if columns = bound.Columns; statement.history != nil {
 			statement.viewNames = listViewNames(bound.References)
-			s.recordPreparedTypes(query, statement)
+			if !s.isInternalStatement { // The proxy repeats a PREPARE after a move, when the variables may have other types.
+				s.recordPreparedTypes(query, statement)
+			}
 			if err == nil && query.ParameterCount > 0 && statement.command == query {
 				statement.ParameterTypes = s.deriveParameterTypes(ctx, query, bound)
 			}

@@ -66,11 +66,13 @@ type Session struct {
 	settings      sessionvar.Settings
 	userVariables sessionvar.User
 	variableTypes variableTypes
-	undo          sessionUndo
-	prepared      map[string]*Statement
-	counters      Counters
-	diagnostics   program.Diagnostics
-	stateVersion  uint64
+	// isInternalStatement is true during RunInternalStatement.
+	isInternalStatement bool
+	undo                sessionUndo
+	prepared            map[string]*Statement
+	counters            Counters
+	diagnostics         program.Diagnostics
+	stateVersion        uint64
 	// reported is nil without session tracking.
 	reported    *reportedState
 	events      trackedEvents

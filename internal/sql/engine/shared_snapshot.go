@@ -119,8 +119,10 @@ func (s *Session) BeginRemoteTransaction(forwardBegin func() error) error {
 
 // RunInternalStatement calls execute for a statement that the client did not send, and restores the session's counters and warnings.
 func (s *Session) RunInternalStatement(execute func() error) error {
-	counters, saved := s.counters, s.diagnostics
+	counters, saved, wasInternal := s.counters, s.diagnostics, s.isInternalStatement
+	s.isInternalStatement = true
 	err := execute()
+	s.isInternalStatement = wasInternal
 	if s.counters = counters; saved.Count+s.diagnostics.Count > 0 {
 		s.diagnostics = saved
 		s.stateVersion++
