@@ -78,7 +78,7 @@ func TestComparisonOfPartitionsWithoutAKeyResumes(t *testing.T) {
 		})
 		k.execute("INSERT INTO log SELECT * FROM log WHERE id = 20 LIMIT 1", "DELETE FROM log WHERE id = 18 LIMIT 1",
 			"UPDATE log SET id = 39 WHERE id = 1 LIMIT 1")
-		k.RunCLI("migrate", "wait")
+		k.runStatusCommand("migrate", "wait")
 		k.executeUnlogged(resetTableCounters)
 		clustertest.Restart(t, k.Nodes[0])
 		k.RunCLI("migrate", "throttle", "--max-rate", "0")
