@@ -62,6 +62,10 @@ var functionChanges = []functionChange{
 	}},
 	// An enclosing function reads the fields that the type of JSON_VALUE lacks, and NULL for an invalid date from a nested GREATEST or LEAST.
 	{4, []string{"untruncated json_value", "valid date"}, func([]expression.Expression) bool { return true }},
+	// An IN list of rows compares the text of JSON elements.
+	{4, []string{"row ="}, func(operands []expression.Expression) bool {
+		return slices.ContainsFunc(operands, expression.IsJSONText)
+	}},
 }
 
 func matchAnyOperand(isChanged func(*sqlvalue.Type) bool) func([]expression.Expression) bool {

@@ -34,7 +34,9 @@ func NewCall(ctx *Context, name string, operands ...Expression) (_ Expression, e
 		}
 	}
 	if ctx.DerivesParameterTypes() {
-		operands = adoptPeerTypes(name, operands)
+		if operands, err = parseJSONPlaceholders(ctx, name, adoptPeerTypes(name, operands)); err != nil {
+			return nil, err
+		}
 	}
 	arguments, err := DescribeArguments(operands...)
 	if err != nil {

@@ -97,7 +97,11 @@ func NewInList(ctx *Context, value Expression, members []Expression) (_ Expressi
 	}
 	equalities := make([]Expression, len(members))
 	for i, member := range members {
-		if equalities[i], err = newRowComparison(ctx, Equal, value, member); err != nil {
+		left, right, err := convertListedJSON(ctx, value, member)
+		if err != nil {
+			return nil, err
+		}
+		if equalities[i], err = newRowComparison(ctx, Equal, left, right); err != nil {
 			return nil, err
 		}
 	}
