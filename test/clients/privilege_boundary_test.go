@@ -36,6 +36,13 @@ func testViewAccounts(t *testing.T, endpoint sqlclient.Endpoint) {
 	c.requireError(1345, "EXPLAIN SELECT * FROM calls")
 	c.requireError(1227, "ALTER VIEW altered AS SELECT a FROM t")
 
+	// A plan shows the view's tables, so SHOW VIEW is not enough. Any privilege on a view shows its columns.
+	root.execute("CREATE VIEW shown AS SELECT s FROM secret", "GRANT SELECT, SHOW VIEW ON shown TO "+user.User,
+		"CREATE VIEW inserted AS SELECT s FROM secret", "GRANT INSERT ON inserted TO "+user.User)
+	c.requireError(1345, "EXPLAIN SELECT * FROM shown")
+	c.execute("EXPLAIN SELECT * FROM altered")
+	c.requireRows("s,insert", "SELECT column_name, privileges FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'inserted'")
+
 	// A reader with more privileges than the definer does not lend them to a function in the view.
 	root.execute("GRANT EXECUTE ON FUNCTION read_secret TO "+user.User, "CREATE DEFINER = "+user.User+" VIEW owned AS SELECT read_secret() AS s")
 	require.Contains(t, []uint16{1142, 1356}, sqlclient.GetErrorNumber(root.try("SELECT * FROM owned")))

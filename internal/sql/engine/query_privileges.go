@@ -56,10 +56,14 @@ func hideViewError(err error, views []*catalog.Object) error {
 	return err
 }
 
-// canExplain reports whether access may see the definition of each view of statement, which its plan shows.
+// canExplain reports whether access may see the definition of each view of statement and read its tables, which the plan shows.
 func canExplain(access *accounts.Access, statement *binder.Statement) bool {
-	return !slices.ContainsFunc(statement.References, func(reference *binder.Reference) bool {
-		return reference.View != nil && !systemtable.CanReadDefinition(access, reference.View)
+	return access == nil || !slices.ContainsFunc(statement.References, func(reference *binder.Reference) bool {
+		if reference.View != nil && access.CheckTable(accounts.ShowView, reference.Database, reference.Name) != nil {
+			return true
+		}
+		return len(reference.EnclosingViews) > 0 && requiresPrivileges(reference.Database) &&
+			access.CheckColumns(accounts.Select, reference.Database, reference.Name) != nil
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/systemtable"
+	"github.com/transload/transload/internal/types/sqlvalue"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -71,7 +72,8 @@ func (h systemTableHost) DefineViewColumns(ctx *expression.Context, view *catalo
 	if err != nil {
 		return nil, err
 	}
-	described, err := h.describeQuery(ctx, query)
+	// Any privilege on the view shows its columns, so checkQueryPrivileges must not require SELECT.
+	described, err := h.bindQuery(ctx, nil, newDescribedPlan(query, sqlvalue.TypeNull), query.GetTree())
 	if err != nil {
 		return nil, err
 	}
