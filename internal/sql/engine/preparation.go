@@ -149,6 +149,7 @@ func (s *Session) executeStatement(ctx *expression.Context, f *frame, statement 
 		return Result{}, sqlerror.NewUnsupported("a prepared statement after a temporary table has hidden one of its views; prepare it again")
 	}
 	if _, isQuery := statement.command.(*ast.Query); isQuery && statement.collation != 0 && statement.collation != s.values.Collation {
+		replaceParameterCollation(f.parameters, s.values.Collation, statement.collation)
 		s.values.Collation = statement.collation
 		defer s.refreshSettings()
 	}
@@ -160,6 +161,19 @@ func (s *Session) executeStatement(ctx *expression.Context, f *frame, statement 
 		return Result{}, err
 	}
 	return s.executeCommand(ctx, f, statement.command)
+}
+
+// replaceParameterCollation gives text parameters the collation of their PREPARE, which the statement's literals have too.
+// It converts no character set, because the prepared one may lack characters that the parameter's column has.
+func replaceParameterCollation(parameters []sqlvalue.Value, current, prepared catalog.Collation) {
+	if current.CharsetName() != prepared.CharsetName() {
+		return
+	}
+	for i, parameter := range parameters {
+		if parameter.Type.Kind.IsText() && parameter.Type.Collation == current {
+			parameters[i].Type = expression.GetTextType(prepared, parameter.Type.Coercibility)
+		}
+	}
 }
 
 var unpreparableDDLPattern = regexp.MustCompile(`(?i)^(ALTER\s+(VIEW|ALGORITHM|DEFINER|SQL)|(ALTER|DROP)\s+(FUNCTION|PROCEDURE|TRIGGER|EVENT))\b`)
