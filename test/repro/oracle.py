@@ -9,7 +9,7 @@ from harness import DIRECTORY, TRANSLOAD, Cluster, MySQL, Server, expect, query
 
 def collect_results(server: Server, setup: list[str], statements: list[str]) -> list:
     results = []
-    with server.connect() as connection:
+    with server.connect(local_infile=True) as connection:
         query(connection, "CREATE DATABASE app", "USE app", *setup)
         for statement in statements:
             try:

@@ -108,7 +108,7 @@ func (f *fileSource) bindColumns(tree *ast.Load) (columnIndexes []int, err error
 	}
 	for _, field := range tree.Fields {
 		if variable, isVariable := field.(*ast.Variable); isVariable {
-			f.fields = append(f.fields, fileField{variable: variable})
+			f.fields = append(f.fields, fileField{variable: variable, readCollation: f.getReadCollation(variable.Name)})
 		} else {
 			addColumn(findColumn(field.(*ast.ColumnName).Name))
 		}

@@ -35,6 +35,8 @@ type fileSource struct {
 type fileField struct {
 	column   *catalog.Column
 	variable *ast.Variable
+	// readCollation is 0, or the collation in which the SET clause reads variable.
+	readCollation catalog.Collation
 }
 
 // fileAssignment is a value of the SET clause. DEFAULT has no member.
@@ -130,6 +132,10 @@ func (f *fileSource) buildRow(ctx *expression.Context, row []dml.Input, fields [
 			return nil, err
 		}
 	}
+	restoreVariables, err := f.convertVariables(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for i := range f.assignments {
 		input, err := f.evaluateAssignment(ctx, &f.assignments[i])
 		if err != nil {
@@ -137,7 +143,7 @@ func (f *fileSource) buildRow(ctx *expression.Context, row []dml.Input, fields [
 		}
 		row = append(row, input)
 	}
-	return row, nil
+	return row, restoreVariables()
 }
 
 func warnUnlessStrict(ctx *expression.Context, problem *sqlerror.Error) error {
