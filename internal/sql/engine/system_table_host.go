@@ -8,8 +8,8 @@ import (
 	"github.com/transload/transload/internal/sql/parser"
 	"github.com/transload/transload/internal/sql/program"
 	"github.com/transload/transload/internal/sql/systemtable"
-	"github.com/transload/transload/internal/types/sqlvalue"
 	"github.com/transload/transload/internal/txn"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // BeginSystemTableRead implements systemtable.Session.

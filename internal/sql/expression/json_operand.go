@@ -78,7 +78,9 @@ func selectsJSONOrPlaceholder(call *Call) bool {
 	}
 	peers := ListPeerOperands(call.Name, call.operandList)
 	return slices.ContainsFunc(peers, isJSON) && slices.ContainsFunc(peers, isTextPlaceholder) &&
-		!slices.ContainsFunc(peers, func(e Expression) bool { return !isJSON(e) && !isTextPlaceholder(e) && e.Type().Kind != sqlvalue.KindNull })
+		!slices.ContainsFunc(peers, func(e Expression) bool {
+			return !isJSON(e) && !isTextPlaceholder(e) && e.Type().Kind != sqlvalue.KindNull
+		})
 }
 
 // castJSONPlaceholders returns call, for which selectsJSONOrPlaceholder is true, with the type JSON.
