@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
@@ -77,12 +78,20 @@ func (s *Snapshot) startWithLockedCopy(ctx context.Context, isSelected func(ddl.
 	}
 	s.lockedCopy = lockedCopy{tables: tables, conn: conn, isInUse: make(chan struct{}, 1)}
 	isStarted := false
-	err = s.lockedCopy.create(ctx, func(ctx context.Context) error {
-		err := start(ctx)
-		isStarted = err == nil
-		return err
-	})
-	if IsAccessDenied(err) {
+	stagingTables, err := s.lockedCopy.createStagingTables(ctx)
+	if err == nil {
+		err = s.rejectNewTables(ctx, isSelected)
+	}
+	if err == nil {
+		err = s.lockedCopy.copyRows(ctx, stagingTables, func(ctx context.Context) error {
+			err := start(ctx)
+			isStarted = err == nil
+			return err
+		})
+	}
+	if number := GetErrorNumber(err); number == sqlerror.NoSuchTable || number == sqlerror.UnknownDatabase {
+		return fmt.Errorf("DDL has removed a MyISAM or MEMORY table (%s): %w", err.Error(), ErrRetry)
+	} else if IsAccessDenied(err) {
 		// A verification then reads the latest rows, and RejectUnversionedTables stops a load.
 		conn.Close()
 		if s.lockedCopy = (lockedCopy{}); !isStarted {
@@ -92,6 +101,17 @@ func (s *Snapshot) startWithLockedCopy(ctx context.Context, isSelected func(ddl.
 		return fmt.Errorf("copy the MyISAM and MEMORY tables under a lock, which ALTER TABLE ... ENGINE=InnoDB would avoid: %w", err)
 	}
 	return nil
+}
+
+// rejectNewTables returns ErrRetry if s.lockedCopy lacks a table, because DDL has run since the tables were listed.
+func (s *Snapshot) rejectNewTables(ctx context.Context, isSelected func(ddl.Name) bool) error {
+	tables, err := s.Connections[0].ListLockedCopyTables(ctx, func(name ddl.Name) bool {
+		return isSelected(name) && !slices.Contains(s.lockedCopy.tables, name)
+	})
+	if len(tables) > 0 {
+		return fmt.Errorf("DDL has created %s: %w", catalog.QuoteQualifiedName(tables[0].Database, tables[0].Name), ErrRetry)
+	}
+	return err
 }
 
 // stagingTable is the temporary table that receives the rows of original under the lock.
@@ -107,15 +127,15 @@ func (t stagingTable) formatCopy(to, from string) string {
 	return fmt.Sprintf("INSERT INTO %s (%s) SELECT %[2]s FROM %s", to, catalog.JoinIdentifiers(t.columns, ", "), from)
 }
 
-// create executes no DDL under the lock on all tables, because that takes several milliseconds for each.
-func (l lockedCopy) create(ctx context.Context, start func(context.Context) error) error {
+// createStagingTables locks one table at a time, because its DDL takes several milliseconds for each.
+func (l lockedCopy) createStagingTables(ctx context.Context) ([]stagingTable, error) {
 	setup := "SET SESSION max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20)"
 	if l.conn.Dialect() == MySQL57 {
 		// It would log the removal of the temporary tables.
 		setup += ", sql_log_bin = 0"
 	}
 	if err := l.conn.Execute(ctx, setup); err != nil {
-		return err
+		return nil, err
 	}
 	stagingTables := make([]stagingTable, len(l.tables))
 	for index, table := range l.tables {
@@ -123,9 +143,14 @@ func (l lockedCopy) create(ctx context.Context, start func(context.Context) erro
 		staging.original = catalog.QuoteQualifiedName(table.Database, table.Name)
 		staging.name = catalog.QuoteQualifiedName(table.Database, fmt.Sprint("transload_locked_copy_", index))
 		if err := l.runUnderLock(ctx, stagingTables[index:index+1], func() error { return l.createStagingTable(ctx, staging) }); err != nil {
-			return err
+			return nil, err
 		}
 	}
+	return stagingTables, nil
+}
+
+// copyRows calls start and fills stagingTables under one lock on all tables.
+func (l lockedCopy) copyRows(ctx context.Context, stagingTables []stagingTable, start func(context.Context) error) error {
 	err := l.runUnderLock(ctx, stagingTables, func() error {
 		err := start(ctx)
 		for index := 0; index < len(stagingTables) && err == nil; index++ {
