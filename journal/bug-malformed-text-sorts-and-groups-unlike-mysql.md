@@ -8,6 +8,9 @@
 
 **What failed.** Cutting it in `GROUP_CONCAT` too gave another order than MySQL, which compares the values there.
 
-**Remaining.** `DISTINCT` and `UNION` return the whole text of a group's first row, and MySQL its prefix. `utf8mb4_0900_bin` groups by all bytes. MySQL groups by all bytes under `SQL_BIG_RESULT`.
+**ascii.** `CONVERT(bytes USING ascii)` keeps the bytes above 127. `DISTINCT` and a derived table that is not merged now end it at the first one (`malformed_ascii_text.txt`).
+`GROUP BY`, `COUNT(DISTINCT ...)` and `UNION` of it still differ: their keys are those of a sort, where MySQL reads all bytes.
+
+**Remaining.** Otherwise, `DISTINCT` and `UNION` return the whole text of a group's first row, and MySQL its prefix. `utf8mb4_0900_bin` groups by all bytes. MySQL groups by all bytes under `SQL_BIG_RESULT`.
 
 **Tests.** The script, and `malformed_text_keys.txt`. **Cost.** A validation of each computed string in a key.

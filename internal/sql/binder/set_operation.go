@@ -3,6 +3,8 @@ package binder
 import (
 	"fmt"
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -34,9 +36,7 @@ func (b *binder) truncateMalformedText(operand, other relation) plan.Node {
 	for i, selected := range operand.columns {
 		if t, otherType := selected.Type, other.columns[i].Type; operand.block != nil && isUTF8MB3(t) && !t.IsColumn && !t.IsASCII &&
 			(isUTF8MB3(otherType) || otherType.Kind == sqlvalue.KindNull) {
-			values[i] = must(expression.NewFunction(&expression.FunctionDefinition{
-				Name: "well_formed_prefix", MaximumCount: 1, Type: t, IsStable: true, Evaluate: getWellFormedPrefix,
-			}, values[i]))
+			values[i] = newWellFormedPrefix(values[i])
 		}
 	}
 	if slices.Equal(values, originals) {
@@ -45,9 +45,18 @@ func (b *binder) truncateMalformedText(operand, other relation) plan.Node {
 	return b.Allocator.NewProject(operand.node, values)
 }
 
+func newWellFormedPrefix(text plan.Expression) plan.Expression {
+	return must(expression.NewFunction(&expression.FunctionDefinition{
+		Name: "well_formed_prefix", MaximumCount: 1, Type: text.Type(), IsStable: true, Evaluate: getWellFormedPrefix,
+	}, text))
+}
+
 func getWellFormedPrefix(ctx *expression.Context, arguments []sqlvalue.Value) (sqlvalue.Datum, error) {
 	text, _ := arguments[0].Datum.(string)
 	length := sqlvalue.GetValidLength(text, arguments[0].Type.Collation)
+	if arguments[0].Type.Collation.CharsetName() == "ascii" {
+		length = len(text) - len(strings.TrimLeftFunc(text, func(character rune) bool { return character <= unicode.MaxASCII }))
+	}
 	if length == len(text) {
 		return arguments[0].Datum, nil
 	}

@@ -28,6 +28,8 @@ func (b *block) convertStoredValues(statement *binder, use queryUse) {
 	for _, selected := range b.items {
 		_, isColumn := selected.value.(*plan.Column)
 		switch {
+		case selected.computed == nil && (isMaterialized || b.isDistinct && !use.isPredicate) && mayBeMalformedASCII(selected.value):
+			selected.value = newWellFormedPrefix(selected.value)
 		case !isMaterialized || selected.computed != nil:
 		case !isColumn && selected.value.Type().Kind == catalog.KindBit:
 			selected.value = statement.newCall("|", selected.value, newInteger(0))
@@ -35,6 +37,13 @@ func (b *block) convertStoredValues(statement *binder, use queryUse) {
 			selected.value = b.restoreLabels(selected.value)
 		}
 	}
+}
+
+// mayBeMalformedASCII reports whether value is ascii text with a conversion of a binary string, which keeps the bytes above 127.
+func mayBeMalformedASCII(value plan.Expression) bool {
+	return value.Type().Kind.IsText() && value.Type().Collation.CharsetName() == "ascii" && expression.Contains(value, func(e plan.Expression) bool {
+		return isCallOf(e, "convert using", "cast as char") && e.Operands()[0].Type().IsBinaryString()
+	})
 }
 
 // restoreLabels converts value from text to the type of its argument, if it is MIN or MAX of an ENUM or SET.
