@@ -25,3 +25,7 @@ A NULL variable now keeps the class of its earlier value, or takes that of a typ
 
 **A regression of the kept type.** An independent model's test found that `SELECT @v := s, @v` returned 0 for text after `SET @v = 1.5, @v = NULL`. MySQL sends such a result column unconverted.
 It now has the assigned text's type, where MySQL declares DECIMAL. The test is in null_variable_types.txt. A DECIMAL variable that is not NULL is unchanged.
+
+**A further attempt, undone.** A former NULL that became a number was read as a binary string, and a `DECIMAL` that became a number's text as a `DECIMAL`. In a matrix of 17 uses, the differences from 8.4 fell from 116 to 16.
+With more uses, 14 results that had been right became wrong or failed, among them `LEFT(s, @v)`, `@v | 1` and a strict write. MySQL reads the variable's own value wherever a function wants an integer, whatever its type.
+Each such function would have to read `Unconverted`.
