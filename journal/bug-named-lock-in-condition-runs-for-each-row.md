@@ -6,7 +6,10 @@
 
 **Fix.** The binder wraps those calls in a cache. They stay volatile, so neither a plan nor its assumptions take a lock.
 
-**Remaining.** Of 24 forms, five differ. MySQL also takes the lock if no row reaches the term, and under `EXPLAIN`. It takes it twice in the `ON` of an outer join.
+**Without rows.** MySQL also takes the lock if no row reaches the term. `EvaluateLockConditions` now evaluates the conjuncts without a column before the first row.
+Its first version took a lock beside a false literal and under `LIMIT 0`, where MySQL takes none. Of 56 statements, three still leave another count of locks.
+
+**Remaining.** Without rows, no lock is taken for a call in one term with a column, such as `s = 9 OR GET_LOCK(...)`, or under `EXPLAIN`. MySQL takes it twice in the `ON` of an outer join.
 Its `DELETE ... WHERE RELEASE_LOCK(...)` deletes nothing, apparently because it evaluates the condition twice.
 
-**Test.** `named_lock_in_condition.txt`. **Cost.** None.
+**Tests.** `named_lock_in_condition.txt` and `named_lock_without_rows.txt`. **Cost.** None.

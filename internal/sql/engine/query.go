@@ -109,7 +109,10 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		s.recordTableAccess(planned)
 		s.usedTables = append(outerTables, planned.tables...)
 		defer func() { s.usedTables = s.usedTables[:len(outerTables)] }()
-		if err = s.lockObjects(ctx, planned); err == nil {
+		if err = s.lockObjects(ctx, planned); err == nil && !f.isExplained {
+			err = planned.properties.EvaluateLockConditions(ctx)
+		}
+		if err == nil {
 			err = run(planned)
 		}
 		if !isNested && errors.Is(err, txn.ErrSnapshotTooOld) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -20,6 +21,8 @@ type FunctionDefinition struct {
 	IsStored, IsDeterministic bool
 	// IsConstantInCondition marks a function with a side effect that MySQL calls once in a condition, if its arguments are constant.
 	IsConstantInCondition bool
+	// isCachedInCondition marks the result of CacheConditionCall.
+	isCachedInCondition bool
 	// Uses is set for a stored function.
 	Uses RoutineUses
 	// Evaluate must reach the session through ctx, because sessions share plans. It may return any type that NewValue accepts.
@@ -121,11 +124,26 @@ func CacheConditionCall(e Expression) Expression {
 	if !isFunction || !function.Definition.IsConstantInCondition || len(ListColumns(e)) > 0 || slices.ContainsFunc(e.Operands(), IsVolatile) {
 		return nil
 	}
-	definition := &FunctionDefinition{Name: "cache", Type: e.Type()}
+	definition := &FunctionDefinition{Name: "cache", Type: e.Type(), isCachedInCondition: true}
 	definition.EvaluateLazily = func(ctx *Context, arguments []Expression) (sqlvalue.Datum, error) {
 		return GetCached(ctx, definition, func() (sqlvalue.Datum, error) { return arguments[0].Eval(ctx) })
 	}
 	return &Function{Definition: definition, operandList: operandList{e}}
+}
+
+func isCachedConditionCall(e Expression) bool {
+	function, isFunction := e.(*Function)
+	return isFunction && function.Definition.isCachedInCondition
+}
+
+func hasCachedConditionCall(e Expression) bool { return Contains(e, isCachedConditionCall) }
+
+// isConstantCondition reports whether e reads no row, and has no side effect outside the results of CacheConditionCall.
+func isConstantCondition(e Expression) bool {
+	if HasSubquery(e) || len(ListColumns(e)) > 0 {
+		return false
+	}
+	return !IsVolatile(Replace(e, func(e Expression) Expression { return generic.IfElse[Expression](isCachedConditionCall(e), Null, nil) }))
 }
 
 // CacheDeterministicCall returns NewCached(e) if e calls a DETERMINISTIC function with constants, and otherwise nil.

@@ -22,6 +22,9 @@ type Properties struct {
 	variableReads   []*UserVariable
 	storedTexts     []storedText
 	assignmentCount int
+	// lockConditions has, for each condition with a cached call of a named lock, its conjuncts that read no row.
+	lockConditions [][]Expression
+	limitCounts    []Expression
 }
 
 var warningAssignment = sqlerror.New(sqlerror.WarningDeprecatedSyntax, "Setting user variables within expressions is deprecated and will be removed in a future release. "+
@@ -51,6 +54,29 @@ func (f *Properties) RecordConditions(conjuncts []Expression) {
 		f.recordPredicates(conjunct, nesting)
 		f.recordNodes(conjunct, true)
 	}
+	if slices.ContainsFunc(conjuncts, hasCachedConditionCall) {
+		// MySQL folds a false literal first.
+		literals := slices.DeleteFunc(slices.Clone(conjuncts), func(e Expression) bool { return !IsConstant(e) || len(e.Operands()) > 0 })
+		f.lockConditions = append(f.lockConditions, slices.DeleteFunc(append(literals, conjuncts...), func(e Expression) bool { return !isConstantCondition(e) }))
+	}
+}
+
+// RecordLimit notes the row count of a LIMIT clause.
+func (f *Properties) RecordLimit(count Expression) {
+	if count != nil && isConstantCondition(count) {
+		f.limitCounts = append(f.limitCounts, count)
+	}
+}
+
+// EvaluateLockConditions calls the functions of named locks that MySQL calls while it plans, even if no row reaches their condition.
+// It omits that for LIMIT 0. The execution reads their cached results.
+func (f *Properties) EvaluateLockConditions(ctx *Context) error {
+	for _, conjuncts := range f.lockConditions {
+		if _, err := TestConditions(ctx, slices.Concat(f.limitCounts, conjuncts)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *Properties) recordNodes(root Expression, isCondition bool) {

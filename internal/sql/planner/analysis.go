@@ -25,6 +25,9 @@ func (b *Builder) analyzeNode(node plan.Node) {
 	} else {
 		b.Properties.Record(expressions...)
 	}
+	if limit, isLimit := node.(*plan.Limit); isLimit {
+		b.Properties.RecordLimit(limit.Count)
+	}
 	plan.RecordWindowFunctions(&b.Properties, node)
 	switch node := node.(type) {
 	case *plan.Project:
