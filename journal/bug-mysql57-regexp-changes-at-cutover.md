@@ -11,6 +11,9 @@ A table's own expressions are unchanged, and an index on `STR_TO_DATE` still ser
 
 **What failed.** A translation for ICU gave the same results, but its step limit ended `'.*c.*'` on 4,000 characters, which MySQL 5.7 answers.
 
+**Two regressions**, from an independent model's test. Under `utf8mb4_unicode_ci`, `'Иванов'` no longer matched the lowercase rows: MySQL 5.7 adds 32 to each non-ASCII byte of the pattern there, and so does the cluster now.
+A supplementary character in a utf16 column failed the query, and now becomes `?`.
+
 **Remaining.** Of 6,000 generated patterns in seven collations, 30 differ from 5.7.20. It rejects a branch that has only `x{0}`, and never matches some adjacent anchors such as `${2}`.
 An invalid pattern fails only if a row reaches it. The classes of cp1251 and latin2 have other non-ASCII members. MySQL's temporary tables turn February 30 into the zero date.
 

@@ -24,7 +24,11 @@ func bindPOSIXRegexp(b *binder) *Function {
 	b.recordCollation(rule.Collation)
 	collation := generic.IfElse(sqlvalue.IsWide(rule.Collation), catalog.CollationUTF8MB3General, rule.Collation)
 	getOperand := func(c *Call, index int) string {
-		text, _, _ := strings.Cut(c.ToString(c.get(index), collation), "\x00") // MySQL passes C strings.
+		text := c.ToString(c.get(index), rule.Collation)
+		if collation != rule.Collation {
+			text, _ = sqlvalue.Transcode(text, collation, rule.Collation) // A supplementary character becomes ?.
+		}
+		text, _, _ = strings.Cut(text, "\x00") // MySQL passes C strings.
 		return text
 	}
 	return newStrict(keepTextRule(sqlvalue.TypeBoolean, rule), func(c *Call) datum {
@@ -219,13 +223,15 @@ func (t *posixTranslator) writeSet(set *byteSet, isNegated bool) {
 	fmt.Fprintf(&t.output, generic.IfElse(t.wordBytes == nil, "[%s]", `(?:[w\n][%s][w\n])`), class)
 }
 
-// changeCase returns member itself if it is a part of a longer character.
+// changeCase returns member itself if it has no other letter case.
 func (t *posixTranslator) changeCase(member byte, isUpper bool) byte {
 	switch {
 	case member < utf8.RuneSelf && isUpper:
 		return byte(unicode.ToUpper(rune(member)))
 	case member < utf8.RuneSelf:
 		return byte(unicode.ToLower(rune(member)))
+	case !isUpper && isUTF8(t.collation) && !strings.Contains(t.collation.Name(), "_general_") && !strings.Contains(t.collation.Name(), "_0900_"):
+		return member + ('a' - 'A') // MySQL has no case table for a UCA collation. The sum is right for À to Þ, and for А to П.
 	case t.collation.MaxBytesPerCharacter() == 1 && catalog.CanChangeCase(t.collation):
 		if changed, isExact := catalog.ChangeCase(t.collation, []byte{member}, isUpper); isExact && len(changed) == 1 {
 			return changed[0]

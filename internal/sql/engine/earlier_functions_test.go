@@ -20,6 +20,8 @@ func TestRegexpOperatorFollowsMySQL57(t *testing.T) {
 		`'a b' REGEXP '[[:<:]]b[[:>:]]'`: "1", `'a_b' REGEXP '[[:<:]]b'`: "0", `'aé' REGEXP 'a[[:>:]]'`: "0", `'a b' REGEXP 'a[[:<:]]'`: "0",
 		`'é' REGEXP '^..$'`: "1", `'É' REGEXP 'é'`: "0", `CONVERT('É' USING latin1) REGEXP 'é'`: "1", `'a\n' REGEXP 'a$'`: "0", `'a\nb' REGEXP 'a.b'`: "1",
 		`'a{)' REGEXP 'a{)'`: "1", `'$' REGEXP '[[:punct:]]'`: "1", `'a.b' REGEXP 'a[[.period.]]b'`: "1", `'A' REGEXP '[^a-c]'`: "0", `']-' REGEXP '^[]-]{2}$'`: "1",
+		`'иванов' COLLATE utf8mb4_unicode_ci REGEXP 'Иванов'`: "1", `'École' COLLATE utf8mb4_unicode_ci REGEXP 'école'`: "0",
+		`CONVERT('a🌻' USING utf16) REGEXP 'a'`:  "1",
 		`REPEAT('ab', 20000) REGEXP '^(a|b)*$'`: "1",
 	} {
 		client.RequireRows("SELECT "+condition, expected)
