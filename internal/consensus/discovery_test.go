@@ -100,6 +100,21 @@ func TestCopyOfARecoveredDirectoryWaitsForItsLearners(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 }
 
+func TestCopyOfAConfirmedRestoreWaitsForItsLearners(t *testing.T) {
+	cluster := newTestCluster(t, 3)
+	first := cluster.nodes[0]
+	first.restoreEmptyMachine()
+	first.markRestoreConfirmed()
+	oldDisk := first.copyDisk()
+	cluster.startNodes(cluster.nodes...)
+	cluster.writeValues(1, 0)
+	cluster.requireConverged(cluster.nodes...)
+	first.cutPower(nil)
+	first.disk = oldDisk
+	cluster.requireWaitInPartition(first, "(2 did not)")
+	cluster.requireConverged(cluster.nodes...)
+}
+
 // requirePreviousMachineElectsNobody writes while uninformed is down, and then returns moved to its previous machine and disk.
 func requirePreviousMachineElectsNobody(cluster *testCluster, holder, moved, uninformed *testNode, oldDisk *vfs.MemFS, restoreMachine func()) {
 	cluster.writeValues(2, 0)

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -107,22 +108,40 @@ func (n *testNode) restoreEmptyMachine() {
 	require.NoError(n.cluster.t, err)
 }
 
+// markRestoreConfirmed gives a stopped node the identity that confirmRestore writes, so that only its witness and its poll guard the next start.
+func (n *testNode) markRestoreConfirmed() {
+	config, machine, err := n.openMachine()
+	require.NoError(n.cluster.t, err)
+	opened, err := openStore(config, machine)
+	require.NoError(n.cluster.t, err)
+	opened.identity.IsRestoreUnchecked = false
+	require.NoError(n.cluster.t, errors.Join(opened.writeIdentity(), opened.closeStore()))
+}
+
 func TestRestoredDirectoryThatMovedBeforeItsFirstStartWaitsInAPartition(t *testing.T) {
-	cluster := newTestCluster(t, 3)
-	restored := cluster.nodes[0]
-	restored.restoreEmptyMachine()
-	oldDisk, restoreMachine := restored.copyDisk(), restored.replaceMachine()
-	cluster.startNodes(cluster.nodes...)
-	restored.waitForReason("any earlier copy's witness to expire")
-	cluster.requireNoLeader()
-	restored.kill()
-	restored.elapseTrustDelay()
-	cluster.startNodes(restored)
-	cluster.writeValues(2, 0)
-	cluster.waitUntilWhole()
-	restored.kill()
-	restored.disk = oldDisk
-	restoreMachine()
-	cluster.requireWaitInPartition(restored, "a majority of its peers")
-	cluster.requireConverged(cluster.nodes...)
+	t.Parallel()
+	for isConfirmed, expectedReason := range map[bool]string{false: "a majority of its peers", true: "old copy"} {
+		t.Run(expectedReason, func(t *testing.T) {
+			cluster := newTestCluster(t, 3)
+			restored := cluster.nodes[0]
+			restored.restoreEmptyMachine()
+			if isConfirmed {
+				restored.markRestoreConfirmed()
+			}
+			oldDisk, restoreMachine := restored.copyDisk(), restored.replaceMachine()
+			cluster.startNodes(cluster.nodes...)
+			restored.waitForReason("any earlier copy's witness to expire")
+			cluster.requireNoLeader()
+			restored.kill()
+			restored.elapseTrustDelay()
+			cluster.startNodes(restored)
+			cluster.writeValues(2, 0)
+			cluster.waitUntilWhole()
+			restored.kill()
+			restored.disk = oldDisk
+			restoreMachine()
+			cluster.requireWaitInPartition(restored, expectedReason)
+			cluster.requireConverged(cluster.nodes...)
+		})
+	}
 }

@@ -1,5 +1,10 @@
-"""A rollback ends a session that holds a named lock on the fenced MySQL 5.7 source, also if the leader cannot list such holders."""
-from harness import PASSWORD, Cluster, MySQL, expect, query, run_scenario
+"""A rollback ends a session that holds a named lock on the fenced MySQL 5.7 source, also if the leader cannot list such holders.
+
+Until then the holder cannot write.
+"""
+import pymysql
+
+from harness import PASSWORD, Cluster, MySQL, Violation, expect, query, run_scenario
 
 
 def check_scenario() -> None:
@@ -10,7 +15,13 @@ def check_scenario() -> None:
     cluster.follow(source)
     cluster.run("migrate", "cutover", "--source-restarts-read-only")
     holder = source.connect()
-    query(holder, "DO GET_LOCK('job', 0)")
+    expect(query(holder, "SELECT GET_LOCK('job', 0)") == [(1,)], "the fenced source has not granted the lock")
+    try:
+        query(holder, "INSERT INTO d.t VALUES (1)")
+    except pymysql.MySQLError as error:
+        expect(error.args[0] == 1290, f"the holder's INSERT: expected error 1290, actual {error}")
+    else:
+        raise Violation("the holder has written to the fenced source")
     cluster.run("migrate", "rollback")
     expect(source.query("SELECT GET_LOCK('job', 60)") == [(1,)], "the holder from before the rollback keeps its lock")
 
