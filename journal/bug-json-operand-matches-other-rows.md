@@ -10,6 +10,6 @@
 
 **What failed.** Casting the placeholder in every such call. `SELECT COALESCE(j->'$.b', ?)` with `'x'` then failed, where MySQL returns the text.
 
-**What remains.** A row in the list, or on the left, that is a subquery still compares as JSON. A JSON member beside a text column compares in `utf8mb4_bin`, where MySQL uses the column's collation. A binary or numeric parameter beside JSON is not converted as in MySQL.
+**What remains.** JSON on the left is refused if that row or one in the list is a subquery. A JSON member beside text that is not `utf8mb4` compares in `utf8mb4_bin`, where MySQL uses the text's collation. A binary or numeric parameter beside JSON is not converted as in MySQL.
 
 **Test.** `json_operands.txt`. **Cost.** None.

@@ -64,7 +64,7 @@ var functionChanges = []functionChange{
 	{4, []string{"untruncated json_value", "valid date"}, func([]expression.Expression) bool { return true }},
 	// An IN list of rows compares the text of JSON elements.
 	{4, []string{"row ="}, func(operands []expression.Expression) bool {
-		return slices.ContainsFunc(operands, expression.IsJSONText)
+		return slices.ContainsFunc(operands, func(e expression.Expression) bool { return expression.Contains(e, expression.IsJSONText) })
 	}},
 }
 

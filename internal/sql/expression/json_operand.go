@@ -3,6 +3,8 @@ package expression
 import (
 	"slices"
 
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -26,15 +28,28 @@ func convertListedJSON(ctx *Context, left, member Expression) (_, _ Expression, 
 		return NewTuple(leftElements...), NewTuple(memberElements...), err
 	}
 	if IsRow(left) || IsRow(member) {
-		return left, member, nil
+		if slices.ContainsFunc(ListElements(left), isJSON) && len(ListElements(left)) == len(ListElements(member)) {
+			err = sqlerror.NewUnsupported("IN of rows with a JSON value on the left and a row that is a subquery; use =")
+		}
+		return left, member, err
 	}
 	if isJSON(left) {
 		left, err = NewCall(ctx, jsonTextFunction, left)
 	}
 	if err == nil && isJSON(member) && left.Type().Class() == sqlvalue.ClassString {
-		member, err = NewCall(ctx, jsonTextFunction, member)
+		if member, err = NewCall(ctx, jsonTextFunction, member); err == nil && left.Type().Collation.CharsetName() == "utf8mb4" {
+			member = replaceCollation(member, left.Type().Collation)
+		}
 	}
 	return left, member, err
+}
+
+// replaceCollation returns text in collation, which must belong to its character set.
+func replaceCollation(text Expression, collation catalog.Collation) Expression {
+	return &Function{operandList{text}, &FunctionDefinition{
+		Name: "collate " + collation.Name(), MaximumCount: 1, Type: GetTextType(collation, sqlvalue.CoercibilityImplicit), IsStable: true,
+		Evaluate: func(_ *Context, arguments []sqlvalue.Value) (sqlvalue.Datum, error) { return arguments[0].Datum, nil },
+	}}
 }
 
 // readsJSONValue reports whether the named function reads its operand at index as a JSON value, if that has the type JSON.
