@@ -8,8 +8,8 @@
 
 **Fix.** `convertVariables` converts the variables for the `SET` clause. They keep the file's text afterward.
 
-**What failed.** Rejecting bytes of a binary file that are no text: MySQL keeps them.
+**What failed.** Converting every variable, also from and to binary. An independent model's test then got 3854 for a field that `SET` does not read, and 1235 for `REGEXP` of a variable that had been NULL.
 
-**What remains.** A variable that holds a typed NULL, such as `CAST(NULL AS CHAR)`, is still read in the file's character set. Its type does not record the collation.
+**What remains.** A variable that is NULL or binary, a binary file, and text that the earlier character set lacks are still read in the file's character set (`prepared_statement_derives_other_types.py`).
 
 **Test.** `load_data_ignores_collation_of_variable.py`. **Cost.** One conversion for each such field.

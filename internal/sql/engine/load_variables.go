@@ -8,18 +8,17 @@ import (
 )
 
 // getReadCollation returns the collation to which the SET clause converts the user variable name, or 0 for that of the file.
-// MySQL derives it from the value that the variable has before the first row.
+// MySQL derives it from the value that the variable has before the first row. Nothing is converted from or to binary,
+// because several functions would then be refused.
 func (f *fileSource) getReadCollation(name string) (collation catalog.Collation) {
 	switch t := f.session.GetUserVariable(name).Type; {
-	case !f.session.values.DerivesParameterTypes():
-	case t == sqlvalue.TypeNull:
-		collation = catalog.CollationBinary
-	case t.Class() == sqlvalue.ClassString:
+	case !f.session.values.DerivesParameterTypes() || f.collation == catalog.CollationBinary:
+	case t.Kind.IsText():
 		collation = t.Collation
 	case t.IsNumber():
 		collation = f.session.values.Collation
 	}
-	return generic.IfElse(collation == f.collation, 0, collation)
+	return generic.IfElse(collation == f.collation || collation == catalog.CollationBinary, 0, collation)
 }
 
 // convertVariables gives each variable of the current row its readCollation. restore gives those that the SET clause has not
@@ -36,15 +35,14 @@ func (f *fileSource) convertVariables(ctx *expression.Context) (restore func() e
 		}
 		name := field.variable.Name
 		original := f.session.GetUserVariable(name)
-		if original.IsNull() || original.Type.Collation == field.readCollation {
+		if original.IsNull() || original.Type.Collation != f.collation {
 			continue
 		}
-		converted := sqlvalue.Value{Type: expression.GetTextType(field.readCollation, sqlvalue.CoercibilityImplicit), Datum: ctx.ToString(original, field.readCollation)}
-		if err := ctx.TakeError(); err != nil && original.Type.IsBinaryString() {
-			continue // MySQL keeps bytes that are no text of that collation.
-		} else if err != nil {
-			return nil, err
+		text, isExact := sqlvalue.Transcode(original.Datum.(string), field.readCollation, original.Type.Collation)
+		if !isExact { // MySQL fails only if the SET clause reads this value.
+			continue
 		}
+		converted := sqlvalue.Value{Type: expression.GetTextType(field.readCollation, sqlvalue.CoercibilityImplicit), Datum: text}
 		if err := f.session.SetUserVariable(ctx, name, converted); err != nil {
 			return nil, err
 		}
