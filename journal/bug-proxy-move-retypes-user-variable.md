@@ -8,8 +8,10 @@
 
 **Fix.** A statement that the proxy prepares records no types, so each execution reads the present value without loss. MySQL does not show the original types.
 
-**Siblings.** At a rollback, the proxy prepared named statements before it assigned the variables. MySQL took those for text, so `@low < @high` was false for 9 and 10. The variables now come first.
+**Siblings.** At a rollback, the proxy prepared named statements before it assigned the variables. MySQL took those for text, so `@low < @high` was false for 9 and 10. Each `PREPARE` now sees samples of the recorded types.
 
-**What remains.** After a rollback, MySQL fixes the types that the variables have then, as whenever it prepares a statement again. Carrying the recorded types there was not tried.
+**What failed.** Assigning the present values first. An independent model's test then stored 19.49 as 19.00 after a rollback, because the variable happened to be an integer.
 
-**Test.** `proxy_move_retypes_user_variable.py`; both parts fail on `585ffff7`. **Cost.** Two more statements in the move of a session that has both named statements and user variables.
+**What remains.** A driver's statement, and one that was prepared before the cutover, has no samples. MySQL takes the types that it finds, as whenever it prepares a statement again.
+
+**Test.** `proxy_move_retypes_user_variable.py`; the cutover and the comparison fail on `585ffff7`. **Cost.** Two more statements in the move for each `PREPARE` with user variables.

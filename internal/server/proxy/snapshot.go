@@ -125,18 +125,13 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 		}
 		index++
 	}
-	var userAssignments []string
+	var invalidTextStatements snapshot
 	for ; index < len(row); index += columnsPerUserVariable {
 		if unchecked := formatInvalidTextAssignment(expressions[index], string(row[index+1]), string(row[index+2])); unchecked != nil {
-			statements = append(statements, unchecked...)
+			invalidTextStatements = append(invalidTextStatements, unchecked...)
 			continue
 		}
-		userAssignments = append(userAssignments, expressions[index]+" = "+formatUserValue(row[index], row[index+1], string(row[index+2]), columns[index]))
-	}
-	if len(request.namedSettings) > 0 && len(userAssignments) > 0 { // MySQL fixes the type of a user variable at PREPARE.
-		statements = append(statements, "SET character_set_client = utf8mb4", "SET "+strings.Join(userAssignments, ", "))
-	} else {
-		assignments = append(assignments, userAssignments...)
+		assignments = append(assignments, expressions[index]+" = "+formatUserValue(row[index], row[index+1], string(row[index+2]), columns[index]))
 	}
 	if !sqlvalue.IsASCII(string(database) + string(role)) {
 		statements = append(statements, "SET character_set_client = utf8mb4")
@@ -150,7 +145,10 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 		if settings.Database != "" {
 			statements, request.requiresDatabase = append(statements, "USE "+catalog.QuoteIdentifier(settings.Database)), true
 		}
-		statements = append(statements, formatPrepare(name, request.namedStatements[name], settings.SQLMode)...)
+		statements = append(statements, addVariableSamples(formatPrepare(name, request.namedStatements[name], settings.SQLMode), settings.VariableSamples)...)
+	}
+	if len(invalidTextStatements) > 0 {
+		statements = append(append(statements, invalidTextStatements...), "SET character_set_client = utf8mb4")
 	}
 	if database != nil {
 		statements = append(statements, "USE "+catalog.QuoteIdentifier(string(database)))
@@ -177,6 +175,20 @@ func formatPrepare(name, text, sqlMode string) []string {
 		return []string{prefix + literal}
 	}
 	return []string{"SET " + variable + " = " + literal, prefix + variable, "SET " + variable + " = NULL"}
+}
+
+// addVariableSamples makes the statements of a PREPARE see samples, whose types MySQL then keeps. Afterward those variables are
+// text, which no later PREPARE rounds.
+func addVariableSamples(statements []string, samples map[string]string) []string {
+	if len(samples) == 0 {
+		return statements
+	}
+	var assignments, resets []string
+	for _, name := range slices.Sorted(maps.Keys(samples)) {
+		prefix := "@" + catalog.QuoteIdentifier(name) + " = "
+		assignments, resets = append(assignments, prefix+samples[name]), append(resets, prefix+"_utf8mb4 X''")
+	}
+	return slices.Concat([]string{"SET " + strings.Join(assignments, ", ")}, statements, []string{"SET " + strings.Join(resets, ", ")})
 }
 
 // formatInvalidTextAssignment returns nil unless content is invalid in the UTF-8 character set of collation. Only a plain literal in

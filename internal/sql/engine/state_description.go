@@ -3,6 +3,10 @@ package engine
 import (
 	"cmp"
 	"fmt"
+
+	"github.com/transload/transload/internal/base/generic"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // StateDescription lists what a session must take along to a MySQL server.
@@ -18,7 +22,11 @@ type StateDescription struct {
 }
 
 // ParsingSettings are the default database, sql_mode and collation_connection at the time of a PREPARE.
-type ParsingSettings struct{ Database, SQLMode, Collation string }
+type ParsingSettings struct {
+	Database, SQLMode, Collation string
+	// VariableSamples has an expression of the type that each user variable of the statement had then, if that is known.
+	VariableSamples map[string]string
+}
 
 // DescribeState returns the session's variables and PREPARE statements.
 func (s *Session) DescribeState() StateDescription {
@@ -29,7 +37,34 @@ func (s *Session) DescribeState() StateDescription {
 	}
 	for name, statement := range s.prepared {
 		description.NamedStatements[name] = statement.text
-		description.NamedSettings[name] = ParsingSettings{statement.database, statement.sqlMode, cmp.Or(statement.collation, s.values.Collation).Name()}
+		description.NamedSettings[name] = ParsingSettings{statement.database, statement.sqlMode, cmp.Or(statement.collation, s.values.Collation).Name(), s.listVariableSamples(statement.preparedTypes)}
 	}
 	return description
+}
+
+// listVariableSamples returns the VariableSamples of prepared, which may be nil. It omits a variable that was NULL, and one whose
+// class has changed and that is read in its present type.
+func (s *Session) listVariableSamples(prepared *preparedTypes) map[string]string {
+	if prepared == nil {
+		return nil
+	}
+	samples := map[string]string{}
+	for name, t := range prepared.types {
+		current := s.GetUserVariable(name).Type
+		if t.Class() != current.Class() && (prepared.schemaVersion != s.getSchemaVersion() || !keepsFirstType(t, current)) {
+			continue
+		}
+		switch t.Class() {
+		case sqlvalue.ClassInteger:
+			samples[name] = generic.IfElse(t.Unsigned, "CAST(0 AS UNSIGNED)", "0")
+		case sqlvalue.ClassDecimal:
+			samples[name] = "0.0"
+		case sqlvalue.ClassDouble:
+			samples[name] = "0e0"
+		case sqlvalue.ClassString:
+			samples[name] = fmt.Sprintf("_%s X'' COLLATE %s", t.Collation.CharsetName(), catalog.QuoteIdentifier(t.Collation.Name()))
+		default:
+		}
+	}
+	return samples
 }

@@ -42,10 +42,14 @@ def check_scenario() -> None:
         expect(actual == expected, f"amounts after the cutover: expected {expected}, actual {actual}")
 
         query(connection, "SET @low = 9, @high = 10", "PREPARE comparison FROM 'SELECT @low < @high'")
+        query(connection, f"PREPARE unset FROM '{INSERT.replace('@amount', '@price')}'", "SET @price = 9.99",
+              f"PREPARE typed FROM '{INSERT.replace('@amount', '@price')}'", "SET @price = 20", "EXECUTE unset", "EXECUTE typed")
         if not IS_CONTROL:
             cluster.run("migrate", "rollback")
         rows = query(connection, "EXECUTE comparison")
         expect(rows == [(1,)], f"9 < 10 after the rollback: expected 1, actual {rows}")
+        rows = query(connection, "SET @price = 19.49", "EXECUTE unset", "EXECUTE typed", "SELECT CONCAT(amount) FROM payments ORDER BY id DESC LIMIT 2")
+        expect(rows == [("19.49",)] * 2, f"amounts after the rollback: expected 19.49 twice, actual {rows}")
 
 
 run_scenario(check_scenario)
