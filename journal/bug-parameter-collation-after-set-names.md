@@ -8,6 +8,8 @@
 
 **Fix.** A text parameter gets that collation if the character set is the same. Another character set is not converted, because it may lack characters that the parameter's column has.
 
+**What failed.** Doing so for every version. An independent model's test showed that MySQL before 8.0.22 takes the collation of the execution (`parameter_keeps_collation_after_earlier_mysql.py`).
+
 **What remains.** Of eight statements after a change of `time_zone`, one differs: MySQL converts a `TIMESTAMP` literal with an offset at `PREPARE`, and the cluster at each execution.
 
 **Test.** `parameter_collation_after_set_names.txt`. **Cost.** None.

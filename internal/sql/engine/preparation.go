@@ -149,7 +149,9 @@ func (s *Session) executeStatement(ctx *expression.Context, f *frame, statement 
 		return Result{}, sqlerror.NewUnsupported("a prepared statement after a temporary table has hidden one of its views; prepare it again")
 	}
 	if _, isQuery := statement.command.(*ast.Query); isQuery && statement.collation != 0 && statement.collation != s.values.Collation {
-		replaceParameterCollation(f.parameters, s.values.Collation, statement.collation)
+		if s.values.DerivesParameterTypes() {
+			replaceParameterCollation(f.parameters, s.values.Collation, statement.collation)
+		}
 		s.values.Collation = statement.collation
 		defer s.refreshSettings()
 	}
