@@ -158,6 +158,10 @@ type Conn struct {
 	// lastQuery is the last one sent, and lastReadTime is the start of the last read of the socket, in Unix nanoseconds.
 	lastQuery    atomic.Pointer[string]
 	lastReadTime atomic.Int64
+	// silenceTimer runs during each read. silenceError is set once closeIfUnreachable has closed the connection.
+	silenceTimeout time.Duration
+	silenceTimer   *time.Timer
+	silenceError   atomic.Pointer[error]
 }
 
 // Connect opens a session with the settings that exact reading needs.
@@ -170,7 +174,7 @@ func connect(ctx context.Context, config Config, isCompressed bool) (*Conn, erro
 	}
 	conn := &Conn{
 		config: config, usage: getUsage(config), client: raw, versionNumber: binlog.ParseServerVersion(raw.GetServerVersion()),
-		isTransload: strings.Contains(strings.ToLower(raw.GetServerVersion()), "transload"),
+		isTransload: strings.Contains(strings.ToLower(raw.GetServerVersion()), "transload"), silenceTimeout: defaultSilenceTimeout,
 	}
 	conn.input = bufio.NewReaderSize(observedSocket{conn, raw.Conn.Conn}, readBufferSize)
 	conn.usage.sessionIDs.Store(fmt.Sprint(conn.ConnectionID()), conn)

@@ -23,7 +23,7 @@ const (
 	stateSending = "Sending to client"
 )
 
-// observedSocket sets Conn.isAwaitingBytes during each read.
+// observedSocket sets Conn.isAwaitingBytes and runs Conn.silenceTimer during each read.
 type observedSocket struct {
 	conn   *Conn
 	socket io.Reader
@@ -33,7 +33,13 @@ func (s observedSocket) Read(buffer []byte) (int, error) {
 	s.conn.lastReadTime.Store(time.Now().UnixNano())
 	s.conn.isAwaitingBytes.Store(true)
 	defer s.conn.isAwaitingBytes.Store(false)
-	return s.socket.Read(buffer)
+	s.conn.startSilenceTimer()
+	defer s.conn.silenceTimer.Stop()
+	size, err := s.socket.Read(buffer)
+	if cause := s.conn.silenceError.Load(); err != nil && cause != nil {
+		return size, *cause
+	}
+	return size, err
 }
 
 // SelectTransport returns c or its compressed twin, which has the same snapshot, for one range of rows.
