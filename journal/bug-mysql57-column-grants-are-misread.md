@@ -8,6 +8,8 @@
 
 **Fix.** The leader quotes each list with the names from `information_schema.COLUMN_PRIVILEGES`.
 
-**Remaining.** The binlog's `GRANT` lacks the quotes too. A streamed grant on `a,b` is applied to `a` and `b` until the next copy of the accounts, at the latest in the cutover.
+The binlog's `GRANT` lacks the quotes too, so a streamed grant on `a,b` was applied to `a` and `b`. The stream now leaves a grant that contains such a column's name to a new copy of the accounts.
+
+**Remaining.** A restore that replays the binlog of 5.7 has no such copy, and still applies the text.
 
 **Test.** `mysql57_column_grants_are_misread.py`. **Cost.** One query for each copy of the accounts from a 5.7 source with column grants.

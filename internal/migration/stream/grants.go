@@ -2,7 +2,10 @@ package stream
 
 import (
 	"context"
+	"slices"
+	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -23,4 +26,20 @@ func (r *resolver) escapeGrantedDatabase(ctx context.Context, session accounts.S
 		return text, err
 	}
 	return escaped, nil
+}
+
+// hasAmbiguousColumnList reports whether text, from the binlog of MySQL 5.7, may be a GRANT on a column of schema whose name
+// would parse as something else. That version logs the names without quotes.
+func hasAmbiguousColumnList(schema *catalog.Catalog, text string) bool {
+	if text = strings.ToLower(text); !strings.HasPrefix(text, "grant ") || !strings.Contains(text, " (") {
+		return false
+	}
+	return slices.ContainsFunc(schema.AllTables(), func(table *catalog.Table) bool {
+		for _, column := range table.Columns {
+			if strings.ContainsAny(column.Name, ",`\"()#/ \t\r\n") && strings.Contains(text, strings.ToLower(column.Name)) {
+				return true
+			}
+		}
+		return false
+	})
 }

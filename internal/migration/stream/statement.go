@@ -217,6 +217,10 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 			markAccountsStale(committed, transaction.GTID)
 			return r.commitUnderLock(ctx, committed)
 		}
+		if r.server.isMySQL57 && hasAmbiguousColumnList(r.epoch.State().Catalog, text) {
+			markAccountsStale(committed, transaction.GTID)
+			return r.commitUnderLock(ctx, committed)
+		}
 		text, err := r.escapeGrantedDatabase(ctx, session, text)
 		if err != nil {
 			return err

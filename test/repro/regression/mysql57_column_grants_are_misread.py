@@ -2,7 +2,7 @@
 
 Control: the names need no quotes.
 """
-from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
+from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until
 
 COLUMNS = ["c", "d", "e", "f", "g"] if IS_CONTROL else ["a,b", "b c", "p) q", "x`y", "é"]
 
@@ -18,6 +18,12 @@ def check_scenario() -> None:
     expected = f"GRANT SELECT ({', '.join(quoted)}), INSERT, UPDATE ({quoted[0]}) ON `d`.`t` TO `app`@`%` WITH GRANT OPTION"
     actual = cluster.nodes[0].query("SHOW GRANTS FOR app")[1:]
     expect(actual == [(expected,)], f"the cluster has {actual} instead of {expected}")
+    # The binlog lacks the quotes too.
+    source.query("CREATE USER streamed", f"GRANT SELECT ({quoted[0]}) ON d.t TO streamed")
+    cluster.run("migrate", "wait")
+    actual = wait_until(lambda: cluster.nodes[0].query("SHOW GRANTS FOR streamed")[1:], "the streamed grant")
+    expected = f"GRANT SELECT ({quoted[0]}) ON `d`.`t` TO `streamed`@`%`"
+    expect(actual == [(expected,)], f"the stream has applied {actual} instead of {expected}")
 
 
 run_scenario(check_scenario)
