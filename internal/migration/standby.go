@@ -49,6 +49,8 @@ type StandbyRelation struct {
 	WillSupersede bool `json:"will_supersede,omitempty"`
 	// Events is the result of events.ReadHandovers. Earlier releases omit it.
 	Events map[string]events.Handover `json:"events,omitempty"`
+	// FunctionsVersion is State.GetFunctionsVersion. Earlier releases omit it.
+	FunctionsVersion int `json:"functions_version,omitempty"`
 }
 
 // hasSourceData reports whether a follower with position has the data with which the cluster began to accept writes.
@@ -114,7 +116,7 @@ const StandbyRelationOperation = "standby_relation"
 func ReadStandbyRelation(applied *statemachine.State) (StandbyRelation, error) {
 	current, err := state.Read(applied)
 	relation := StandbyRelation{
-		ServerUUID: gtid.FormatUUID(applied.ServerUUID), SourceUUID: current.GetServerUUID(),
+		ServerUUID: gtid.FormatUUID(applied.ServerUUID), SourceUUID: current.GetServerUUID(), FunctionsVersion: applied.GetFunctionsVersion(),
 		IsPartial: current.IsPartial(), MayBePrimary: current.CheckStandbyMayStart() == nil,
 		WillSupersede: applied.AccessPolicy.Mode.AcceptsSource() && (!current.SupersededGTIDSet.IsEmpty() ||
 			!current.IsPartial() && !applied.SourceGTIDSet().ContainsSet(applied.OwnGTIDSet())),

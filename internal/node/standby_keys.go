@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
@@ -11,22 +12,28 @@ import (
 )
 
 // waitForRowsOfEarlierRelease precedes the check of computed keys. The backlog of an upgraded standby may have values
-// that its primary computed before its own upgrade.
-func (n *node) waitForRowsOfEarlierRelease(ctx context.Context, epoch *commit.Epoch) {
-	if epoch.State().GetFunctionsVersion() >= statemachine.FunctionsVersion || !migration.MayBeStandby(epoch) {
-		return
+// that its primary computed before its own upgrade. So may that of a read-only cluster that becomes a standby later.
+func (n *node) waitForRowsOfEarlierRelease(ctx context.Context, epoch *commit.Epoch) (hasPrimaryCurrentKeys bool) {
+	if epoch.State().GetFunctionsVersion() >= statemachine.FunctionsVersion || !migration.MayBecomeStandby(epoch) && !migration.MayBeStandby(epoch) {
+		return false
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(epoch.Context(), cancel)()
 	for !epoch.SupportsNewestFunctions() {
 		if poll.Sleep(ctx, poll.MinimumRetryDelay) != nil {
-			return
+			return false
 		}
 	}
 	// The stream searches the keys with U+FFFF, so their rebuild cannot wait for it. The check reports any error again.
 	for _, table := range epoch.State().Catalog.AllTables() {
 		_ = n.engine.RebuildChangedKeys(ctx, epoch, []*catalog.Table{table})
 	}
-	migration.WaitForPrimaryBacklog(ctx, epoch)
+	const modeCheckInterval = 200 * time.Millisecond
+	for migration.MayBecomeStandby(epoch) {
+		if poll.Sleep(ctx, modeCheckInterval) != nil {
+			return false
+		}
+	}
+	return migration.WaitForPrimaryBacklog(ctx, epoch)
 }

@@ -80,6 +80,9 @@ type Engine struct {
 	staleKeys sync.Map
 	// deferredWeights has the IDs of the tables for ListDeferredWeights.
 	deferredWeights sync.Map
+	// followedKeyRebuilds is nil unless the keys on expressions are rebuilt while their table follows a source.
+	// It has the IDs of the tables for which that was requested, so that none is rebuilt twice.
+	followedKeyRebuilds atomic.Pointer[sync.Map]
 }
 
 // New returns the engine of a node.
