@@ -26,7 +26,7 @@ def check_scenario() -> None:
                 query(connection, "UPDATE d.t SET version = version + 1 WHERE id = 1", "INSERT INTO d.t (id, amount) VALUES (2, 0), (2, 7), (2, 14)", "DELETE FROM d.t WHERE id = 2", "DO SLEEP(0.005)")
 
     threading.Thread(target=update_rows, daemon=True).start()
-    cluster.follow(source)
+    cluster.follow(source, differing_table="" if IS_CONTROL else "d.t")
     result = cluster.run("migrate", "verify", check=False)
     expected, actual = source.query(READ), cluster.nodes[0].query(READ)
     expect((result.returncode == 0) == (actual == expected), f"quotient: expected {expected}, actual {actual}; verify printed {result.stdout + result.stderr!r}")

@@ -12,7 +12,7 @@ def scenario() -> None:
     source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT, amount INT, quotient DECIMAL(30, 20) AS (amount / 7), KEY (quotient))",
                  "INSERT INTO d.t (amount) VALUES (0), (7)", *["INSERT INTO d.t (amount) SELECT amount FROM d.t"] * 17,
                  "FLUSH LOCAL TABLES", SET_SCALE, "INSERT INTO d.t (id, amount) VALUES (1, 1)", "FLUSH LOCAL TABLES")
-    cluster.follow(source)
+    cluster.follow(source, differing_table="d.t")
     for command in "cutover", "verify":
         result = cluster.run("migrate", command, check=False)
         output = result.stdout + result.stderr
