@@ -27,7 +27,8 @@ Truncating the operand to the result's scale was tried first. It failed for nega
 An independent model's test then found that `TIMEDIFF` of two dates had become `NULL`, so it keeps a `DATE` truncated.
 
 **Stores.** An independent model's test found that `SET due = JSON_VALUE(...) + INTERVAL 1 DAY` stored another second or day. MySQL gives a temporal column all fields of such arithmetic, and so does `restoreStoredFields`.
-Of 825 statements, 74 differed and 13 do (`json_value_arithmetic_in_stores.txt`): `TIMEDIFF` of a `DATE`, and a `TIME` in a date column or the reverse, which MySQL rejects. `INSERT ... SELECT` with groups, windows, `DISTINCT` or `LIMIT` was not compared.
+Of 825 statements, 74 differed and 13 do (`json_value_arithmetic_in_stores.txt`): `TIMEDIFF` of a `DATE`, and a `TIME` in a date column or the reverse, which MySQL rejects.
+`INSERT ... SELECT` still loses the fraction under `LIMIT`, `DISTINCT`, `GROUP BY`, `UNION`, a view or a derived table (`open/answers/json_value_arithmetic_is_stored_without_fraction.py`). Windows were not compared.
 
 **Remaining** (`open/answers/json_value_loses_fraction_in_functions.py`). `MAX`, `UNIX_TIMESTAMP` and `TIMEDIFF` of a `DATE` whose text has a time, rows, merged views, `ROLLUP`, and a table's own expressions, whose values may be in an index.
 MySQL rounds the hidden fraction of an interval's result in a temporary table.

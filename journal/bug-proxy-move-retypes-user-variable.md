@@ -12,6 +12,6 @@
 
 **What failed.** Assigning the present values first. An independent model's test then stored 19.49 as 19.00 after a rollback, because the variable happened to be an integer.
 
-**What remains.** A driver's statement, and one that was prepared before the cutover, has no samples. MySQL takes the types that it finds, as whenever it prepares a statement again.
+**What remains.** A driver's statement, and one that was prepared before the cutover, has no samples. MySQL takes the types that it finds, as whenever it prepares a statement again (`open/answers/rollback_retypes_user_variable_of_driver_statement.py`).
 
 **Test.** `proxy_move_retypes_user_variable.py`; the cutover and the comparison fail on `585ffff7`. **Cost.** Two more statements in the move for each `PREPARE` with user variables.

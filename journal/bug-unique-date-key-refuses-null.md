@@ -10,4 +10,6 @@
 
 **Not changed.** Its entry is still an unknown one, which every search of the index reads. Another key would need a new functions version and a rebuild of existing indexes.
 
+**Still open.** `UNIQUE ((COALESCE(YEAR(d), 0)))` refuses a NULL date, because that part is not NULL (`open/progress/unique_key_with_coalesced_null_date_is_refused.py`).
+
 **Test.** `unique_key_of_null_date.txt`. **Cost.** Two more evaluations for such a row.
