@@ -47,7 +47,7 @@ The tests marked "restored" were written by the reviewing model, and had no seco
 | `test/migration/mysql_check_test.go`, `mysql_partition_comparison_test.go` | `migrate status` and `wait` must fail exactly when they print a recopy command. | Stricter in the first's new assertions. Three calls that required success now accept that failure, beside a planted difference. |
 | `drifted_myisam_table_is_readable.py`, `exchange_partition_serves_differing_rows.py` | `migrate wait` may, or in the second must, fail with the recopy command. | As strict for their bugs |
 | `member_remove_counts_corrupt_voter.py` | The election timeout is 1 s. | The same assertions, but the default timeout is no longer tested. |
-| `comparison_misses_hidden_virtual_entry.py`, `unsampled_virtual_entry_gets_global_settings.py`, `harness.py` | They failed once `migrate wait` reported their planted difference. `Cluster.follow` accepts that failure for the named table. | The same assertions. The reviewing model made this change. |
+| `comparison_misses_hidden_virtual_entry.py`, `guessed_virtual_value_is_served.py`, `unsampled_virtual_entry_gets_global_settings.py`, `harness.py` | They failed once `migrate wait` reported their planted difference. `Cluster.follow` accepts that failure for the named table. | The same assertions. The reviewing model made this change. |
 | `load_data_ignores_collation_of_variable.py` | It lost its binary and NULL cases, whose fix was undone, and gained the loads that this fix broke. | **Weaker** for those cases. `open/answers/prepared_statement_derives_other_types.py` shows the one with a typed NULL. |
 | `test/repro/oracle.py` | Its connection allows `LOAD DATA LOCAL`. | As strict |
 | `account_without_privileges_stores_no_fence.py` | It left `open/`. A refusal no longer passes, and an abort comes first. Its account has only listed grants. | Stricter. The former script passes too. |

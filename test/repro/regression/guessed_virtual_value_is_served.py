@@ -17,7 +17,7 @@ def check_scenario() -> None:
                  f"CREATE USER app IDENTIFIED BY '{PASSWORD}'", "GRANT SELECT ON d.* TO app",
                  "INSERT INTO d.t (amount) VALUES (0), (7)", *["INSERT INTO d.t (amount) SELECT amount FROM d.t"] * 17,
                  "FLUSH LOCAL TABLES", SET_SCALE, "INSERT INTO d.t (id, amount) VALUES (1, 1)", "FLUSH LOCAL TABLES")
-    cluster.follow(source)
+    cluster.follow(source, differing_table="" if IS_CONTROL else "d.t")
     try:
         actual = cluster.nodes[0].query(READ, user="app")
     except pymysql.MySQLError as error:
