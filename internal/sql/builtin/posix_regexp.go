@@ -50,6 +50,7 @@ const (
 	// firstByteCodePoint stands for the byte 0.
 	firstByteCodePoint = 0x100
 	maxEncodedByteSize = 4
+	maxOutputSize      = 4 << 20
 )
 
 type posixPattern struct {
@@ -95,7 +96,7 @@ func (t *posixTranslator) compile() posixPattern {
 	}
 	var err error
 	if t.compiled, err = regexp.Compile(t.output.String()); err != nil {
-		t.call.Reject("a regular expression of this size or with these nested repetition counts")
+		t.call.Reject("a regular expression of this size or depth")
 	}
 	return t.posixPattern
 }
@@ -123,7 +124,7 @@ func (t *posixTranslator) readByte(reason string) (next byte) {
 
 // translateBranches reads the content of depth parentheses. Outside all of them, ) is an ordinary character.
 func (t *posixTranslator) translateBranches(depth int) {
-	const maxDepth, maxOutputSize = 500, 4 << 20
+	const maxDepth = 500
 	for {
 		start := t.output.Len()
 		for t.rest != "" && t.rest[0] != '|' && (depth == 0 || t.rest[0] != ')') {
@@ -150,6 +151,7 @@ var (
 func (t *posixTranslator) translatePiece(depth int) {
 	const maxCount, invalidOperand = 255, "repetition-operator operand invalid"
 	t.require(!repetitionStartPattern.MatchString(strings.TrimPrefix(t.rest, "^")), invalidOperand)
+	atomStart := t.output.Len()
 	if t.translateAtom(depth); !repetitionStartPattern.MatchString(t.rest) {
 		return
 	}
@@ -162,13 +164,37 @@ func (t *posixTranslator) translatePiece(depth int) {
 	maximum, _ := strconv.Atoi(match[2])
 	t.accept(match[0])
 	t.require(max(minimum, maximum) <= maxCount && (match[2] == "" || minimum <= maximum), "invalid repetition count(s)")
-	switch {
+	isUnbounded := strings.HasSuffix(match[0], ",}")
+	switch atom := t.output.String()[atomStart:]; {
+	case t.call.HasFailed():
 	case match[1] == "":
 		t.output.WriteString(match[0])
-	case strings.HasSuffix(match[0], ",}"):
+	case max(minimum, maximum) > 1 && strings.Contains(atom, "{"):
+		t.expandRepetition(atom, minimum, max(minimum, maximum), isUnbounded)
+	case isUnbounded:
 		fmt.Fprintf(&t.output, "{%d,}", minimum) // Package regexp accepts no leading zeros.
 	default:
 		fmt.Fprintf(&t.output, "{%d,%d}", minimum, max(minimum, maximum))
+	}
+}
+
+// expandRepetition repeats atom, with which the output ends, without a count. Package regexp limits the product of nested counts to 1000.
+func (t *posixTranslator) expandRepetition(atom string, minimum, maximum int, isUnbounded bool) {
+	if t.output.Len()+maximum*len(atom) > maxOutputSize {
+		t.call.Reject("a regular expression of this size")
+		t.rest = ""
+		return
+	}
+	for index := range maximum {
+		if index > 0 {
+			t.output.WriteString(atom)
+		}
+		if index >= minimum {
+			t.output.WriteByte('?')
+		}
+	}
+	if isUnbounded {
+		t.output.WriteByte('+')
 	}
 }
 

@@ -21,7 +21,9 @@ func TestRegexpOperatorFollowsMySQL57(t *testing.T) {
 		`'é' REGEXP '^..$'`: "1", `'É' REGEXP 'é'`: "0", `CONVERT('É' USING latin1) REGEXP 'é'`: "1", `'a\n' REGEXP 'a$'`: "0", `'a\nb' REGEXP 'a.b'`: "1",
 		`'a{)' REGEXP 'a{)'`: "1", `'$' REGEXP '[[:punct:]]'`: "1", `'a.b' REGEXP 'a[[.period.]]b'`: "1", `'A' REGEXP '[^a-c]'`: "0", `']-' REGEXP '^[]-]{2}$'`: "1",
 		`'иванов' COLLATE utf8mb4_unicode_ci REGEXP 'Иванов'`: "1", `'École' COLLATE utf8mb4_unicode_ci REGEXP 'école'`: "0",
-		`CONVERT('a🌻' USING utf16) REGEXP 'a'`:  "1",
+		`CONVERT('a🌻' USING utf16) REGEXP 'a'`:                                "1",
+		`'www.example.com' REGEXP '^([a-z0-9-]{1,63}[.]){1,125}[a-z]{2,63}$'`: "1", `'a.a.a.' REGEXP '^(a{1,200}[.]){0,2}$'`: "0",
+		`'' REGEXP '^(a{1,200}[.]){0,9}$'`: "1", `REPEAT('a.', 7) REGEXP '^(a{1,200}[.]){6,}$'`: "1", `REPEAT('a.', 5) REGEXP '^(a{1,200}[.]){6,}$'`: "0",
 		`REPEAT('ab', 20000) REGEXP '^(a|b)*$'`: "1",
 	} {
 		client.RequireRows("SELECT "+condition, expected)
