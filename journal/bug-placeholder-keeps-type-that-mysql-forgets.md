@@ -11,6 +11,9 @@
 **What failed.** Forgetting all types at any wider value made 88 of 2,500 generated sequences differ from 8.4, instead of 80. MySQL first converts a text that is wholly a number, which so keeps its class.
 A stored placeholder that has had no number takes any value.
 
-**Remaining.** 36 differ. Most have a text that MySQL stores or computes as a `DOUBLE`. In a few, a stored placeholder first had a number while MySQL had not yet resolved the statement again, or had a text and later a number.
+**Second fix.** A placeholder that has had no number has the type that `PREPARE` derived from its column or peer (`derivedNumbers`). A number for a text column in `SET`, or one that the derived type cannot hold, resolves the statement again.
 
-**Test.** `earlier_parameter_types.txt`. **Cost.** None for parameters that keep their types.
+**Remaining.** 74 of 7,500 sequences differ; the seed that had 36 has 30. Most have a text that MySQL stores or computes as a `DOUBLE`.
+Other rows change after a number for `CAST(? AS CHAR)` (`placeholder_keeps_type_beside_cast.py`), and after a text that is no number for a numeric column.
+
+**Tests.** `earlier_parameter_types.txt`, `derived_parameter_types.txt`. **Cost.** None for parameters that keep their types.

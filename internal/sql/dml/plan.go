@@ -89,6 +89,7 @@ func (p *writePlanner) buildAssignments(bound []plan.Assignment, table *catalog.
 		if assignments = append(assignments, assignment{a.ColumnIndex, columns[a.ColumnIndex].ID, p.buildExpression(a.Value), a.IsBuffered}); a.Value != nil {
 			values = append(values, a.Value)
 			p.builder.Properties.RecordAssignment(a.Value, &table.Columns[a.ColumnIndex].Type)
+			p.builder.Properties.RecordUpdatedValue(a.Value, &table.Columns[a.ColumnIndex].Type)
 		}
 	}
 	return assignments, expression.ListColumns(values...)

@@ -59,6 +59,11 @@ func (s *Session) getPlan(ctx *expression.Context, f *frame, query *ast.Query) (
 	}
 	f.history.AssignNullTypes(parameters)
 	planned, err := s.getPlanForParameters(ctx, f, query, parameters)
+	if err == nil && f.history.LosesJSONTypes(&planned.properties, parameters) {
+		s.values.KeepsPlaceholdersAsText = true
+		defer func() { s.values.KeepsPlaceholdersAsText = false }()
+		planned, err = s.getPlanForParameters(ctx, f, query, parameters)
+	}
 	if err != nil || f.history.IsUnchanged(parameters) {
 		return planned, err
 	}

@@ -34,7 +34,10 @@ func NewCall(ctx *Context, name string, operands ...Expression) (_ Expression, e
 		}
 	}
 	if ctx.DerivesParameterTypes() {
-		if operands, err = parseJSONPlaceholders(ctx, name, adoptPeerTypes(name, operands)); err != nil {
+		operands = adoptPeerTypes(name, operands)
+	}
+	if ctx.DerivesParameterTypes() && !ctx.KeepsPlaceholdersAsText {
+		if operands, err = parseJSONPlaceholders(ctx, name, operands); err != nil {
 			return nil, err
 		}
 	}

@@ -111,6 +111,8 @@ type ParameterHistory struct {
 	classes []sqlvalue.Class
 	// types holds the type of the last value other than NULL, or nil.
 	types []*sqlvalue.Type
+	// isPreparedAgain is the last result of LosesJSONTypes. It is not encoded, because classes and types imply it unless a parameter has changed its sign.
+	isPreparedAgain bool
 }
 
 // AssignNullTypes gives each NULL in parameters the type that its placeholder had before.
@@ -158,9 +160,14 @@ func (h *ParameterHistory) reset(parameters []sqlvalue.Value) {
 func (h *ParameterHistory) widenClasses(state *State, properties *Properties, parameters []sqlvalue.Value) {
 	classes, isWider := make([]sqlvalue.Class, len(parameters)), false
 	for index, parameter := range parameters {
-		previous := h.classes[index]
+		previous, derived := h.classes[index], properties.derivedNumbers[index].class
 		classes[index] = getConvertedClass(state, parameter, previous)
 		switch use, isUsed := properties.parameterUses[index]; {
+		case previous == sqlvalue.ClassNull && derived != sqlvalue.ClassNull: // It still has the class that PREPARE derived.
+			if class := getConvertedClass(state, parameter, derived); class > derived {
+				classes[index], isWider = class, true
+			}
+			continue
 		case !isUsed && previous == sqlvalue.ClassNull: // It has the type of its column or cast, which takes any value.
 			continue
 		case use == useAnyType, use == useBitOperand, use == useYearBitOperand: // Convert refuses a text for the first, and a YEAR truncates one.

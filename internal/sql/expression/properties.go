@@ -16,7 +16,10 @@ type Properties struct {
 	// checkedCalls have constant arguments that MySQL evaluates before it reads a row.
 	checkedCalls      []*Call
 	rebuiltEqualities []rebuiltEquality
-	// parameterUses maps the index of a placeholder to its use. It omits those that are stored, cast or
+	// derivedNumbers maps the index of a placeholder to its numeric type, where that is known.
+	derivedNumbers        map[int]derivedNumber
+	parsesJSONPlaceholder bool
+	// parameterUses maps the index of a placeholder to its use. It omits those that are stored, except as text by a SET clause, cast or
 	// compared with a date, which are not converted to their earlier types.
 	parameterUses   map[int]parameterUse
 	variableReads   []*UserVariable
@@ -63,6 +66,7 @@ func (f *Properties) RecordConditions(conjuncts []Expression) {
 
 // RecordLimit notes the row count of a LIMIT clause.
 func (f *Properties) RecordLimit(count Expression) {
+	f.setDerivedNumber(count, derivedNumber{class: sqlvalue.ClassDouble}) // MySQL converts any number here.
 	if count != nil && isConstantCondition(count) {
 		f.limitCounts = append(f.limitCounts, count)
 	}
@@ -90,6 +94,7 @@ func (f *Properties) recordNodes(root Expression, isCondition bool) {
 				f.checkedCalls = append(f.checkedCalls, e)
 			}
 			f.recordParameterUses(e)
+			f.recordDerivedNumbers(e)
 			f.recordParameterContexts(e)
 		case *Quantified:
 			for i, element := range ListElements(e.Value) {

@@ -67,6 +67,8 @@ type Settings struct {
 	MySQLVersion int
 	// ValidatesIndexLength is true while an index expression is bound to compare its type with MySQL's limits.
 	ValidatesIndexLength bool
+	// KeepsPlaceholdersAsText is true while a statement is bound whose placeholders have lost the type JSON that MySQL derived for them.
+	KeepsPlaceholdersAsText bool
 }
 
 // DerivesParameterTypes reports whether MySQLVersion gives each placeholder a type at PREPARE, instead of treating its value as a literal.
