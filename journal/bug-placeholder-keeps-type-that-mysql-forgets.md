@@ -16,4 +16,4 @@ A stored placeholder that has had no number takes any value.
 **Remaining.** 74 of 7,500 sequences differ; the seed that had 36 has 30. Most have a text that MySQL stores or computes as a `DOUBLE`.
 Other rows change after a number for `CAST(? AS CHAR)` (`placeholder_keeps_type_beside_cast.py`), and after a text that is no number for a numeric column.
 
-**Tests.** `earlier_parameter_types.txt`, `derived_parameter_types.txt`. **Cost.** None for parameters that keep their types.
+**Tests.** `earlier_parameter_types.txt`, `repreparation_for_other_number.txt`. **Cost.** None for parameters that keep their types.

@@ -43,6 +43,8 @@ The tests marked "restored" were written by the reviewing model, and had no seco
 | `power_loss_in_restoring_source_loses_rows.py`, `relaxed_source_loses_rows_at_power_loss.py` | `waitid` awaits the stop of MySQL before its directory is copied. | As strict: the fault and the assertions are the same. |
 | `internal/migration/mysql_load_test.go` | The fake source of `TestSnapshotOfBusySourceDelaysWritersAsItsPrivilegesAllow` matches the guard statement with its hint. | As strict |
 | `internal/migration/stream/relay_log_test.go` | It counts the written GTIDs instead of the segments. | As strict: each further segment would add a GTID. |
+| `internal/sql/engine/testdata/derived_parameter_types.txt` | A new transcript of the same name replaced all its cases. | Was weaker. **Restored**; the new cases are in `repreparation_for_other_number.txt`. |
+| `internal/sql/engine/earlier_functions_test.go` | More patterns | Stricter |
 | `internal/txn/model_test.go` | It continues with the transaction that `RollbackToSavepoint` returns. | As strict |
 | `test/migration/mysql_check_test.go`, `mysql_partition_comparison_test.go` | `migrate status` and `wait` must fail exactly when they print a recopy command. | Stricter in the first's new assertions. Three calls that required success now accept that failure, beside a planted difference. |
 | `drifted_myisam_table_is_readable.py`, `exchange_partition_serves_differing_rows.py` | `migrate wait` may, or in the second must, fail with the recopy command. | As strict for their bugs |
