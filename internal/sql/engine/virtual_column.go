@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
@@ -32,7 +34,14 @@ func (s *Session) ComputeVirtualColumn(ctx *expression.Context, table *catalog.T
 }
 
 func (h writeHost) ComputeVirtualColumns(ctx *expression.Context, table *catalog.Table, row rowcodec.Row) (err error) {
-	for _, columnIndex := range h.session.getCompiledTable(table).computedOnRead {
+	engine, columnIndexes := h.session.engine, h.session.getCompiledTable(table).computedOnRead
+	// As in a scan, a cell that an earlier release has computed must not be used.
+	if stale := engine.findStaleKeys(engine.config.Pipeline.Machine().State(), table); len(stale.columnIndexes) > 0 {
+		columnIndexes = slices.Concat(columnIndexes, stale.columnIndexes)
+		slices.Sort(columnIndexes)
+		columnIndexes = slices.Compact(columnIndexes)
+	}
+	for _, columnIndex := range columnIndexes {
 		if row[columnIndex], err = h.session.ComputeVirtualColumn(ctx, table, columnIndex, row); err != nil {
 			return err
 		}
