@@ -22,7 +22,10 @@ const maxEventTime = 32536771199
 // evaluateSchedule sets the fields of ON SCHEDULE.
 func (p *planner) evaluateSchedule(schedule *catalog.Schedule) {
 	clauses := &p.statement.Program.Schedule
-	schedule.TimeZone = cmp.Or(p.session.TimeZoneName, "SYSTEM")
+	schedule.TimeZone = cmp.Or(p.session.replayContext.EventTimeZone, p.session.TimeZoneName, "SYSTEM")
+	if _, isKnown := sqlvalue.ParseTimeZone(schedule.TimeZone); isKnown && !strings.Contains(schedule.TimeZone, ":") && !p.session.HasOffsetTransitions() {
+		p.result.replayContext.EventTimeZone = schedule.TimeZone
+	}
 	schedule.Start, schedule.End, schedule.Interval = p.session.Time.Unix(), 0, catalog.Interval{}
 	keyword, start := "AT", clauses.At
 	if start == "" {

@@ -18,6 +18,8 @@ type replayContext struct {
 	// TimeZone is the session's named zone, of which the Query event may have only the current offset.
 	TimeZone      string `json:"time_zone,omitempty"`
 	MaxPacketSize int    `json:"max_allowed_packet,omitempty"`
+	// EventTimeZone is the name of a schedule's zone, such as SYSTEM, of which the Query event has only the offset.
+	EventTimeZone string `json:"event_time_zone,omitempty"`
 	// AddsDataAccess tells that the client did not write the addedDataAccess after the function's characteristics.
 	AddsDataAccess bool `json:"adds_data_access,omitempty"`
 	// IsStrict tells that a new unique index is nullable only because of the client's strict mode, which the Query event may lack.
