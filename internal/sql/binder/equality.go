@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -79,7 +80,7 @@ func isSameSyntax(a, b ast.Expression, matchesName func(a, b *ast.ColumnName) bo
 	switch a := a.(type) {
 	case *ast.ColumnName:
 		b, ok := b.(*ast.ColumnName)
-		return ok && strings.EqualFold(a.Name, b.Name) && matchesName(a, b)
+		return ok && catalog.EqualNames(a.Name, b.Name) && matchesName(a, b)
 	case *ast.Literal:
 		b, ok := b.(*ast.Literal)
 		return ok && a.Kind == b.Kind && a.Value == b.Value && a.Collation == b.Collation

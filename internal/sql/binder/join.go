@@ -2,8 +2,8 @@ package binder
 
 import (
 	"slices"
-	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/plan"
@@ -145,7 +145,7 @@ func (s *scope) equateColumns(join *ast.Join, preserved, other namespace) (colum
 	}
 	isEquated := map[*column]bool{}
 	for _, candidate := range preserved.columns {
-		isListed := slices.ContainsFunc(join.Using, func(name string) bool { return strings.EqualFold(name, candidate.Name) })
+		isListed := slices.ContainsFunc(join.Using, func(name string) bool { return catalog.EqualNames(name, candidate.Name) })
 		if !isListed && (!join.Natural || candidate.isInvisible()) {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
@@ -43,10 +44,10 @@ func (s *scope) findKeyItem(key ast.Expression) *item {
 	rejectIf(s.clause == clauseGroup && name.Table.Name == "" && slices.ContainsFunc(s.block.items, func(other *item) bool {
 		source, isColumn := other.value.(*plan.Column)
 		return isColumn && s.block.showsOuterColumn(other) && other.column.merge == mergedColumn &&
-			strings.EqualFold(source.Name, name.Name) && !other.column.matches(name)
+			catalog.EqualNames(source.Name, name.Name) && !other.column.matches(name)
 	}), ambiguousGroupKey)
 	selected := s.block.findItem(name, s.clause)
-	if selected != nil && name.Table.Name == "" && !strings.EqualFold(selected.name, name.Name) {
+	if selected != nil && name.Table.Name == "" && !catalog.EqualNames(selected.name, name.Name) {
 		// The item has another alias, so the name is also resolved in the tables, where USING may select another column.
 		found := s.visible.findColumn(name, s.clause)
 		if found != nil && found != selected.column && (s.clause == clauseGroup || selected.column.merge == mergedExpression) {
@@ -100,7 +101,7 @@ func (s *scope) findRepeatedItem(key ast.Expression) *item {
 				return true
 			}
 			resolvesDifferently = true
-			return inKey.Table.Name == "" && strings.EqualFold(shown.getMergedName(), inKey.Name)
+			return inKey.Table.Name == "" && catalog.EqualNames(shown.getMergedName(), inKey.Name)
 		}
 		if isSameSyntax(key, candidate.syntax, matchesName) {
 			if resolvesDifferently || expression.IsVolatile(candidate.value) || candidate.reads(s.block.aggregateColumns) && s.clause == clauseOrder {

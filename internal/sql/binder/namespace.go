@@ -118,7 +118,7 @@ func (t *table) getScan() *plan.Scan {
 func (c *column) isInvisible() bool { return c.definition != nil && c.definition.Invisible }
 
 func (c *column) matches(name *ast.ColumnName) bool {
-	return strings.EqualFold(c.Name, name.Name) && (name.Table.Name == "" || c.table.matches(name.Table) || c.table.name == "" && name.Table.Name == c.Table)
+	return catalog.EqualNames(c.Name, name.Name) && (name.Table.Name == "" || c.table.matches(name.Table) || c.table.name == "" && name.Table.Name == c.Table)
 }
 
 // getMergedName returns the name by which an unresolved key matches c, or "" if none does.

@@ -178,7 +178,7 @@ func (s *scope) findName(level *scope, name *ast.ColumnName, rules searchRules) 
 			return grouped, nil
 		}
 		selected := level.block.findItem(name, s.clause)
-		if selected != nil && (name.Table.Name != "" || strings.EqualFold(selected.name, name.Name) || !isHidden(selected.column)) {
+		if selected != nil && (name.Table.Name != "" || catalog.EqualNames(selected.name, name.Name) || !isHidden(selected.column)) {
 			return nil, selected
 		}
 	}

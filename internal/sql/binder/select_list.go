@@ -3,7 +3,6 @@ package binder
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -138,7 +137,7 @@ func (s scope) bindSelectList(list []ast.SelectItem, dropsWildcard bool) {
 		}
 		// MySQL names the column of a merged view or derived table as that does, whatever the letter case in the query.
 		// CREATE VIEW merges nothing, so a view keeps its own spelling.
-		if shown := current.column; shown != nil && !current.hasAlias && shown.merge != notMerged && strings.EqualFold(shown.Name, current.name) && !s.isInViewDefinition() {
+		if shown := current.column; shown != nil && !current.hasAlias && shown.merge != notMerged && catalog.EqualNames(shown.Name, current.name) && !s.isInViewDefinition() {
 			current.name = shown.Name
 		} else if shown != nil && shown.mergedName != nil && current.hasAlias {
 			*shown.mergedName = current.name
@@ -169,7 +168,7 @@ func (b *block) findItem(name *ast.ColumnName, position clause) *item {
 	var byName, byColumn *item
 	isColumnAmbiguous := false
 	for _, candidate := range b.items {
-		hasName := name.Table.Name == "" && strings.EqualFold(candidate.name, name.Name)
+		hasName := name.Table.Name == "" && catalog.EqualNames(candidate.name, name.Name)
 		switch {
 		case hasName && (candidate.column == nil || candidate.column.merge == mergedExpression):
 			return candidate

@@ -2,7 +2,6 @@ package dml
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
@@ -324,7 +323,7 @@ func (j *joinedTables) isJoinedByKey(child, parent *plan.Scan, key *catalog.Fore
 
 func isColumnOf(e plan.Expression, scan *plan.Scan, name string) bool {
 	column, isColumn := e.(*plan.Column)
-	return isColumn && scan.FindColumnIndex(column.ID) >= 0 && strings.EqualFold(scan.Table.Columns[scan.FindColumnIndex(column.ID)].Name, name)
+	return isColumn && scan.FindColumnIndex(column.ID) >= 0 && catalog.EqualNames(scan.Table.Columns[scan.FindColumnIndex(column.ID)].Name, name)
 }
 
 // isReadTwice reports whether input has several scans of table outside its materialized tables.

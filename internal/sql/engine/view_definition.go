@@ -79,7 +79,7 @@ func (p *definitionPrinter) formatSelect(block *ast.Select) string {
 			name, isName := node.(*ast.ColumnName)
 			p.isUnsupported = p.isUnsupported || isPosition || isName && name.Table.Name == "" && slices.ContainsFunc(block.Items, func(item ast.SelectItem) bool {
 				column, isColumn := item.Value.(*ast.ColumnName)
-				return strings.EqualFold(item.Name, name.Name) && (!isColumn || !strings.EqualFold(column.Name, name.Name))
+				return catalog.EqualNames(item.Name, name.Name) && (!isColumn || !strings.EqualFold(column.Name, name.Name))
 			})
 			return true
 		})
@@ -87,7 +87,7 @@ func (p *definitionPrinter) formatSelect(block *ast.Select) string {
 	}
 	return generic.IfElse(block.Distinct, "select distinct ", "select ") + formatList(block.Items, func(item ast.SelectItem) string {
 		// A view replaces an invalid or repeated name.
-		first := slices.IndexFunc(block.Items, func(other ast.SelectItem) bool { return strings.EqualFold(other.Name, item.Name) })
+		first := slices.IndexFunc(block.Items, func(other ast.SelectItem) bool { return catalog.EqualNames(other.Name, item.Name) })
 		if item.Name == "" || len(item.Name) > 64 || strings.HasSuffix(item.Name, " ") || block.Items[first].Start != item.Start {
 			return p.markUnsupported()
 		}

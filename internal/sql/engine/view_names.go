@@ -67,7 +67,7 @@ func (b definitionBinder) expandNaturalJoins(view *catalog.Object, mode parser.M
 		}
 		var commonNames []string
 		for _, left := range leftFields {
-			if slices.ContainsFunc(rightFields, func(right *wire.Field) bool { return strings.EqualFold(left.Name, right.Name) }) {
+			if slices.ContainsFunc(rightFields, func(right *wire.Field) bool { return catalog.EqualNames(left.Name, right.Name) }) {
 				commonNames = append(commonNames, left.Name)
 			}
 		}

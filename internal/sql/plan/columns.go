@@ -2,7 +2,6 @@ package plan
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -37,7 +36,7 @@ func (a *Allocator) NewTableColumns(table *catalog.Table, tableName string) []*C
 // NewScan returns a reference to table under the given name, or error 1176 for a hint that names no index.
 func (a *Allocator) NewScan(table *catalog.Table, name string, options TableOptions) (*Scan, error) {
 	for _, hinted := range slices.Concat(options.OnlyIndexes, options.IgnoredIndexes) {
-		if !slices.ContainsFunc(table.ListUserIndexes(), func(index *catalog.Index) bool { return strings.EqualFold(index.Name, hinted) }) {
+		if !slices.ContainsFunc(table.ListUserIndexes(), func(index *catalog.Index) bool { return catalog.EqualNames(index.Name, hinted) }) {
 			return nil, sqlerror.New(sqlerror.UnknownKey, "Key '%s' doesn't exist in table '%s'", hinted, table.Name)
 		}
 	}

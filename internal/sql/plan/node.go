@@ -6,7 +6,6 @@ package plan
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
@@ -88,7 +87,7 @@ func (s *Scan) IsComputedOnRead(columnIndex int) bool {
 
 // CanUseIndex reports whether index is visible, and the index hints permit it.
 func (s *Scan) CanUseIndex(index *catalog.Index) bool {
-	isNamed := func(name string) bool { return strings.EqualFold(name, index.Name) }
+	isNamed := func(name string) bool { return catalog.EqualNames(name, index.Name) }
 	return !index.Invisible && !slices.ContainsFunc(s.Options.IgnoredIndexes, isNamed) &&
 		(s.Options.OnlyIndexes == nil || slices.ContainsFunc(s.Options.OnlyIndexes, isNamed))
 }
