@@ -11,4 +11,4 @@
 
 **Cost.** One more list of the events after a rollback's freeze.
 
-**Lead.** A client's `ALTER EVENT` under another collation probably causes the same difference, because the cluster keeps the old one. It was not run.
+A client's `ALTER EVENT` under another collation caused the same difference; see [its fix](bug-alter-event-in-other-collation-blocks-rollback.md).

@@ -36,7 +36,11 @@ func (p *planner) putEvent() {
 		p.failWith(NewUnknownEventError(name.Name))
 		return
 	case event.Body == "":
-		event.Body, event.SQLMode, event.Collation = existing.Body, existing.SQLMode, existing.Collation
+		// MySQL stores the session's collation at every ALTER EVENT.
+		if event.Collation != existing.Collation && (p.session.Collation == 0 || !p.selectCurrentSemantics()) {
+			event.Collation = existing.Collation
+		}
+		event.Body, event.SQLMode = existing.Body, existing.SQLMode
 		fallthrough
 	default:
 		event.Name, event.Schedule = existing.Name, new(*existing.Schedule)
