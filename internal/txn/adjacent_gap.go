@@ -51,7 +51,7 @@ func (s *lockingScan) lockAdjacentGaps(key string) {
 func (s *lockingScan) lockEntryBelowRange(ctx context.Context, hasRows bool) error {
 	isEquality := bytes.Equal(rowcodec.AppendPrefixEnd(nil, s.options.Lower), s.options.Upper)
 	if !s.options.Reverse || s.options.Wait == SkipLocked || s.table.Partitioning != nil || bytes.Compare(s.options.Lower, s.options.Upper) >= 0 ||
-		isEquality && (!s.options.IsOnlyRange || s.index.Unique && !s.isPrimary) {
+		isEquality && (!s.options.IsOnlyRange || s.options.MayAscendInMySQL || s.index.Unique && !s.isPrimary) {
 		return nil
 	}
 	locksRow := s.locksRowBelowRange(isEquality, hasRows)
@@ -83,7 +83,7 @@ func (s *lockingScan) lockEntryBelowRange(ctx context.Context, hasRows bool) err
 // A range condition on a secondary index rejects that entry first, and a shared read may need only that index.
 func (s *lockingScan) locksRowBelowRange(isEquality, hasRows bool) bool {
 	isSemiConsistent := s.options.IsCandidate != nil && s.transaction.options.Isolation == ReadCommitted
-	return !isSemiConsistent && (hasRows || !isEquality) && (s.isPrimary || isEquality && s.options.Lock == LockExclusive)
+	return !isSemiConsistent && !s.options.MayAscendInMySQL && (hasRows || !isEquality) && (s.isPrimary || isEquality && s.options.Lock == LockExclusive)
 }
 
 // lockGapBelowLastRow follows a scan that its caller has stopped. InnoDB locks each entry together with the gap below it.

@@ -25,6 +25,8 @@ type ScanOptions struct {
 	ChecksForeignKey bool
 	// IsOnlyRange is true if the statement's search has no other range of the index.
 	IsOnlyRange bool
+	// MayAscendInMySQL is true if MySQL may read the range of a Reverse scan in the other direction, and so lock no row below it.
+	MayAscendInMySQL bool
 	// IsCandidate, if set, gives InnoDB's semi-consistent read to an UPDATE in ReadCommitted: the
 	// scan waits for a locked row only if IsCandidate accepts its last committed version.
 	IsCandidate func(row []byte) (bool, error)

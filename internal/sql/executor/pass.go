@@ -1,6 +1,8 @@
 package executor
 
 import (
+	"slices"
+
 	"bytes"
 
 	"github.com/transload/transload/internal/catalog"
@@ -34,6 +36,11 @@ type Pass struct {
 type SpanLimit struct {
 	PartCount int
 	Counts    []expression.Expression
+}
+
+// mayAscendInMySQL reports whether MySQL may do the work of a reverse pass with an ascending scan and an aggregate or a sort.
+func (p *Pass) mayAscendInMySQL() bool {
+	return p.Sample != nil || p.SpanLimit != nil || slices.ContainsFunc(p.Searched.Parts, func(part catalog.IndexPart) bool { return part.Descending })
 }
 
 func (p *Pass) String() string {

@@ -217,6 +217,7 @@ func (s *scanRun) readByPrimaryKey(ctx *expression.Context, primaryKey []byte) (
 func (s *scanRun) readSpan(ctx *expression.Context, keys *keyrange.Span) (hasSampled bool, err error) {
 	table := s.Source.Table
 	options := txn.ScanOptions{ReadOptions: s.options, Lower: keys.Lower, Upper: keys.Upper, Reverse: s.pass.IsReverse, IsOnlyRange: len(s.spans) == 1}
+	options.MayAscendInMySQL = s.pass.IsReverse && s.pass.mayAscendInMySQL()
 	if s.Source.Options.IsUpdated && len(s.Conditions) > 0 && s.pass.Index == table.Primary {
 		options.IsCandidate = func(encoded []byte) (bool, error) { return s.match(ctx, encoded) }
 	}
