@@ -123,19 +123,26 @@ func (c *connection) hasRemoteTransaction() bool { return c.remote != nil && c.r
 
 func (c *connection) beginRemoteTransaction(ctx context.Context) error {
 	transaction, locks := c.session.engine.GetReadOnlyTransaction(), c.process.locks.Load()
-	savepoints := transaction.ListSavepoints()
+	savepoints, readLockCounts := transaction.ListSavepoints()
 	return c.session.engine.BeginRemoteTransaction(func() error {
 		if err := c.connectToLeader(ctx, getLeaderDeadline()); err != nil {
 			return err
 		}
 		err := c.forwardText(ctx, "BEGIN")
-		if err == nil && !transaction.IsBoundToNode() && len(locks.ListReadLocks()) > 0 {
-			// The local transaction ends next, so a statement must first carry the locks of its reads to the leader.
-			c.remote.readLocks = locks
-			err = c.forwardText(context.WithoutCancel(ctx), "DO 0")
+		if err != nil {
+			return err
+		}
+		// The local transaction may end next, so statements must first carry the locks of its reads to the leader, each after its savepoint.
+		remote, movesLocks := c.remote, !transaction.IsBoundToNode() && len(locks.ListReadLocks()) > 0
+		if movesLocks {
+			remote.readLocks = locks
 		}
 		for index := 0; index < len(savepoints) && err == nil; index++ {
+			remote.readLockLimit = &readLockCounts[index]
 			err = c.forwardText(context.WithoutCancel(ctx), "SAVEPOINT "+catalog.QuoteIdentifier(savepoints[index]))
+		}
+		if remote.readLockLimit = nil; err == nil && movesLocks {
+			err = c.forwardText(context.WithoutCancel(ctx), "DO 0")
 		}
 		return err
 	})

@@ -65,20 +65,24 @@ func (t *Transaction) findSavepoint(name string) (int, error) {
 	return index, nil
 }
 
-// ListSavepoints returns the names of the savepoints, oldest first.
-func (t *Transaction) ListSavepoints() (names []string) {
+// ListSavepoints returns the names of the savepoints, oldest first, and how many of Session.ListReadLocks precede each.
+func (t *Transaction) ListSavepoints() (names []string, readLockCounts []int) {
 	for _, s := range t.savepoints {
-		names = append(names, s.name)
+		names, readLockCounts = append(names, s.name), append(readLockCounts, s.readLockCount)
 	}
-	return names
+	return names, readLockCounts
 }
+
+// SetRestartable states whether MySQL is known to have started no InnoDB transaction so far, unless a table was used through t.
+// Only then can a rollback to a new savepoint release the locks.
+func (t *Transaction) SetRestartable(isRestartable bool) { t.isRestartable = isRestartable }
 
 // SetSavepoint is SAVEPOINT. It replaces a savepoint of the same name.
 func (t *Transaction) SetSavepoint(name string) {
 	t.savepoints = slices.DeleteFunc(t.savepoints, func(s savepoint) bool { return s.hasName(name) })
 	added := savepoint{name: name, mark: t.Mark(), readLockCount: t.options.Session.countReadLocks()}
 	// A READ ONLY transaction may have a part on another node, and LOCK TABLES counts as a use.
-	added.precedesFirstUse = !t.options.ReadOnly && !t.hasUsedTable && t.scope == nil && t.snapshot == nil && added.mark == (Mark{}) && added.readLockCount == 0 &&
+	added.precedesFirstUse = t.isRestartable && !t.options.ReadOnly && !t.hasUsedTable && t.scope == nil && t.snapshot == nil && added.mark == (Mark{}) && added.readLockCount == 0 &&
 		t.options.Session != nil && t.options.Session.tables == nil
 	t.savepoints = append(t.savepoints, added)
 }
@@ -95,6 +99,7 @@ func (t *Transaction) RollbackToSavepoint(name string) (continued *Transaction, 
 	if remaining[index].precedesFirstUse {
 		t.Rollback()
 		t = t.manager.Begin(t.options)
+		t.isRestartable = true
 	} else {
 		t.RollbackTo(remaining[index].mark)
 		t.options.Session.truncateReadLocks(remaining[index].readLockCount)

@@ -68,6 +68,8 @@ type Transaction struct {
 	// hasSharedReadReport is true if usedObjects includes those of the other node.
 	hasSharedReadReport bool
 	hasUsedTable        bool
+	// isRestartable is the argument of SetRestartable.
+	isRestartable bool
 	// laterKindNames were first read after DDL had turned them from a table into a view, or the reverse.
 	laterKindNames []TableLock
 	// hasReadLaterNames is true once a plain read has used a table whose column names or partitions differ in the snapshot.

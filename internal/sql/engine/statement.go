@@ -203,6 +203,15 @@ func (s *Session) SelectDatabase(ctx context.Context, name string) error {
 
 func (s *Session) executeCommand(ctx *expression.Context, f *frame, command ast.Command) (result Result, err error) {
 	switch command := command.(type) {
+	case *ast.Set, *ast.Savepoint:
+	case *ast.Query:
+		if !command.DiscardsRows && !command.IsExpression {
+			s.preventTransactionRestart()
+		}
+	default:
+		s.preventTransactionRestart()
+	}
+	switch command := command.(type) {
 	case *ast.Query:
 		return s.executeQuery(ctx, f, command)
 	case *ast.Execute:

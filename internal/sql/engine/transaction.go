@@ -288,6 +288,7 @@ func (s *Session) runInSeparateTransaction(ctx *expression.Context, overrides ch
 	if s.statement.isRunning {
 		return body()
 	}
+	s.preventTransactionRestart()
 	saved := s.transactionState
 	defer func() {
 		// A handler of a procedure may catch err, so this cannot be left to RunClientStatement.
@@ -335,6 +336,7 @@ func (s *Session) executeBegin(ctx *expression.Context, command *ast.Begin) erro
 		s.next.ReadOnly = &command.ReadOnly
 	}
 	if s.begin(false); !command.ConsistentSnapshot {
+		s.transaction.SetRestartable(true)
 		return nil
 	}
 	if s.current.Isolation != txn.RepeatableRead {
@@ -360,6 +362,13 @@ func (s *Session) executeEndTransaction(ctx *expression.Context, command *ast.En
 	s.next = next
 	s.begin(false)
 	return nil
+}
+
+// preventTransactionRestart precedes work for which MySQL may start InnoDB's transaction, although it uses no table through s.transaction.
+func (s *Session) preventTransactionRestart() {
+	if s.transaction != nil {
+		s.transaction.SetRestartable(false)
+	}
 }
 
 var errSavepointInStatement = sqlerror.NewUnsupported("savepoints in a stored function or trigger")
