@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -16,6 +17,9 @@ import (
 
 // maxSaveAttemptCount bounds the sessions that the save of one differing table may end.
 const maxSaveAttemptCount = 3
+
+// maxCopyCount bounds the disk space that repeated comparisons of one table consume on the source.
+const maxCopyCount = 3
 
 // differingTable is the last finding of a term for one table.
 type differingTable struct {
@@ -85,16 +89,26 @@ func (s *Stream) canSaveDifferingTables(current state.Record) bool {
 	return current.Reverse != nil && !current.SourceIsCluster && !current.HasStaleObjects() && s.store.Machine.State().HasAppliedVersion11()
 }
 
-// saveDifferingTable runs one requested save, if there is any. After an error the applier may be stopped.
+// saveDifferingTable runs one requested save, if there is any. After an error the channel may be stopped.
 func (r *memoryResync) saveDifferingTable(ctx context.Context, expected state.Record) error {
 	s, table := r.stream, r.stream.saves.findPending()
 	current, err := s.store.Read()
 	if err != nil || table == nil || !s.canSaveDifferingTables(current) {
 		return err
 	}
+	name := catalog.QuoteQualifiedName(table.name.Database, table.name.Name)
+	if copies := slices.DeleteFunc(slices.Clone(current.SavedTables), func(saved state.SavedTable) bool { return saved.OriginalName != name }); len(copies) >= maxCopyCount {
+		s.saves.recordAttempt(table, errSaveIsImpossible)
+		s.store.Logger.Error("a differing table of the old source is not saved again, and the reverse stream may overwrite its rows", "table", name, "copy_count", len(copies))
+		return nil
+	}
 	channel := fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel}
 	err = r.runSave(ctx, func(ctx context.Context) error {
 		if err := s.stopApplier(ctx, channel); err != nil {
+			return err
+		}
+		// The copy may fill the source's disk until it fails, and a receiver that meets a full disk pauses for a minute.
+		if err := channel.Execute(ctx, "STOP REPLICA IO_THREAD"); err != nil {
 			return err
 		}
 		return r.copyTable(ctx, expected, current, table.name)
@@ -106,6 +120,11 @@ func (r *memoryResync) saveDifferingTable(ctx context.Context, expected state.Re
 		return err
 	}
 	return runStep(ctx, func(ctx context.Context) error {
-		return errors.Join(s.startApplier(ctx, channel, "START REPLICA SQL_THREAD"), r.recordImplicitTruncations(ctx, expected, nil))
+		err := errors.Join(channel.Execute(ctx, "START REPLICA IO_THREAD"), s.startApplier(ctx, channel, "START REPLICA SQL_THREAD"),
+			r.recordImplicitTruncations(ctx, expected, nil))
+		if err != nil {
+			return err
+		}
+		return waitForThreads(ctx, channel)
 	})
 }

@@ -174,6 +174,11 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 	if err := s.clearUntilCondition(ctx, channel); err != nil {
 		return err
 	}
+	return waitForThreads(ctx, channel)
+}
+
+// waitForThreads returns once the started receiver and applier of channel run, or the applier has failed.
+func waitForThreads(ctx context.Context, channel fence.Channel) error {
 	for {
 		threads, err := channel.ReadState(ctx)
 		if err != nil || threads.GetError() == nil {
