@@ -122,6 +122,8 @@ func (f *forwardedSession) serveRequest() error {
 	engine.SetCounters(received.counters)
 	if received.reportsUsedObjects {
 		engine.ReportSharedReads(received.usedObjects)
+	} else {
+		engine.PreventTransactionRestart()
 	}
 	if engine.InTransaction() {
 		engine.GetLockSession().AdoptReadLocks(received.readLocks)

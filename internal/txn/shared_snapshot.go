@@ -32,7 +32,6 @@ func (t *Transaction) ShareSnapshot() *SharedSnapshot {
 		return nil
 	case t.options.Isolation == ReadCommitted && t.scope == nil && !t.options.LocalReads:
 		// After a lock, a new snapshot would have to wait for the lock's earlier holders.
-		t.isRestartable = false // The other node does not report a read of a system table.
 		return &SharedSnapshot{}
 	case t.snapshot == nil || t.snapshot.Catalog != t.manager.pipeline.Machine().State().Catalog:
 		// A read uses the newest catalog, which another node may lack.

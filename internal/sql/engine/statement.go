@@ -206,10 +206,10 @@ func (s *Session) executeCommand(ctx *expression.Context, f *frame, command ast.
 	case *ast.Set, *ast.Savepoint:
 	case *ast.Query:
 		if !command.DiscardsRows && !command.IsExpression {
-			s.preventTransactionRestart()
+			s.PreventTransactionRestart()
 		}
 	default:
-		s.preventTransactionRestart()
+		s.PreventTransactionRestart()
 	}
 	switch command := command.(type) {
 	case *ast.Query:

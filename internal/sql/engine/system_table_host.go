@@ -15,7 +15,7 @@ import (
 // BeginSystemTableRead implements systemtable.Session.
 func (s *Session) BeginSystemTableRead() systemtable.Environment {
 	s.statement.hasReadSystemTable = true
-	s.preventTransactionRestart()
+	s.PreventTransactionRestart()
 	return systemtable.Environment{
 		Host: systemTableHost{s}, ShownName: s.listed, State: s.engine.config.Pipeline.Machine().State(), Statistics: s.engine.statistics, StartTime: s.engine.startTime,
 		TLSVersion: s.options.TLSVersion, TLSCipher: s.options.TLSCipher, Monitor: s.options.Monitor, ListProcesses: s.options.ListProcesses,

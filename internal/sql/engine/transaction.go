@@ -288,7 +288,7 @@ func (s *Session) runInSeparateTransaction(ctx *expression.Context, overrides ch
 	if s.statement.isRunning {
 		return body()
 	}
-	s.preventTransactionRestart()
+	s.PreventTransactionRestart()
 	saved := s.transactionState
 	defer func() {
 		// A handler of a procedure may catch err, so this cannot be left to RunClientStatement.
@@ -364,8 +364,8 @@ func (s *Session) executeEndTransaction(ctx *expression.Context, command *ast.En
 	return nil
 }
 
-// preventTransactionRestart precedes work for which MySQL may start InnoDB's transaction, although it uses no table through s.transaction.
-func (s *Session) preventTransactionRestart() {
+// PreventTransactionRestart precedes work for which MySQL may start InnoDB's transaction, although it uses no table through s.transaction.
+func (s *Session) PreventTransactionRestart() {
 	if s.transaction != nil {
 		s.transaction.SetRestartable(false)
 	}
