@@ -73,3 +73,11 @@ func (t *Transaction) OpenTableForWrite(ctx context.Context, table *catalog.Tabl
 	_, err := t.openTable(ctx, table, LockExclusive)
 	return t.handleError(err)
 }
+
+// OpenUnusedTable is OpenTableForWrite, unless the transaction has opened table already.
+func (t *Transaction) OpenUnusedTable(ctx context.Context, table *catalog.Table) error {
+	if t.findTable(table.ID) != nil {
+		return nil
+	}
+	return t.OpenTableForWrite(ctx, table)
+}

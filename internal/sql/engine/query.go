@@ -229,6 +229,12 @@ func (s *Session) runWrite(ctx *expression.Context, planned *queryPlan) (Result,
 	if err != nil {
 		return Result{}, err
 	}
+	// A statement that can match no row has not opened its table, but MySQL keeps its metadata lock.
+	if outcome.AffectedRows == 0 && s.InTransaction() && !s.isInvokedByStatement() && len(planned.targets) == 1 {
+		if err := s.transaction.OpenUnusedTable(ctx, planned.targets[0]); err != nil {
+			return Result{}, err
+		}
+	}
 	if outcome.HasQuery {
 		s.counters.FoundRows = outcome.FoundRowCount
 	}
