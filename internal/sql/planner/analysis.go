@@ -25,6 +25,10 @@ func (b *Builder) analyzeNode(node plan.Node) {
 	} else {
 		b.Properties.Record(expressions...)
 	}
+	_, isDerived := node.(*plan.Derived)
+	if isJoin || isDerived || isFilter && expression.HasUnknownLockGuard(expressions) || slices.ContainsFunc(expressions, expression.HasSubquery) {
+		b.hasUnknownLockGuard = true
+	}
 	if limit, isLimit := node.(*plan.Limit); isLimit {
 		b.Properties.RecordLimit(limit.Count)
 	}

@@ -27,6 +27,8 @@ type Builder struct {
 	err error
 	// referenceCounts counts the reads of each column by the expressions that the bound statement needs.
 	referenceCounts map[expression.ColumnID]int
+	// hasUnknownLockGuard is true if MySQL may skip a call of a named lock that Properties.EvaluateLockConditions would make.
+	hasUnknownLockGuard bool
 	// subqueries maps an expression with a subquery to its planned form, so that all copies of a condition share its cached result.
 	subqueries   map[plan.Expression]plan.Expression
 	commonTables map[*plan.CommonTable]sharedRows
@@ -95,6 +97,9 @@ func (b *Builder) BuildQuery(root plan.Node, allowsDirectOutput bool) (*executor
 // BuildRows returns an operator that sets the registers of required for each row of root.
 func (b *Builder) BuildRows(root plan.Node, required expression.ColumnSet) (executor.Operator, error) {
 	b.analyze(root, required)
+	if b.hasUnknownLockGuard {
+		b.Properties.DiscardLockConditions()
+	}
 	operator := b.buildAll(b.rewrite(root), required)
 	b.Roots = append(b.Roots, operator)
 	return operator, b.finish()
