@@ -19,3 +19,6 @@ The earlier implementations of the functions in `functionChanges` are gone. A re
 **Test.** `replay_of_earlier_release_ddl_differs.py`, with an archive of each release.
 
 **Cost.** More DDL has the comment in the binlog.
+
+**Open.** Three statements of `637b8e9` fail a replay with an error: a generated `TIMESTAMP` under legacy defaults, `DROP DEFAULT` of a column that `DEFAULT()` reads, and `KEY (ſ)` for the column `s`.
+The missing comment does not tell that release from `96ea947`. No fix was attempted; `open/progress/replay_rejects_ddl_of_637b8e9.py` shows the first.
