@@ -12,6 +12,8 @@
 
 **What failed.** Assigning the present values first. An independent model's test then stored 19.49 as 19.00 after a rollback, because the variable happened to be an integer.
 
-**What remains.** A driver's statement, and one that was prepared before the cutover, has no samples. MySQL takes the types that it finds, as whenever it prepares a statement again (`open/answers/rollback_retypes_user_variable_of_driver_statement.py`).
+A `PREPARE` of before the cutover has no samples, and found the integer that the source's session had kept. That integer now becomes a `DECIMAL` first, if the present value is no integer.
+
+**What remains.** A driver's statement has no samples either. MySQL takes the types that it finds, as whenever it prepares a statement again (`open/answers/rollback_retypes_user_variable_of_driver_statement.py`). A `PREPARE` of before the cutover still gets an integer if the variable is one at both moves.
 
 **Test.** `proxy_move_retypes_user_variable.py`; the cutover and the comparison fail on `585ffff7`. **Cost.** Two more statements in the move for each `PREPARE` with user variables.

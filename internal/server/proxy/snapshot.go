@@ -125,8 +125,11 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 		}
 		index++
 	}
-	var invalidTextStatements snapshot
+	var invalidTextStatements, wideningStatements snapshot
 	for ; index < len(row); index += columnsPerUserVariable {
+		if len(request.namedSettings) > 0 && row[index] != nil && !columns[index].isInteger() {
+			wideningStatements = append(wideningStatements, formatIntegerWidening(expressions[index]))
+		}
 		if unchecked := formatInvalidTextAssignment(expressions[index], string(row[index+1]), string(row[index+2])); unchecked != nil {
 			invalidTextStatements = append(invalidTextStatements, unchecked...)
 			continue
@@ -138,6 +141,9 @@ func readSnapshot(ctx context.Context, origin backend, request snapshotRequest) 
 	}
 	if request.includesRole {
 		statements = append(statements, "SET ROLE "+string(role))
+	}
+	if len(wideningStatements) > 0 {
+		statements = append(append(statements, "SET character_set_client = utf8mb4"), wideningStatements...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(request.namedSettings)) {
 		settings := request.namedSettings[name]
@@ -175,6 +181,12 @@ func formatPrepare(name, text, sqlMode string) []string {
 		return []string{prefix + literal}
 	}
 	return []string{"SET " + variable + " = " + literal, prefix + variable, "SET " + variable + " = NULL"}
+}
+
+// formatIntegerWidening returns a statement that makes variable a DECIMAL if it is an integer, and keeps any other type. The source's
+// session still has its variables of before the cutover, and a PREPARE without a sample would fix an integer type that rounds fractions.
+func formatIntegerWidening(variable string) string {
+	return fmt.Sprintf("SELECT COALESCE(%[1]s, 0.0) FROM DUAL WHERE %[1]s IS NOT NULL INTO %[1]s", variable)
 }
 
 // addVariableSamples makes the statements of a PREPARE see samples, whose types MySQL then keeps. Afterward those variables are

@@ -25,6 +25,7 @@ def check_scenario() -> None:
     cluster.run("migrate", "proxy", "--enable")
     with cluster.get_followers()[0].connect(user="app", database="d") as connection:
         query(connection, "SET @amount = 9.99", f"PREPARE payment FROM '{INSERT}'")
+        query(connection, f"PREPARE early FROM '{INSERT.replace('@amount', '@fee')}'", "SET @fee = 20")
         statement_id = prepare_statement(connection, INSERT)
 
         def insert_twice(amount: str) -> None:
@@ -43,13 +44,14 @@ def check_scenario() -> None:
 
         query(connection, "SET @low = 9, @high = 10", "PREPARE comparison FROM 'SELECT @low < @high'")
         query(connection, f"PREPARE unset FROM '{INSERT.replace('@amount', '@price')}'", "SET @price = 9.99",
-              f"PREPARE typed FROM '{INSERT.replace('@amount', '@price')}'", "SET @price = 20", "EXECUTE unset", "EXECUTE typed")
+              f"PREPARE typed FROM '{INSERT.replace('@amount', '@price')}'", "SET @price = 20", "EXECUTE unset", "EXECUTE typed", "SET @fee = 9.99")
         if not IS_CONTROL:
             cluster.run("migrate", "rollback")
         rows = query(connection, "EXECUTE comparison")
         expect(rows == [(1,)], f"9 < 10 after the rollback: expected 1, actual {rows}")
-        rows = query(connection, "SET @price = 19.49", "EXECUTE unset", "EXECUTE typed", "SELECT CONCAT(amount) FROM payments ORDER BY id DESC LIMIT 2")
-        expect(rows == [("19.49",)] * 2, f"amounts after the rollback: expected 19.49 twice, actual {rows}")
+        rows = query(connection, "SET @price = 19.49, @fee = 19.49", "EXECUTE unset", "EXECUTE typed", "EXECUTE early",
+                     "SELECT CONCAT(amount) FROM payments ORDER BY id DESC LIMIT 3")
+        expect(rows == [("19.49",)] * 3, f"amounts after the rollback: expected 19.49 three times, actual {rows}")
 
 
 run_scenario(check_scenario)
