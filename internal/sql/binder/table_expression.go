@@ -17,6 +17,11 @@ func BindRowExpression(ctx *expression.Context, environment Environment, table *
 	return (&binder{ctx: ctx, environment: environment, isTableDefinition: true}).bindRowExpression(table, tree)
 }
 
+// BindLoadedValue is BindRowExpression for the SET clause of LOAD DATA, whose value follows the version of MySQL.
+func BindLoadedValue(ctx *expression.Context, environment Environment, table *catalog.Table, tree ast.Expression) (plan.RowExpression, error) {
+	return (&binder{ctx: ctx, environment: environment}).bindRowExpression(table, tree)
+}
+
 // BindDefinition binds text, an expression of the definition of table, with connection as collation_connection.
 // Neither that nor NO_BACKSLASH_ESCAPES affects its literals.
 func BindDefinition(ctx *expression.Context, environment Environment, table *catalog.Table, text string, connection catalog.Collation) (plan.RowExpression, error) {

@@ -202,7 +202,7 @@ func (f *fileSource) evaluateAssignment(ctx *expression.Context, assignment *fil
 		return dml.Input{Value: value.Datum, Type: value.Type}, err
 	}
 	if assignment.rowValue != nil && assignment.bound == nil {
-		bound, err := binder.BindRowExpression(ctx, &environment{session: s, ctx: ctx, target: &queryPlan{query: &ast.Query{}}}, f.table, assignment.rowValue)
+		bound, err := binder.BindLoadedValue(ctx, &environment{session: s, ctx: ctx, target: &queryPlan{query: &ast.Query{}}}, f.table, assignment.rowValue)
 		if err == nil && !f.table.IsTemporary() {
 			err = s.checkTableAccess(accounts.Select, f.table.Database, f.table.Name)
 		}

@@ -141,9 +141,11 @@ func TestLoadDataLocal(t *testing.T) {
 }
 
 func connectWithLocalFile(t *testing.T, content string) *enginetest.Client {
-	return enginetest.Start(t).ConnectWithOptions(t, engine.SessionOptions{OpenLocalFile: func(string) (io.ReadCloser, error) {
-		return io.NopCloser(strings.NewReader(content)), nil
-	}})
+	return enginetest.Start(t).ConnectWithOptions(t, newLocalFileOptions(content))
+}
+
+func newLocalFileOptions(content string) engine.SessionOptions {
+	return engine.SessionOptions{OpenLocalFile: func(string) (io.ReadCloser, error) { return io.NopCloser(strings.NewReader(content)), nil }}
 }
 
 func TestLoadDataUsesAssignedDatabaseCharacterSet(t *testing.T) {
@@ -152,6 +154,16 @@ func TestLoadDataUsesAssignedDatabaseCharacterSet(t *testing.T) {
 	client.MustExecute("SET character_set_database = binary; LOAD DATA LOCAL INFILE 'f' INTO TABLE t")
 	client.MustExecute("SET character_set_database = latin1; USE test; LOAD DATA LOCAL INFILE 'f' INTO TABLE t")
 	client.RequireRows("SELECT s FROM t", "Ã©; é; é")
+}
+
+// The expected values are those of MySQL 5.7.20.
+func TestLoadDataAssignmentsFollowMySQLVersion(t *testing.T) {
+	started := enginetest.Start(t)
+	started.Connect(t).MustExecute("SET GLOBAL transload_mysql_version = 50720")
+	client := started.ConnectWithOptions(t, newLocalFileOptions("a1\t2.5\nwd\t10\n"))
+	client.MustExecute("CREATE TABLE t (s VARCHAR(9), n DECIMAL(5,1), has_d INT, rounded VARCHAR(9))")
+	client.MustExecute(`LOAD DATA LOCAL INFILE 'f' INTO TABLE t (s, n) SET has_d = s REGEXP '\\d', rounded = ROUND(n, 4)`)
+	client.RequireRows("SELECT has_d, rounded FROM t ORDER BY s", "0,2.5000; 1,10.0000")
 }
 
 func TestLoadDataRefusesUnsupportedAssignments(t *testing.T) {
