@@ -85,16 +85,6 @@ func (i InferredIndex) HasAllDependentColumns(table *catalog.Table) bool {
 	})
 }
 
-// ListCollatedColumns returns the text columns of ColumnIndexes whose letter case lc_time_names cannot affect. After an update
-// that changes only the case of an entry, InnoDB may give an earlier snapshot the new one.
-func (i InferredIndex) ListCollatedColumns(table *catalog.Table) []int {
-	return slices.DeleteFunc(slices.Clone(i.ColumnIndexes), func(columnIndex int) bool {
-		return !table.Columns[columnIndex].Type.Kind.IsText() || slices.ContainsFunc(table.AddVirtualInputs([]int{columnIndex}), func(virtualIndex int) bool {
-			return hasTokenOrTemporalType(table, virtualIndex, temporalTokenPattern)
-		})
-	})
-}
-
 func (p *RangeQuery) readVirtualValues(ctx context.Context, index InferredIndex, newQuery func(selectList string) source.ReadQuery, visit func(rowcodec.Row)) error {
 	return p.conns.use(ctx, p.Table, func(conn *source.Conn) error {
 		decoder := newDecoder(p.Table, index.ColumnIndexes, conn.Dialect(), nil, formatAllJSONTypes)

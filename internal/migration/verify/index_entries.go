@@ -2,7 +2,6 @@ package verify
 
 import (
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
@@ -36,10 +35,9 @@ type entryBucket struct {
 
 func (c *rangeQueryComparison) compareInferredIndex(ctx context.Context, rangeQuery *scan.RangeQuery, index scan.InferredIndex) (differs bool, err error) {
 	buckets := make([]entryBucket, bucketCount)
-	collatedColumns := index.ListCollatedColumns(c.table)
 	countEntries := func(buckets []entryBucket, sign int64) func(rowcodec.Row) {
 		return func(row rowcodec.Row) {
-			hash := hashRow(c.table, index.ColumnIndexes, replaceWithSortKeys(c.table, collatedColumns, row))
+			hash := hashRow(c.table, index.ColumnIndexes, row)
 			buckets[hash%bucketCount].count += sign
 			buckets[hash%bucketCount].sum += uint64(sign) * hash
 		}
@@ -61,17 +59,4 @@ func (c *rangeQueryComparison) compareInferredIndex(ctx context.Context, rangeQu
 	// InnoDB hides only an entry that differs from the value that the reader computes. So the cluster lacks it if it has exactly those values.
 	err = rangeQuery.ReadComputedValues(ctx, index, countEntries(computedBuckets, 1))
 	return !slices.ContainsFunc(computedBuckets, isUnbalanced), err
-}
-
-// replaceWithSortKeys returns row with the sort key and the length of each text in columnIndexes. The length shows a padding sql_mode.
-func replaceWithSortKeys(table *catalog.Table, columnIndexes []int, row rowcodec.Row) rowcodec.Row {
-	if len(columnIndexes) > 0 {
-		row = slices.Clone(row)
-	}
-	for _, columnIndex := range columnIndexes {
-		if text := row[columnIndex]; text != nil {
-			row[columnIndex] = binary.AppendUvarint(rowcodec.GetTextSortKey(table.Columns[columnIndex].Type.Collation, text), uint64(len(text)))
-		}
-	}
-	return row
 }

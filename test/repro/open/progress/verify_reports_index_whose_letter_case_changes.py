@@ -1,8 +1,9 @@
-"""`migrate verify` must not report an equal index on a virtual column and a TEXT prefix while writes change only the letter case of its entries (MIG-18).
+"""`migrate verify` reports an equal index on a virtual column and a TEXT prefix while writes change only the letter case of its entries (MIG-18).
 
 After an update of another column and such a write, an earlier snapshot of InnoDB reads the new entry.
 Control: the writes change the letter.
 """
+# Depends on timing.
 import concurrent.futures
 import itertools
 import threading
