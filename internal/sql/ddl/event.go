@@ -23,6 +23,15 @@ func GetEventTimeZone(schedule *catalog.Schedule) *time.Location {
 	return zone
 }
 
+// lacksCharacterOf reports whether the character set of collation cannot represent the UTF-8 string text.
+func lacksCharacterOf(collation catalog.Collation, text string) bool {
+	if !collation.IsSupported() {
+		return false
+	}
+	_, isExact := sqlvalue.Transcode(text, collation, catalog.CollationDefault)
+	return !isExact
+}
+
 // putEvent plans CREATE EVENT and ALTER EVENT.
 func (p *planner) putEvent() {
 	s, name := p.statement, p.statement.Names[0]
@@ -36,8 +45,8 @@ func (p *planner) putEvent() {
 		p.failWith(NewUnknownEventError(name.Name))
 		return
 	case event.Body == "":
-		// MySQL stores the session's collation at every ALTER EVENT.
-		if event.Collation != existing.Collation && (p.session.Collation == 0 || !p.selectCurrentSemantics()) {
+		// MySQL stores the session's collation at every ALTER EVENT. One that lacks a character of the body would turn it into '?'.
+		if event.Collation != existing.Collation && (p.session.Collation == 0 || !p.selectCurrentSemantics() || lacksCharacterOf(event.Collation, existing.Body)) {
 			event.Collation = existing.Collation
 		}
 		event.Body, event.SQLMode = existing.Body, existing.SQLMode
