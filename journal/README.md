@@ -209,6 +209,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 ## Reviews
 
 - [Design review](design-review.md)
+- [Review of changed tests](review-of-changed-tests.md)
 - [Independent review of assumptions and defaults](audit.md)
 - [Review of the migration](review-migration.md)
 - [Review of replication, commits and the read loop](review-replication.md)

@@ -15,20 +15,23 @@ This page counts the work on the bugs of `96ea947`. The [README](../README.md#kn
 | Three independent models' tests of `22d425c2` | 33 | 33 | 0 |
 | Six independent models' tests of the fixes after it | 37 | 37 | 0 |
 | Three independent models' tests of `a400a097` | 26 | 26 | 0 |
-| Five independent models' tests of the fixes after it | 26 | 22 | 4 |
+| Five independent models' tests of the fixes after it | 26 | 25 | 1 |
+| Three independent models' tests of `585ffff7` | 20 | 20 | 0 |
+| Four independent models' tests of the fixes after it | 22 | 21 | 1 |
 
-The changelog lists the refusals. Most finds of the last row were regressions, and seven were losses. The latest testers still found new bugs.
+The changelog lists the refusals. Six fixes of the last two rows are partial, and their rest is below. Of the last row's finds, 19 were regressions and five were losses. The latest testers still found new bugs.
 
 ## Remaining losses
 
-The scripts are in `test/repro/open/loss`.
+The scripts are in `test/repro/open/loss`, and those for placeholders and variables in `answers`.
 
 | Bug | State |
 |---|---|
-| K8: after a restart without its options, the old source accepts DDL before 8.0.22, writes behind a long reader, and writes if the account could not store the fence | [Three attempts](bug-source-without-defaults-accepts-writes-after-finish.md) were built and undone. Triggers under `read_only` are left to try for the last. |
-| K16: the reverse stream overwrites a differing row | [Attempted](bug-reverse-stream-overwrites-differing-row.md) and undone. Saving the source's rows is left to try. |
-| K17: a leader crash discards a received backlog above 32 MiB | Only a higher limit was [tried](bug-leader-change-discards-received-transactions.md). A relay log in replicated files is left to try. The last 2 s are argued to have no fix. |
-| A resend refills the old source's other `MEMORY` tables without saving their unlogged rows | [Attempted](bug-refill-drops-unlogged-rows.md) and undone |
+| K8: after a restart without its options, the old source accepts DDL before 8.0.22, writes behind a long reader, and some writes if the account is limited | [Three attempts](bug-source-without-defaults-accepts-writes-after-finish.md) were undone. Triggers within the freeze fix a part of the last case. |
+| K16: the reverse stream overwrites a differing row | [Partly fixed](bug-reverse-stream-overwrites-differing-row.md): a comparison saves the table. A row that changes before it, or in a table that is not saved, is lost. |
+| K17: a leader crash discards what it has received from a lost source and not yet replicated | [Fixed](bug-leader-change-discards-received-transactions.md) once a large transaction is copied. The last 2 s are argued to have no fix. |
+| A reused placeholder that gets a number and then a text can change other rows | [Partly fixed](bug-placeholder-keeps-type-that-mysql-forgets.md): 74 of 7,500 generated sequences differ, mostly in a stored value. |
+| After a rollback, MySQL derives the type of a proxied statement's user variable again, and can round it | [Partly fixed](bug-proxy-move-retypes-user-variable.md); not attempted for a driver's statement |
 | `two_old_disks_with_old_peers_lose_writes.py`, K12's memory image, [K5](bug-cutover-misses-unlogged-write-during-load.md), K47's reverted setting | Argued to have no fix |
 
 ## Remaining wrong answers
@@ -37,28 +40,27 @@ The scripts are in `test/repro/open/answers` and `limits`.
 
 | Bug | State |
 |---|---|
-| K28 (stored values after an upgrade), K32 (a global `SELECT`), K42 (hidden defaults of 5.7), cascades over padded keys of several columns | Attempted without success |
-| `JSON_VALUE` in views and groups; K35; K37; K38 in groups; K40's `DISTINCT`; invalid dates; `GET_LOCK` in a condition without rows; rejected DDL; K34's `REPLACE` | Partly fixed; the rest was not attempted |
-| K30, K31's 500 ms, K58 on a cut-off node, K59, READ UNCOMMITTED | Argued; no attempt was built |
+| K28 (stored values after an upgrade), K32 (a global `SELECT`), K35, K42 (hidden defaults of 5.7), K73 (a corrupt functional index on the old source), cascades over padded keys of several columns, `LOAD DATA` into a NULL variable, the gap of `REPLACE`'s primary key | Attempted without success |
+| `JSON_VALUE`'s fractions; K23; K37; K38 in groups and under `OFFSET`; K40; invalid dates; `GET_LOCK` in conditions; rejected DDL; K34's descending scans; skipped event times; K43 for result types, `sql_mode`, a database's collation and an event's definer | Partly fixed; the rest was not attempted |
+| K30, K31's 500 ms, K58 on a cut-off node, K59, READ UNCOMMITTED, `READS SQL DATA` in a replay of `96ea947` | Argued; no attempt was built |
 | K7 | A joined `DELETE` matched no plan in 10 of 6,750 cases. Three left other rows; one of those is MySQL's under a hint, and two are untraced. |
-| **Worse than `a400a097`:** after a takeover from 5.7, `ROUND` of a `DOUBLE` prints trailing zeros in some unions and arithmetic | Only the text differs. No script. |
-| K23 for a row that changes in the comparison; K33 for a reader that moves to the leader; K43's "may differ"; K132's types in a document; skipped event times that a cutover runs; a strict `DELETE` of an invalid indexed date | Not attempted; no script |
+| **Worse than `585ffff7`** | About 1 in 1,000 to 3,000 generated sequences with mixed types for one placeholder; after a takeover from 5.7, a text in `WHERE a / ?`, JSON `1.0` in a row list, and an indexed `STR_TO_DATE` of February 30; an index hint with `i` matches `İ` |
 | [K27 and K29](bug-remains-of-earlier-releases.md), K51's rest | Weighed; no script |
-| K49's rest, K52, K53 | Not reached; no script |
+| K49's rest, K52, a strict `DELETE` of an invalid indexed date, a number beside JSON in `COALESCE`, a prepared `TIMESTAMP` literal with an offset | Not reached |
+| K53, and `FOUND_ROWS()` after `OFFSET` | Not reached; no script |
 | K126 | Its eight seeds gave 23 differences. One is fixed, one is ours and open, eight are MySQL's, and 13 have forms that were traced earlier. |
 
 ## Other open bugs
 
 - **Promises that are narrower than at `96ea947`.** CORE-5 and P9: K134's rule is withdrawn, so the cluster waits for the operator after a reboot beside an empty disk, a detected old copy, or a corrupt log that may be the newest.
-  P7 needs a current `--peers`. TXN-13 and DDL-2: plain reads now wait for the commit of DDL, as in MySQL, because DDL passed readers otherwise. A planned leader change can fail a transaction that read a commit ID before it began, and the archive's status notices a missing object only after 15 minutes.
-- **Promises that are stronger than the product.** The comparison misses wrongly decoded types within JSON, a hidden default of 5.7 does not arrive, READ UNCOMMITTED is not InnoDB's, and some session state cannot move through the proxy. The README lists each.
-- **Costs of fixes for losses, which stay.** The stored fence gives error 3989 to some writes, and takes about 14 s for 500 tables on MySQL 5.7, outside the freeze. A parent with a child outside the migration cannot lose a key while the old source is down.
-  A slow follower delays the end of DDL. A long event in any database delays a cutover with `--external-fence`.
+  P7 needs a current `--peers`. TXN-13 and DDL-2: a transaction's first read of a table waits for the commit of DDL, as in MySQL, because DDL passed readers otherwise. A planned leader change can fail a transaction whose commit ID is old, and the archive's status notices a missing object only after 15 minutes.
+- **Promises that are stronger than the product.** A hidden default of 5.7 does not arrive, READ UNCOMMITTED is not InnoDB's, and some session state cannot move through the proxy. The README lists each.
+- **Costs of fixes for losses, which stay.** The stored fence gives error 3989 to some writes, and takes about 14 s for 500 tables on MySQL 5.7, outside the freeze. For a limited account it adds up to 3 s to the freeze. A parent with a child outside the migration cannot lose a key while the old source is down.
+  Saved tables use the old source's disk. A long event in any database delays a cutover with `--external-fence`.
 - **The way back** rebuilds what the old source has rejected. Generated DDL ended in an equal rollback for 37 seeds on 8.4, 15 on 8.0.28 and 52 on 5.7. It is refused while the source rejects an object's present definition too, or a statement on a database.
-- **Security:** parts of K56, K61, K64 and K66.
-- **A regression, not attempted:** [the refill of many crashed MyISAM tables](bug-refill-drops-unlogged-rows.md) times out. Also new: [a verification beside a rollback](bug-verify-during-rollback-stalls.md) stalls.
-- **Progress, attempted:** [K110](bug-concurrent-spills-exceed-memory.md), and [an event of 5.7 with an earlier collation](bug-event-with-earlier-collation-refuses-cutover.md).
-- **Progress, not reached:** K67 to K69, K71 to K73, K76, K77, K80, K82 to K85, K87, K89, K90, K96, K101 to K103, K106, locks after the first savepoint, and parts of K74, K75, K81, K86, K88, K100, K104, K108, K111, K112 and K114. K113 did not reproduce.
+- **Security:** parts of K56, K61, K64 and K66, and [a definer's roles](bug-definer-has-more-roles-than-in-mysql.md), where MySQL contradicts its manual.
+- **Progress, attempted:** [K110](bug-concurrent-spills-exceed-memory.md), [an event of 5.7 with an earlier collation](bug-event-with-earlier-collation-refuses-cutover.md), and [a false difference in letter case](bug-verify-reports-index-whose-letter-case-changes.md).
+- **Progress, not reached:** K67 to K69, K71, K72, K76, K77, K80, K82 to K85, K87, K89, K90, K96, K101 to K103, K106, three forms of `637b8e9`'s DDL in a replay, and parts of K74, K75, K81, K86, K88, K100, K104, K108, K111, K112, K114 and of the locks after the first savepoint. K113 did not reproduce.
 - **Intermittent tests.** These have fixes: K116, K117, K127, [the late runs](bug-late-runs-test-waits-for-an-outdated-set.md), [a withheld commit](bug-source-withholds-commit-during-heartbeat.md), [the relaxed source](bug-relaxed-source-test-waits-for-no-lag.md),
   [`migrate wait`](bug-wait-returns-before-the-last-transaction.md), [a closing session](bug-slowly-closing-session-counts-as-direct-client.md), [a full follower](bug-dropped-table-stays-on-full-follower.md), [several late runs](bug-event-gets-several-late-runs.md), [concurrent founding](bug-init-fails-behind-slow-queries.md) and `TestLoadFromReplicaReadsNoRowOfTheSource`.
   K121, K124, K125 and K128 [did not reproduce](check-of-weakened-tests.md). K129 does on saturated cores. K120, K122, K123 and most of K130 were not tried.
@@ -68,14 +70,11 @@ The scripts are in `test/repro/open/answers` and `limits`.
 
 ## Changes to existing tests
 
-No seed, workload or time limit of `test/faults` has changed. The review is by a model that did not write the change.
+No seed, workload or time limit of `test/faults` has changed. [A review by file](review-of-changed-tests.md) covers the fault tests, the scripts, the consensus tests and the guarantees.
+This table has the other tests. Each review is by a model that did not write the change.
 
 | Test | Change | Review |
 |---|---|---|
-| `test/faults`: `waitUntilWhole`, `zones_test.go` | They require the role of each node. | Stricter |
-| `test/faults/planted_test.go`, `history/list.go` | [Five stale planted bugs](bug-planted-bugs-went-stale.md) were repaired, and the list checker reports a cycle beside another violation. | [As strict](check-of-weakened-tests.md), except `Spilled/log_entry`, which only a unit test catches now |
-| `TestRandomFaultsViolateNoGuarantee`, the tests of the poll rule; `reboot_beside_empty_disk_needs_operator.py` (deleted) | They asserted the withdrawn rule, and now require the wait or grant the waiver. | **Weaker, on purpose** |
-| Five restore tests in `internal/consensus`, `restore_on_one_member_stops_healthy_majority.py` | The lone start was the bug. They now trust the disk, or require the wait. | As strict |
 | `TestDifferentialMigration` | It runs `migrate wait` before it compares. | **Weaker.** `TestSerialTrafficNeedsNoRecopy` and `TestSerialTrafficNeedsNoRecopyAfterLeaderCrashes` have its former assertion for one session. |
 | `TestComparisonFindsPlantedBugs` | It lost the cases of the one-pass check. | The same kinds of damage |
 | `relaxSource` | It awaits a lag of 0 after the slow syncs end. | Slightly weaker; no check of data is lost |
@@ -88,10 +87,7 @@ No seed, workload or time limit of `test/faults` has changed. The review is by a
 | The fault suite's sampler, `isInterruptedBySwitch`, `TestOpenBug`, `auto_increment_series_across_leaders.py` | They regained the assertions of K139, K140, K143 and K145. | Stricter |
 | `TestSQLCannotLiftRollbackFence`, `TestRollbackIsRefusedWhileTheSourceCannotApply`, two scripts of an unfinished rollback | A rollback now ends an idle lock holder before its freeze, so their holders stay busy. | As strict |
 | `runbook_grants_let_cutover_stall_source.py` | It counts only the fence statement's error 1205. It had failed once, probably for a `GET_LOCK`. | As strict for the fence |
-| `TestSnapshotOfBusySourceDelaysWritersAsItsPrivilegesAllow` | Its fake source did not recognize the guard statement after that had got a hint, so the test hung in 2 of 6 runs. Only the pattern changed. | **None** |
-| `power_loss_in_restoring_source_loses_rows.py`, `relaxed_source_loses_rows_at_power_loss.py` | They copied MySQL's directory before its threads had stopped; the first could not run in 1 of 16 runs. They now wait for the stop. | **None** |
 | `TestLockingScanBlocksInsertsOnlyUpToTheAdjacentRows`, `TestAccessCombinesLevelsAndDefaultRoles`, one case of `TestMySQLContradictsItself`, the fixture of `TestRestoredClusterLeavesTheSourceAlone` | They asserted other behavior than MySQL's, or a state that cannot occur. | As strict |
-| `fenced_mysql57_grants_locks_like_a_replica.py` | It asserted K31, and was replaced. | The replacement lost one check, which `rollback_ends_named_lock_holder_on_mysql57.py` restores. That script had no second reader. |
 | `rollback_leaves_orphans_in_excluded_table.py`, `rebuild_drops_undetected_rows_of_source.py` and other scripts that left `open/` | They now require the refusal, or the saved table. | As strict. The first accepts error 1235 where MySQL cascades, and the second lost its control. |
 
 ## Checks
@@ -110,13 +106,12 @@ Some new unit tests were never seen to fail without their fix. No tester has rea
 
 | Area | Lead |
 |---|---|
-| Events | A completed event once stayed on the source as `DISABLED` after a rollback. |
-| Rollback | A resend that rebuilds can return just before the source has the rows (2 of 5 runs). A kill of MySQL 5.7 during a rebuild's `DROP TABLE` once left it unable to start. Each removed key of a parent with an external child costs a lookup on the source: 27 s for 40,000 rows. |
-| Preflight | On 5.7, column grants on `b c` and `é` give a syntax error. On 8.0.21, an account whose privileges come only from a role fails `SHOW CREATE DATABASE`. One view with long nested names fails `verify` with error 1046. |
-| Cutover | A few proxied errors 1317 and 1290, and one stall of the source's writers for 40 s beside DDL, are untraced. On 5.7, a virtual `TIMESTAMP` of NULL reads as the current time, and as a zero date on the cluster. |
+| Stream | `promote` lacked the `XA COMMIT` of an XA transaction of over 4 MiB, and said so (seen twice). A restored backup did not apply its relay log (seen once). A discard that races with a relay copy may leave chunks on disk. A follower that gets a leader transfer in a race may skip the check for received transactions. |
+| Rollback | Saves of differing tables start when the whole `verify` ends, and a leader change forgets the pending ones. A kill of MySQL 5.7 during a rebuild's `DROP TABLE` once left it unable to start. Each removed key of a parent with an external child costs a lookup on the source: 27 s for 40,000 rows. |
+| Cutover | A few proxied errors 1317 and 1290, and one stall of the source's writers for 40 s beside DDL, are untraced. On 5.7, three cutovers timed out after a `KILL` of the probe's `STOP SLAVE` (once in 160 tries). |
 | Confirmation | Ambiguous records stay while `96ea947` leads. |
-| Consensus | A node's log was corrupted, and another of the three members was then removed. The remaining two elected no leader in 3 minutes (seen once). |
-| Load | The load of 100 MyISAM tables did not start in 120 s on busy cores, since their copy exceeds 900 ms. After a leader's crash in a save, the status lists saved tables that do not exist. |
-| Accounts | After an active role is revoked, an open session falls back to wider grants. MySQL denies `UPDATE ... WHERE` with `UPDATE` on the database and `SELECT` on the table, against its manual. |
-| Locks | `blockReads` skips a key that other DDL holds, which may time out. A refused write under READ ONLY with `autocommit=0` opens a transaction. `FOR SHARE` through a covering index waits for more writers than in InnoDB. |
+| Consensus | A removal beside undetected corruption of a table file was not tried. |
+| Accounts | MySQL denies `UPDATE ... WHERE` with `UPDATE` on the database and `SELECT` on the table, against its manual. `CURRENT_ROLE()` omits a revoked active role, which MySQL lists. |
+| Locks | `FOR SHARE` through a covering index waits for more writers than in InnoDB. With `autocommit=0`, error 1568 differs after `SAVEPOINT` in a procedure or DDL on a temporary table. |
+| Values | 127 of 1,500 random patterns differ from 5.7's `REGEXP`. The seven that were read have `{0}`, which MySQL rejects. |
 | Upgrade | The wait of the key check for every member is not covered for a mix of three releases. |
