@@ -18,8 +18,9 @@ This page counts the work on the bugs of `96ea947`. The [README](../README.md#kn
 | Five independent models' tests of the fixes after it | 26 | 25 | 1 |
 | Three independent models' tests of `585ffff7` | 20 | 20 | 0 |
 | Four independent models' tests of the fixes after it | 22 | 21 | 1 |
+| An independent model's check after the last fix | 1 | 0 | 1 |
 
-The changelog lists the refusals. Six fixes of the last two rows are partial, and their rest is below. Of the last row's finds, 19 were regressions and five were losses. The latest testers still found new bugs.
+The changelog lists the refusals. Several fixes are partial, and their rest is below. Of the 22 finds in the latest fixes, 19 were regressions and five were losses. The latest testers still found new bugs.
 
 ## Remaining losses
 
@@ -32,6 +33,7 @@ The scripts are in `test/repro/open/loss`, and those for placeholders and variab
 | K17: a leader crash discards what it has received from a lost source and not yet replicated | [Fixed](bug-leader-change-discards-received-transactions.md) once a large transaction is copied. The last 2 s are argued to have no fix. |
 | A reused placeholder that gets a number and then a text can change other rows | [Partly fixed](bug-placeholder-keeps-type-that-mysql-forgets.md): 74 of 7,500 generated sequences differ, mostly in a stored value. |
 | After a rollback, MySQL derives the type of a proxied statement's user variable again, and can round it | [Partly fixed](bug-proxy-move-retypes-user-variable.md); not attempted for a driver's statement |
+| After `ALTER EVENT` from a latin1 session and a rollback, the event's other characters are `?` | [Not attempted](bug-rollback-after-latin1-alter-event-replaces-literals.md) |
 | `two_old_disks_with_old_peers_lose_writes.py`, K12's memory image, [K5](bug-cutover-misses-unlogged-write-during-load.md), K47's reverted setting | Argued to have no fix |
 
 ## Remaining wrong answers
