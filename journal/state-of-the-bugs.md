@@ -67,7 +67,7 @@ The scripts are in `test/repro/open/answers` and `limits`.
   [`migrate wait`](bug-wait-returns-before-the-last-transaction.md), [a closing session](bug-slowly-closing-session-counts-as-direct-client.md), [a full follower](bug-dropped-table-stays-on-full-follower.md), [several late runs](bug-event-gets-several-late-runs.md), [concurrent founding](bug-init-fails-behind-slow-queries.md) and `TestLoadFromReplicaReadsNoRowOfTheSource`.
   K121, K124, K125 and K128 [did not reproduce](check-of-weakened-tests.md). K129 does on saturated cores. K120, K122, K123 and most of K130 were not tried.
   Two runs of the MySQL fault tests on saturated cores had a request without a response for 20 s. A long freeze and DDL's wait for readers are the inferred causes; both were shortened.
-  `CheckNoRepeatedRun` would flag a correct late run that starts in the second of the event's next time. That was shown on a made-up history, and the checker is unchanged.
+  `CheckNoRepeatedRun` would flag a correct late run that starts after the event's next time. That was shown on a made-up history, and the checker is unchanged.
 - **Weakened tests and promises:** K131, K134 and K145 are fixed, and K132, K133, K136, K137, K139, K140, K143 and K146 partly. K135, K138, K141, K142 and K144 still hold.
 
 ## Changes to existing tests
@@ -94,26 +94,37 @@ This table has the other tests. Each review is by a model that did not write the
 
 ## Checks
 
+The last product change is `7b5deb1d`. The checks shared 32 cores, at a load average of up to 250.
+
 | Check | Result |
 |---|---|
-| Recorded histories under faults at `a400a097`, by a model that wrote no fix | Twelve, with about 630,000 acknowledged transactions in ten of them: 3 to 7 nodes, torn sectors, migrations, and a standby with the archive. None was lost or repeated. |
-| The same after the last fixes, with migrations from 8.4 and 5.7, rolling upgrades from `96ea947`, and a standby with the archive | 24 histories at `de99e2c4` and two at `8007cd98`, with about 436,000 acknowledged transactions. None was lost or repeated. Writes paused for at most 0.76 s in 26 cutovers, and 1.83 s in 18 rollbacks. Under faults, eight cutovers and two rollbacks failed; those that were read had timed out or lost a connection. One further run was stopped unchecked: see the lead on consensus. |
-| The 259 scripts of the reports, once and once as controls, shortly before `52328389` | 258 pass. `remedy_for_differing_table_drops_writes.py` [cannot run](bug-remedy-for-differing-table-drops-writes.md). One control failed, for a refusal that `52328389` undid. |
-| Cost | [Measured](cost-of-the-fixes-since-96ea947.md) |
+| Recorded histories under faults at `a400a097` and `de99e2c4`, by models that wrote no fix | 38, with over a million acknowledged transactions: 3 to 7 nodes, torn sectors, migrations, upgrades, and a standby with the archive. None was lost or repeated. |
+| The same after the last product change, with takeovers from 8.4 and 5.7, rolling upgrades, and the data and backups of `96ea947` and `637b8e9` | About 272,000 acknowledged transactions, and 553,000 at `08aa1e42`. None was lost or repeated, and all earlier data opened whole. Writes paused for at most 0.32 s in cutovers and 0.75 s in rollbacks, or 3.4 s and 7.0 s under overload. Thirty cutovers failed for the checker's timeout or a lost connection, and later ones succeeded. Six writes on the source waited 3 to 4 s beside the application's DDL. MySQL 5.7 itself omitted rows in two runs, and 8.4 skipped a cascade, which the cluster repaired. One switchover was refused for a difference that `96ea947` had recorded. |
+| The 259 scripts of the reports | 258 pass. `remedy_for_differing_table_drops_writes.py` [cannot run](bug-remedy-for-differing-table-drops-writes.md), nor can its control. The control of `grant_beside_drop_table_stops_old_source.py` failed once, for a rollback's timeout, and passed alone. |
+| The 23 scripts for losses and security that have threads or repetitions | All passed in each of ten further runs. |
+| The 347 scripts of earlier bugs and limits | 339 pass. `many_tables_prolong_cutover_freeze.py` failed in two of three runs, with a freeze of about 2 s for 8,000 tables against its limit of 1.5 s. The third, on idle cores, took 0.52 s, beside 0.55 s for `585ffff7`; the cause is untraced. Three need binaries that were not built, and `old_members_keep_serving_after_recover.py` needs the withdrawn lone start. Three of `limits` show their documented differences. |
+| The planted bugs, at `08aa1e42` | All 24 tests pass. |
+| The fault suite with the built-in upstream | 121 of the 200 seeds ran, and two failed. In seed 172, all writes of the upstream waited 2.0 to 2.2 s, as in K122. A concurrent run had a wait of 1.94 s, so the host is the inferred cause. In seed 8, a `CREATE INDEX` had no response for 20 s, across two leader crashes and the loss of a majority. |
+| Its other runs | 16 with MySQL 8.4, one with 5.7, four through the proxy and 16 of 18 extended ones pass. Both failures are of `TestExtendedMySQLTakeoverInZones`. Seed 201 reached its timeout of six minutes (K123). **Seed 202 reported a repeated run of an event, which is unresolved.** |
+| `make demo` | It passes. |
+| Cost | [Measured](cost-of-the-fixes-since-96ea947.md) at `de99e2c4`, and not since |
 
-`make demo` passed at `ecf55124`. Not done since `a400a097`: the planted bugs, and the 347 scripts of earlier bugs and limits, of which 339 passed then. Never done: the 200 seeds of `make test-faults`, ten runs of each script that depends on a race, real clock steps, and TLS to a store.
-Some new unit tests were never seen to fail without their fix. No tester has read the last corrections of values, of the rolling upgrade's key check, or of the founding.
+In seed 202, a rollback had interrupted the event's run, and lifting the fence took over 10 s, which is the event's interval. So two times were due when the source's scheduler started,
+and `CheckNoRepeatedRun` attributes both runs to the later one. The rows were not kept, so that explanation is unconfirmed, and no reproduction was tried.
+
+Never done: all 200 seeds of `make test-faults`, real clock steps, and TLS to a store. Some new unit tests and transcripts were never seen to fail without their fix.
+Three small fixes were read by a tester and not run: column grants of 5.7, a stale virtual value in an upsert, and the `SET` clause of `LOAD DATA`.
 
 ## Leads
 
 | Area | Lead |
 |---|---|
 | Stream | `promote` lacked the `XA COMMIT` of an XA transaction of over 4 MiB, and said so (seen twice). A restored backup did not apply its relay log (seen once). A discard that races with a relay copy may leave chunks on disk. A follower that gets a leader transfer in a race may skip the check for received transactions. |
-| Rollback | Saves of differing tables start when the whole `verify` ends, and a leader change forgets the pending ones. A kill of MySQL 5.7 during a rebuild's `DROP TABLE` once left it unable to start. Each removed key of a parent with an external child costs a lookup on the source: 27 s for 40,000 rows. |
+| Rollback | Saves of differing tables start when the whole `verify` ends, and a leader change forgets the pending ones. A kill of MySQL 5.7 during a rebuild's `DROP TABLE` once left it unable to start. Each removed key of a parent with an external child costs a lookup on the source: 27 s for 40,000 rows. Under writes and DDL, a rollback to 8.4 throttled commits for up to 18 s before its freeze. |
 | Cutover | A few proxied errors 1317 and 1290, and one stall of the source's writers for 40 s beside DDL, are untraced. On 5.7, three cutovers timed out after a `KILL` of the probe's `STOP SLAVE` (once in 160 tries). |
 | Confirmation | Ambiguous records stay while `96ea947` leads. |
 | Consensus | A removal beside undetected corruption of a table file was not tried. |
 | Accounts | MySQL denies `UPDATE ... WHERE` with `UPDATE` on the database and `SELECT` on the table, against its manual. `CURRENT_ROLE()` omits a revoked active role, which MySQL lists. |
 | Locks | `FOR SHARE` through a covering index waits for more writers than in InnoDB. With `autocommit=0`, error 1568 differs after `SAVEPOINT` in a procedure or DDL on a temporary table. |
 | Values | 127 of 1,500 random patterns differ from 5.7's `REGEXP`. The seven that were read have `{0}`, which MySQL rejects. |
-| Upgrade | The wait of the key check for every member is not covered for a mix of three releases. |
+| Upgrade | In a rolling upgrade, a function whose value has changed can give two answers in one transaction, whose reads run on two nodes. The wait of the key check for every member is not covered for a mix of three releases. |
