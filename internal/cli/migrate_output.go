@@ -55,7 +55,7 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	}
 	if status.ReverseStream != nil {
 		printField("Reverse stream", describeReverseStream(*status.ReverseStream))
-		if status.ReverseStream.IsRelaxed {
+		if status.ReverseStream.HasExtraApplierWorkers {
 			printField("Old source", "has more applier workers and syncs its binlog less often, in order to keep up; a rollback restores that first")
 		}
 	}

@@ -278,10 +278,10 @@ func (n *Node) planAddition(configuration *membership.Configuration, member Memb
 	if err := n.validateFeature(logentry.FeatureNonVoters); err != nil && member.NeverVotes {
 		return nil, err
 	}
-	switch occupant, hasAddress := configuration.FindByAddress(member.PeerAddress); {
-	case hasAddress && occupant.NeverVotes != member.NeverVotes:
+	switch existingMember, hasAddress := configuration.FindByAddress(member.PeerAddress); {
+	case hasAddress && existingMember.NeverVotes != member.NeverVotes:
 		return nil, fmt.Errorf("%s is already a member; to change whether it votes, remove it first", member.PeerAddress)
-	case hasAddress && occupant.Learner:
+	case hasAddress && existingMember.Learner:
 		return configuration, nil
 	case hasAddress:
 		return nil, fmt.Errorf("%s is already a member", member.PeerAddress)
@@ -293,19 +293,19 @@ func (n *Node) planAddition(configuration *membership.Configuration, member Memb
 }
 
 func (n *Node) planJoin(ctx context.Context, current *view, member Member) (*membership.Configuration, error) {
-	occupant, hasAddress := current.configuration.FindByAddress(member.PeerAddress)
+	existingMember, hasAddress := current.configuration.FindByAddress(member.PeerAddress)
 	switch {
 	case !hasAddress:
 		return nil, fmt.Errorf("%s has not been added", member.PeerAddress)
-	case occupant.ID == current.id:
+	case existingMember.ID == current.id:
 		return nil, fmt.Errorf("%s is already a member", member.PeerAddress)
-	case n.isRunning(occupant.ID):
+	case n.isRunning(existingMember.ID):
 		return nil, fmt.Errorf("another process is running as the member at %s", member.PeerAddress)
 	}
 	if err := errors.Join(validateJoiningVersion(current.configuration, member), n.checkAddressOwner(ctx, member)); err != nil {
 		return nil, err
 	}
-	member.Learner, member.NeverVotes = true, occupant.NeverVotes
+	member.Learner, member.NeverVotes = true, existingMember.NeverVotes
 	return current.configuration.WithMember(member), nil
 }
 

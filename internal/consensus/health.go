@@ -40,9 +40,9 @@ const (
 	confirmationPeriod relativeDuration = 2
 	// A level that a leader has had is forgotten after recoveryPeriod.
 	recoveryPeriod relativeDuration = 10
-	// The successor of an unhealthy leader keeps leading for firstTenure if it is unhealthy too. Each further one in a row
-	// multiplies that by four, up to maxTenure.
-	firstTenure, maxTenure relativeDuration = 60, 3840
+	// The successor of an unhealthy leader keeps leading for firstLeadershipDuration if it is unhealthy too. Each further one in a row
+	// multiplies that by four, up to maxLeadershipDuration.
+	firstLeadershipDuration, maxLeadershipDuration relativeDuration = 60, 3840
 )
 
 // health is part of a report.
@@ -110,15 +110,15 @@ type handoverBackoff struct {
 	timeout                   time.Duration
 	leaderID                  uint64
 	changeTime, unhealthyTime time.Time
-	tenure                    relativeDuration
+	leadershipDuration        relativeDuration
 }
 
 func (b *handoverBackoff) recordLeader(leaderID uint64, level healthLevel, now time.Time) {
 	hasChanged := leaderID != raft.None && leaderID != b.leaderID
 	if now.Sub(b.unhealthyTime) > recoveryPeriod.scale(b.timeout) {
-		b.tenure = 0
+		b.leadershipDuration = 0
 	} else if hasChanged {
-		b.tenure = min(max(firstTenure, 4*b.tenure), maxTenure)
+		b.leadershipDuration = min(max(firstLeadershipDuration, 4*b.leadershipDuration), maxLeadershipDuration)
 	}
 	if hasChanged {
 		b.leaderID, b.changeTime = leaderID, now
@@ -129,7 +129,7 @@ func (b *handoverBackoff) recordLeader(leaderID uint64, level healthLevel, now t
 }
 
 func (b *handoverBackoff) allowsHandover(now time.Time) bool {
-	return now.Sub(b.changeTime) >= b.tenure.scale(b.timeout)
+	return now.Sub(b.changeTime) >= b.leadershipDuration.scale(b.timeout)
 }
 
 // healthAssessment is the result of one check of monitorHealth.
@@ -210,7 +210,7 @@ func (r *replica) handOverWhileUnhealthy() error {
 		}
 		if err := r.handOver(current, assessment); err != nil && current.leadership.Err() == nil {
 			r.node.logger.Info("postponing the handover to a closer member", "cause", err)
-			retryTime = time.Now().Add(firstTenure.scale(r.node.getHealthTimeout()))
+			retryTime = time.Now().Add(firstLeadershipDuration.scale(r.node.getHealthTimeout()))
 		}
 	}
 }
@@ -222,7 +222,7 @@ func (r *replica) handOver(current *view, assessment healthAssessment) error {
 	err := r.runInLoop(current.leadership, func() {
 		successor = r.selectSuccessor(func(voter Member) bool {
 			last, _ := node.loadReport(voter.ID)
-			isNoWorse := last.diskLevel == diskspace.LevelAmple && r.configuration.GetZoneRank(voter.Zone) <= r.configuration.GetZoneRank(node.config.Zone)
+			isNoWorse := last.diskLevel == diskspace.LevelUnconstrained && r.configuration.GetZoneRank(voter.Zone) <= r.configuration.GetZoneRank(node.config.Zone)
 			return slices.Contains(assessment.successorIDs, voter.ID) && (isNoWorse || !isOptional)
 		})
 	})

@@ -93,7 +93,7 @@ func (n *Node) writePeerIncarnations() error {
 // findOwnIncarnation returns the highest incarnation that a peer has stored for the member that asked.
 func (s peerStatusSet) findOwnIncarnation() (incarnation uint64) {
 	for _, described := range s.descriptions {
-		incarnation = max(incarnation, described.AskerIncarnation)
+		incarnation = max(incarnation, described.RequesterIncarnation)
 	}
 	return incarnation
 }

@@ -117,10 +117,10 @@ func TestRemovalDoesNotCountADeadVoterWithARecentReport(t *testing.T) {
 func TestIsolatedLeaderCannotShrinkTheCluster(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	old, _ := cluster.waitForLeader(cluster.nodes...)
-	companion := cluster.listOthers(old)[0]
-	majority := cluster.listOthers(old, companion)
+	minorityPeer := cluster.listOthers(old)[0]
+	majority := cluster.listOthers(old, minorityPeer)
 	stopWriters := cluster.startWriters(2, 0)
-	cluster.setPartition(old, companion)
+	cluster.setPartition(old, minorityPeer)
 	for _, target := range majority {
 		ctx, cancel := context.WithTimeout(cluster.ctx, 2*testElectionTimeout)
 		require.Error(t, old.node().RemoveMember(ctx, target.config.PeerAddress))

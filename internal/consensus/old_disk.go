@@ -105,7 +105,7 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 	}
 	coveredCount := 0
 	for _, end := range salvagedEnds {
-		if !polled.newestEntry.isOlderThan(end.LastEntry) || !result.asker.LastEntry.isOlderThan(end.LastEntry) {
+		if !polled.newestEntry.isOlderThan(end.LastEntry) || !result.requester.LastEntry.isOlderThan(end.LastEntry) {
 			coveredCount++
 		}
 		if end.Term > polled.highestTerm {
@@ -137,11 +137,11 @@ func evaluatePoll(id uint64, configuration *membership.Configuration, result pee
 	return polled, nil
 }
 
-// listSilentInitialPeers returns the asker's initial peers that have not responded, and that may be voters of a later version of
+// listSilentInitialPeers returns the requester's initial peers that have not responded, and that may be voters of a later version of
 // configuration. One that is no member has only a PeerAddress.
 func (s peerStatusSet) listSilentInitialPeers(configuration *membership.Configuration) (silentPeers []Member) {
-	for _, address := range s.asker.InitialPeers {
-		if _, hasResponded := s.descriptions[address]; hasResponded || address == s.asker.Member.PeerAddress || configuration.ExcludesVoterAt(address) {
+	for _, address := range s.requester.InitialPeers {
+		if _, hasResponded := s.descriptions[address]; hasResponded || address == s.requester.Member.PeerAddress || configuration.ExcludesVoterAt(address) {
 			continue
 		}
 		member, _ := configuration.FindByAddress(address)

@@ -106,9 +106,9 @@ func checkPollRuleAfterChange(t *testing.T, members []Member, old, current *memb
 		return
 	}
 	earlier, committed := entryID{Index: 1, Term: 1}, entryID{Index: 9, Term: 2}
-	result := peerStatusSet{descriptions: map[string]description{}, asker: description{Member: members[0]}}
+	result := peerStatusSet{descriptions: map[string]description{}, requester: description{Member: members[0]}}
 	for _, voter := range current.Members {
-		result.asker.InitialPeers = append(result.asker.InitialPeers, voter.PeerAddress)
+		result.requester.InitialPeers = append(result.requester.InitialPeers, voter.PeerAddress)
 	}
 	for _, member := range members[1:] {
 		switch state := states[member.ID-1]; {
@@ -130,7 +130,7 @@ func TestPollAwaitsARemovedAddressWhileAnEarlierReleaseCanLead(t *testing.T) {
 		members := []Member{{ID: 1, PeerAddress: "a", EntryFormatVersion: 11}, {ID: 2, PeerAddress: "b", EntryFormatVersion: version}}
 		configuration := &membership.Configuration{Members: members, RemovedAddresses: []string{"c"}}
 		polled, _ := evaluatePoll(1, configuration, peerStatusSet{
-			asker:        description{Member: members[0], InitialPeers: []string{"a", "b", "c"}},
+			requester:    description{Member: members[0], InitialPeers: []string{"a", "b", "c"}},
 			descriptions: map[string]description{"b": {Member: members[1], Configuration: configuration}},
 		})
 		require.Len(t, polled.awaitedMembers, expectedCount, "format version %d", version)

@@ -34,13 +34,13 @@ type description struct {
 	KnownCommitIndex uint64 `json:"known_commit_index,omitempty"`
 	// SalvagedEnd is, from a node that is joining, the end of the corrupt log of Member.ID, or nil.
 	SalvagedEnd *logEnd `json:"salvaged_end,omitempty"`
-	// Acknowledged is, from a leader, the last entry that the asker acknowledged.
+	// Acknowledged is, from a leader, the last entry that the requester acknowledged.
 	// Its term is zero if the leader has compacted it.
 	Acknowledged entryID `json:"acknowledged"`
 	// HasPendingChange is true if the log holds a newer configuration with other voters than Configuration.
 	HasPendingChange bool `json:"has_pending_change"`
-	// AskerIncarnation is the highest known incarnation of the asker's member id.
-	AskerIncarnation uint64 `json:"asker_incarnation,omitempty"`
+	// RequesterIncarnation is the highest known incarnation of the requester's member id.
+	RequesterIncarnation uint64 `json:"asker_incarnation,omitempty"`
 	// Uptime is zero from a release that does not report it.
 	Uptime time.Duration `json:"uptime,omitempty"`
 	// RestoreAge is, from a restored node that is the only voter, the time since its first start. Otherwise it is zero.
@@ -51,15 +51,15 @@ type description struct {
 	WaitingFor string `json:"waiting_for,omitempty"`
 }
 
-func (n *Node) describeSelf(ctx context.Context, askerID uint64) (description, error) {
+func (n *Node) describeSelf(ctx context.Context, requesterID uint64) (description, error) {
 	current := n.views.load()
-	described := description{Member: n.Self(), InitialPeers: n.config.InitialPeers, LastEntry: n.loadLastEntry(), AskerIncarnation: n.findPeerIncarnation(askerID)}
+	described := description{Member: n.Self(), InitialPeers: n.config.InitialPeers, LastEntry: n.loadLastEntry(), RequesterIncarnation: n.findPeerIncarnation(requesterID)}
 	described.Uptime, described.RestoreAge = time.Since(n.startTime), n.getRestoreAge()
 	described.IsRestoreUnchecked = n.restoredStartTime.Load() == nil
 	if running := n.replica.Load(); running != nil && current.role == RoleLeader {
 		err := running.runInLoop(ctx, func() {
 			current = n.views.load()
-			described.Acknowledged.Index = running.rawNode.Status().Progress[askerID].Match
+			described.Acknowledged.Index = running.rawNode.Status().Progress[requesterID].Match
 			// A leader sends entries before it has synced them, and their acknowledgements may be in transit.
 			described.LastEntry = running.lastAppended
 		})
@@ -95,8 +95,8 @@ type peerStatusSet struct {
 	descriptions map[string]description
 	// failures has the error of each address that did not respond.
 	failures map[string]error
-	// asker has this node's id, peer address, InitialPeers, LastEntry, Uptime and RestoreAge at the start of the query.
-	asker description
+	// requester has this node's id, peer address, InitialPeers, LastEntry, Uptime and RestoreAge at the start of the query.
+	requester description
 	// isDiscoveryComplete is true if the members that this node does not know had time to dial it before the query.
 	isDiscoveryComplete bool
 	// hasWaiver is true if the operator has confirmed that no responding directory is an old copy.
@@ -122,10 +122,10 @@ func (n *Node) queryPeers(ctx context.Context, id uint64, configuration *members
 func (n *Node) queryAddresses(ctx context.Context, id uint64, addresses []string) peerStatusSet {
 	slices.Sort(addresses)
 	result := peerStatusSet{descriptions: map[string]description{}, failures: map[string]error{}}
-	result.asker = description{Member: Member{ID: id, PeerAddress: n.config.PeerAddress}, LastEntry: n.loadLastEntry(), Uptime: time.Since(n.startTime), RestoreAge: n.getRestoreAge()}
+	result.requester = description{Member: Member{ID: id, PeerAddress: n.config.PeerAddress}, LastEntry: n.loadLastEntry(), Uptime: time.Since(n.startTime), RestoreAge: n.getRestoreAge()}
 	// On a single machine the external membership file names every voter, and an earlier release has recorded no removed address.
 	if known := n.views.load().configuration; n.mayHaveRemotePeers() || known == nil || len(known.RemovedIDs) == 0 {
-		result.asker.InitialPeers = n.config.InitialPeers
+		result.requester.InitialPeers = n.config.InitialPeers
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout.scale(n.config.ElectionTimeout))
 	defer cancel()
@@ -249,7 +249,7 @@ func (s peerStatusSet) findLeader(clusterID string) (leader description, found b
 // checkNotForeign returns an error if own's cluster was replaced by a recovery or restore, if it is a restore that replaces nothing, or
 // if the addresses of a quorum of its voters belong to one other cluster, by their own answers or by that of its leader.
 func (s peerStatusSet) checkNotForeign(own *membership.Configuration) error {
-	if s.asker.RestoreAge > 0 {
+	if s.requester.RestoreAge > 0 {
 		if err := s.checkOriginalStopped(own); err != nil {
 			return err
 		}

@@ -68,12 +68,12 @@ func (n *Node) getRestoreAge() time.Duration {
 	return max(time.Since(*startTime), time.Nanosecond) // The clock may have been set back.
 }
 
-// checkOriginalStopped returns an error if the asker, a restored node with the configuration own, has not replaced the cluster of its backup.
+// checkOriginalStopped returns an error if the requester, a restored node with the configuration own, has not replaced the cluster of its backup.
 func (s peerStatusSet) checkOriginalStopped(own *membership.Configuration) error {
 	original := s.findNewestConfiguration(s.selectCluster(func(_ string, candidate *membership.Configuration) bool {
 		return slices.Contains(own.Predecessors, candidate.ClusterID)
 	}))
-	if address := s.asker.Member.PeerAddress; original != nil && hasVoterAt(original, address) && s.hasRunFor(original, s.asker.RestoreAge) {
+	if address := s.requester.Member.PeerAddress; original != nil && hasVoterAt(original, address) && s.hasRunFor(original, s.requester.RestoreAge) {
 		return fmt.Errorf("%w: it was restored from a backup of cluster %s, of which a majority still runs with %s as a member; "+
 			"to rejoin that cluster, move the directory away and start this node with an empty one; to replace it, stop its nodes first",
 			ErrForeignDirectory, original.ClusterID, address)
@@ -83,7 +83,7 @@ func (s peerStatusSet) checkOriginalStopped(own *membership.Configuration) error
 
 // hasRunFor reports whether a quorum of cluster runs, of which at least one voter has an uptime of minimumUptime.
 func (s peerStatusSet) hasRunFor(cluster *membership.Configuration, minimumUptime time.Duration) bool {
-	uptimes := map[uint64]time.Duration{s.asker.Member.ID: s.asker.Uptime}
+	uptimes := map[uint64]time.Duration{s.requester.Member.ID: s.requester.Uptime}
 	for _, described := range s.descriptions {
 		uptimes[described.Member.ID] = described.Uptime
 	}
@@ -103,5 +103,5 @@ func (s peerStatusSet) hasRestoredNode() bool {
 			return true
 		}
 	}
-	return s.asker.RestoreAge > 0
+	return s.requester.RestoreAge > 0
 }

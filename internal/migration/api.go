@@ -149,7 +149,7 @@ type Status struct {
 	AttemptNumber uint64 `json:"attempt_number,omitempty"`
 	// SourceOnlyGTIDSet has the transactions that the old source committed after the cutover. The cluster lacks them.
 	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
-	// SavedTables have the rows that rebuilds, refills and the reverse stream may have replaced on the old source.
+	// SavedTables have the rows that rebuilds, resyncs and the reverse stream may have replaced on the old source.
 	SavedTables []state.SavedTable `json:"saved_tables,omitempty"`
 	comparison.CheckStatus
 	// Unconfirmed describes the rows that the stream has computed, and the source has yet to confirm.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/maintenance"
 	"github.com/transload/transload/internal/migration/state"
-	"github.com/transload/transload/internal/migration/upkeep"
 )
 
 // maxFenceReportDelay bounds the time for which a cutover's result waits for the supplementary fence of a large schema.
@@ -46,11 +46,11 @@ func (c *leaderController) runCompletedPhase(ctx context.Context, current state.
 	if err == nil {
 		err = extendSupplement(startContext)
 	}
-	var duties []upkeep.Duty
+	var tasks []maintenance.PeriodicTask
 	if err == nil {
-		duties, err = c.reverse.Start(ctx, session, current)
-		duties = append(duties, listFenceDuties(session, &reserver, current)...)
-		duties = append(duties, upkeep.Duty{Name: "extend the supplementary fence", Run: extendSupplement})
+		tasks, err = c.reverse.Start(ctx, session, current)
+		tasks = append(tasks, listFenceTasks(session, &reserver, current)...)
+		tasks = append(tasks, maintenance.PeriodicTask{Name: "extend the supplementary fence", Run: extendSupplement})
 	}
 	// The cutover's result announces the supplementary fence.
 	for deadline := time.Now().Add(maxFenceReportDelay); err == nil && current.Attempt != nil && supplement.HasRemainingWork && time.Now().Before(deadline); {
@@ -67,7 +67,7 @@ func (c *leaderController) runCompletedPhase(ctx context.Context, current state.
 		if err == nil {
 			c.switchTask.setRetryError(reserver.Denial)
 		}
-		if err = errors.Join(err, upkeep.RunRound(ctx, duties, session.Ping)); err == nil {
+		if err = errors.Join(err, maintenance.RunRound(ctx, tasks, session.Ping)); err == nil {
 			err = c.reverse.ServeRequest(ctx, session)
 		}
 		if err != nil {
@@ -80,9 +80,9 @@ func (c *leaderController) runCompletedPhase(ctx context.Context, current state.
 	return err
 }
 
-func listFenceDuties(session fence.Session, reserver *fence.LockReserver, current state.Record) []upkeep.Duty {
+func listFenceTasks(session fence.Session, reserver *fence.LockReserver, current state.Record) []maintenance.PeriodicTask {
 	areEventsFenced := false
-	return []upkeep.Duty{
+	return []maintenance.PeriodicTask{
 		{Name: "reserve named locks", Run: func(ctx context.Context) error { return reserver.ReserveLocks(ctx, session, current) }},
 		{Name: "disable events", Run: func(ctx context.Context) (err error) {
 			if !areEventsFenced {

@@ -76,7 +76,7 @@ func (c *leaderController) drainStream(ctx context.Context, session fence.Sessio
 	if err := c.comparer.ValidateSchemaInFreeze(ctx, session.Conn, current); err != nil {
 		return err
 	}
-	if err := c.comparer.RequestUnversionedChecks(ctx, session.Conn, current); err != nil {
+	if err := c.comparer.RequestNontransactionalChecks(ctx, session.Conn, current); err != nil {
 		return err
 	}
 	return c.comparer.CheckTablesInFreeze(ctx, current)

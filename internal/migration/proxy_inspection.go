@@ -89,19 +89,19 @@ func inspectSessions(ctx context.Context, conn *source.Conn) (map[uint32]proxy.I
 		}
 		switch kind, name, text := row[0], row[2], row[3]; {
 		case kind == "variable" && strings.Contains(name, "?"): // It may stand for a character outside utf8mb3.
-			inventory.Obstacle = proxy.PinReasonVariableName
+			inventory.PinReason = proxy.PinReasonVariableName
 		case kind == "variable":
 			inventory.UserVariables = append(inventory.UserVariables, name)
 		case kind == "lock":
-			inventory.Obstacle = proxy.PinReasonNamedLock
+			inventory.PinReason = proxy.PinReasonNamedLock
 		case kind == "table":
-			inventory.Obstacle = proxy.PinReasonTemporaryTable
+			inventory.PinReason = proxy.PinReasonTemporaryTable
 		case kind == "table lock":
-			inventory.Obstacle = proxy.PinReasonTableLock
+			inventory.PinReason = proxy.PinReasonTableLock
 		case kind == "unknown":
-			inventory.Obstacle = proxy.PinReasonUnknownState
+			inventory.PinReason = proxy.PinReasonUnknownState
 		case len(text) > maxCompleteTextSize, procedure.Name != "" && !hasSettings:
-			inventory.Obstacle = proxy.PinReasonNamedStatement
+			inventory.PinReason = proxy.PinReasonNamedStatement
 		default:
 			if inventory.NamedStatements == nil {
 				inventory.NamedStatements, inventory.NamedSettings = map[string]string{}, map[string]engine.ParsingSettings{}
@@ -195,7 +195,7 @@ func checkSessionInspection(ctx context.Context, conn *source.Conn) error {
 	if source.IsAccessDenied(err) {
 		return fmt.Errorf("%w; grant PROCESS, and SELECT ON performance_schema.*, to the source account", err)
 	}
-	if own := inventories[conn.ConnectionID()]; err == nil && (own.Obstacle != proxy.PinReasonNamedLock || len(own.UserVariables) == 0 || len(own.NamedStatements) == 0) {
+	if own := inventories[conn.ConnectionID()]; err == nil && (own.PinReason != proxy.PinReasonNamedLock || len(own.UserVariables) == 0 || len(own.NamedStatements) == 0) {
 		return errors.New("the source's performance_schema does not show user variables, prepared statements, metadata locks, files and memory; restore its default settings")
 	}
 	return err

@@ -26,7 +26,7 @@ const (
 
 // findLimitingMember returns the voter with the least disk space, or false if growth may continue. All members store the same
 // data, so one that is low usually precedes the others by little, and must stay able to apply the deletions. It is ignored only if
-// it does not lead and a quorum has ample space.
+// it does not lead and a quorum has unconstrained space.
 func findLimitingMember(members []consensus.MemberStatus) (limiting consensus.MemberStatus, found bool) {
 	ignoresFollowers := hasAmpleQuorum(members)
 	for _, member := range members {
@@ -56,7 +56,7 @@ func computeSpareBytes(members []consensus.MemberStatus, ownBytes int64) int64 {
 }
 
 func isAmpleVoter(member consensus.MemberStatus) bool {
-	return member.Reachable && !member.Learner && member.DiskLevel == diskspace.LevelAmple
+	return member.Reachable && !member.Learner && member.DiskLevel == diskspace.LevelUnconstrained
 }
 
 func hasAmpleQuorum(members []consensus.MemberStatus) bool {
@@ -157,14 +157,14 @@ func (n *node) runWhileSpaceIsLow(ctx context.Context, action func(context.Conte
 // reclaimSpaceWhileLow frees what this node stores without need, and hands leadership over, whenever its space is low.
 func (n *node) reclaimSpaceWhileLow(ctx context.Context) {
 	var group sync.WaitGroup
-	for _, action := range []func(context.Context) error{n.transferToAmpleVoter, n.machine.ReclaimSpace, n.releasePinnedSpace} {
+	for _, action := range []func(context.Context) error{n.transferToVoterWithSpace, n.machine.ReclaimSpace, n.releasePinnedSpace} {
 		group.Go(func() { n.runWhileSpaceIsLow(ctx, action) })
 	}
 	group.Wait()
 }
 
-// transferToAmpleVoter hands leadership over if only this node's disk would stop the cluster's writes.
-func (n *node) transferToAmpleVoter(ctx context.Context) error {
+// transferToVoterWithSpace hands leadership over if only this node's disk would stop the cluster's writes.
+func (n *node) transferToVoterWithSpace(ctx context.Context) error {
 	status := n.consensus.Status()
 	if status.Role != consensus.RoleLeader || !hasAmpleQuorum(status.Members) {
 		return nil

@@ -41,8 +41,8 @@ func (t *Transaction) lockGlobally(ctx context.Context, isCommit bool) error {
 	return err
 }
 
-// checkAccessPolicy refuses what the Gate forbids, and makes a lock of any mode wait for the end of a freeze. The state
-// machine checks the Gate again at commit.
+// checkAccessPolicy refuses what the AccessPolicy forbids, and makes a lock of any mode wait for the end of a freeze. The state
+// machine checks the AccessPolicy again at commit.
 func (t *Transaction) checkAccessPolicy(ctx context.Context, table *catalog.Table, mode LockMode) error {
 	epoch, database := t.scope.table.epoch, table.Database
 	accessMode := epoch.State().AccessPolicy.GetMode(database)

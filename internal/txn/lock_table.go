@@ -55,8 +55,8 @@ type lockShard struct {
 
 // lockSlot is what the keys with one hash share. Most requests read nothing else.
 type lockSlot struct {
-	// occupant may be nil. overflowCount counts the slot's locks in lockShard.locks.
-	occupant      *lock
+	// inlineLock may be nil. overflowCount counts the slot's locks in lockShard.locks.
+	inlineLock    *lock
 	overflowCount int
 	history       releaseHistory
 }
@@ -85,8 +85,8 @@ func (t *lockTable) newUnlistedLock(keyPrefix string) *lock {
 // findLock returns the lock of key, or nil. The caller holds s.mutex.
 func (s *lockShard) findLock(key []byte, slot *lockSlot) *lock {
 	switch {
-	case slot.occupant != nil && slot.occupant.key == string(key):
-		return slot.occupant
+	case slot.inlineLock != nil && slot.inlineLock.key == string(key):
+		return slot.inlineLock
 	case slot.overflowCount == 0:
 		return nil
 	}
@@ -104,8 +104,8 @@ func (s *lockShard) getLock(key []byte, slot *lockSlot) *lock {
 	} else {
 		l.key = unsafe.String(&l.shortKey[0], copy(l.shortKey[:], key))
 	}
-	if slot.occupant == nil && !strings.HasPrefix(l.key, namedLockPrefix) {
-		slot.occupant = l
+	if slot.inlineLock == nil && !strings.HasPrefix(l.key, namedLockPrefix) {
+		slot.inlineLock = l
 	} else {
 		s.locks[l.key] = l
 		slot.overflowCount++
@@ -117,8 +117,8 @@ func (s *lockShard) getLock(key []byte, slot *lockSlot) *lock {
 func (l *lock) unregister() {
 	switch {
 	case l.slot == nil:
-	case l.slot.occupant == l:
-		l.slot.occupant = nil
+	case l.slot.inlineLock == l:
+		l.slot.inlineLock = nil
 	case l.shard.locks[l.key] == l:
 		delete(l.shard.locks, l.key)
 		l.slot.overflowCount--

@@ -18,7 +18,7 @@ import (
 func requireNoLocks(t *testing.T, table *lockTable) {
 	require.Empty(t, table.waiting)
 	table.visitShards(func(shard *lockShard) { assert.Empty(t, shard.locks) })
-	assert.False(t, slices.ContainsFunc(table.slots[:], func(slot lockSlot) bool { return slot.occupant != nil || slot.overflowCount != 0 }))
+	assert.False(t, slices.ContainsFunc(table.slots[:], func(slot lockSlot) bool { return slot.inlineLock != nil || slot.overflowCount != 0 }))
 }
 
 func TestIndexedHoldersConflictLikeAListOfModes(t *testing.T) {

@@ -40,15 +40,15 @@ func (k *takeover) makeSourceLag() {
 	writers.Wait()
 }
 
-// relaxSource makes the source lag until the leader has changed its settings, and it has caught up.
-func (k *takeover) relaxSource() {
+// addApplierWorkers makes the source lag until the leader has changed its settings, and it has caught up.
+func (k *takeover) addApplierWorkers() {
 	k.makeSourceLag()
 	const backlog = " FROM entries WHERE note = 'lag'"
 	k.waitForCondition(k.source, "COUNT(*) = "+queryValue(k.t, k.connect(k.Leader()), "SELECT COUNT(*)"+backlog)+backlog)
 	// With slow syncs, other traffic can keep the lag above 0.
 	k.execute("SET GLOBAL binlog_group_commit_sync_delay = 0")
 	k.waitForStatus(func(status migration.Status) bool {
-		return status.ReverseStream != nil && *status.ReverseStream == reverse.Status{Running: true, IsRelaxed: true}
+		return status.ReverseStream != nil && *status.ReverseStream == reverse.Status{Running: true, HasExtraApplierWorkers: true}
 	})
 	require.Equal(k.t, "1,1", queryValue(k.t, k.source, syncSettingsQuery))
 }
@@ -58,7 +58,7 @@ func TestLaggingSourceIsRelaxedUntilRollbackOrFinish(t *testing.T) {
 	k.follow()
 	k.RunCLI("migrate", "cutover")
 	require.Equal(t, durableSettings, queryValue(t, k.source, settingsQuery))
-	k.relaxSource()
+	k.addApplierWorkers()
 	require.Equal(t, "1,1,1,32", queryValue(t, k.source, settingsQuery))
 	clustertest.Restart(t, k.Nodes[0])
 	k.armFailpoint("before-unfence", failpoint.StopAction)
@@ -73,7 +73,7 @@ func TestLaggingSourceIsRelaxedUntilRollbackOrFinish(t *testing.T) {
 
 	k.RunCLI("migrate", "wait")
 	k.RunCLI("migrate", "cutover")
-	k.relaxSource()
+	k.addApplierWorkers()
 	k.RunCLI("migrate", "finish")
 	require.Equal(t, durableSettings, queryValue(t, k.source, settingsQuery))
 }
@@ -161,7 +161,7 @@ func TestRestartOfARelaxedSourceRequiresAComparison(t *testing.T) {
 		require.NoError(t, server.Restart(t.Context()))
 	}
 	k.RunCLI("migrate", "cutover")
-	k.relaxSource()
+	k.addApplierWorkers()
 	clients.waitForCommits(t)
 	crashSource()
 	k.RunCLI("migrate", "rollback")
@@ -169,7 +169,7 @@ func TestRestartOfARelaxedSourceRequiresAComparison(t *testing.T) {
 
 	// A power loss can take the rows of a transaction and leave its GTID.
 	k.RunCLI("migrate", "cutover")
-	k.relaxSource()
+	k.addApplierWorkers()
 	k.execute("SET GLOBAL super_read_only = OFF")
 	k.executeUnlogged("DELETE FROM entries ORDER BY id DESC LIMIT 1")
 	crashSource()
@@ -199,7 +199,7 @@ func TestLeaderCrashDuringFinishLeavesTheSourceDurable(t *testing.T) {
 	k, _ := newRestartableTakeover(t, 1)
 	k.follow()
 	k.RunCLI("migrate", "cutover")
-	k.relaxSource()
+	k.addApplierWorkers()
 	k.armFailpoint("finish-after-commit", failpoint.StopAction)
 	waitForFinish := k.startCLI("migrate", "finish")
 	k.waitForFailpoint("finish-after-commit")

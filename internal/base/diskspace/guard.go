@@ -17,8 +17,8 @@ import (
 type Level uint8
 
 const (
-	// LevelAmple means at least ampleFactor times the margin.
-	LevelAmple Level = iota
+	// LevelUnconstrained means at least unconstrainedFactor times the margin.
+	LevelUnconstrained Level = iota
 	// LevelSufficient means at least the margin.
 	LevelSufficient
 	// LevelLow means that the data must not grow.
@@ -28,9 +28,9 @@ const (
 )
 
 const (
-	reserveFileName = "reserve"
-	ampleFactor     = 4
-	reserveStep     = 16 << 20
+	reserveFileName     = "reserve"
+	unconstrainedFactor = 4
+	reserveStep         = 16 << 20
 )
 
 // limits are sizes in bytes.
@@ -74,7 +74,7 @@ func (l limits) classifySpace(previous Level, freeBytes, missingReserveBytes int
 		status.Level = LevelExhausted
 	case freeBytes < status.RequiredBytes:
 		status.Level = LevelLow
-	case freeBytes < ampleFactor*l.margin:
+	case freeBytes < unconstrainedFactor*l.margin:
 		status.Level = LevelSufficient
 	}
 	return status
@@ -94,7 +94,7 @@ type Guard struct {
 	reservedBytes int64
 }
 
-// NewGuard returns a Guard whose level is LevelAmple until the first Refresh.
+// NewGuard returns a Guard whose level is LevelUnconstrained until the first Refresh.
 func NewGuard(lifetime context.Context, filesystem vfs.FS, directory string, logger *slog.Logger) *Guard {
 	guard := &Guard{lifetime: lifetime, filesystem: filesystem, directory: directory, logger: logger}
 	guard.status.Store(&Status{SpareBytes: math.MaxInt64})

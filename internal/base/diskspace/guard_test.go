@@ -67,7 +67,7 @@ func TestLevelAndReserveFollowFreeSpace(t *testing.T) {
 		freeMiB, expectedReserveMiB int64
 		expectedLevel               Level
 	}{
-		{4096, 16, LevelAmple}, {520, 16, LevelSufficient}, {500, 16, LevelLow}, {520, 16, LevelLow}, {0, 0, LevelLow},
+		{4096, 16, LevelUnconstrained}, {520, 16, LevelSufficient}, {500, 16, LevelLow}, {520, 16, LevelLow}, {0, 0, LevelLow},
 		{7, 0, LevelExhausted}, {20, 0, LevelLow}, {100, 16, LevelLow}, {600, 16, LevelSufficient},
 	} {
 		fs.freeBytes.Store(step.freeMiB << 20)

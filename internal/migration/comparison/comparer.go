@@ -87,7 +87,7 @@ func New(ctx context.Context, store *recordstore.Store, config Config) *Comparer
 // RunBackgroundChecks compares the pending tables until ctx ends or a comparison fails.
 func (c *Comparer) RunBackgroundChecks(ctx context.Context, current state.Record) error {
 	defer c.startUncertainRowChecks(ctx, current)()
-	defer c.startFirstUnversionedCheck(ctx, current)()
+	defer c.startFirstNontransactionalCheck(ctx, current)()
 	var previousRevisions map[string]bool
 	for {
 		revisions := map[string]bool{}

@@ -64,12 +64,12 @@ func (c *Comparer) runCheckRound(ctx context.Context, current state.Record, roun
 	if err != nil {
 		return nil, err
 	}
-	var unversionedIDs []uint32
+	var nontransactionalIDs []uint32
 	if !round.isFrozen {
-		if unversionedIDs, err = listUnversionedTables(ctx, current, scanned, rowDifferences); err != nil {
+		if nontransactionalIDs, err = listNontransactionalTables(ctx, current, scanned, rowDifferences); err != nil {
 			return nil, err
 		}
-		maps.DeleteFunc(rowDifferences, func(id uint32, _ []string) bool { return slices.Contains(unversionedIDs, id) })
+		maps.DeleteFunc(rowDifferences, func(id uint32, _ []string) bool { return slices.Contains(nontransactionalIDs, id) })
 	}
 	return checks, c.store.CommitWrites(nil, func(recorded state.Record, transaction *logentry.Transaction) error {
 		if !recorded.HasSecondCopy() {
@@ -97,7 +97,7 @@ func (c *Comparer) runCheckRound(ctx context.Context, current state.Record, roun
 			areRowsEqual := isScanned && len(inRows) == 0
 			result := checkRecord{
 				Revision: check.revision, Differences: slices.Concat(definitionDifferences[check.table.ID].Differences, inRows), IsCopyCompared: last.IsCopyCompared || areRowsEqual,
-				IsUnversioned: slices.Contains(unversionedIDs, check.table.ID),
+				IsNontransactional: slices.Contains(nontransactionalIDs, check.table.ID),
 			}
 			if !check.includesRows || areRowsEqual {
 				result.EqualRowsRevision = check.rowsRevision
@@ -117,8 +117,8 @@ func (c *Comparer) runCheckRound(ctx context.Context, current state.Record, roun
 	})
 }
 
-// listUnversionedTables returns the IDs of the tables whose rowDifferences may be concurrent writes, because their engine on the source has no snapshots.
-func listUnversionedTables(ctx context.Context, current state.Record, scanned []tableCheck, rowDifferences map[uint32][]string) (ids []uint32, err error) {
+// listNontransactionalTables returns the IDs of the tables whose rowDifferences may be concurrent writes, because their engine on the source has no snapshots.
+func listNontransactionalTables(ctx context.Context, current state.Record, scanned []tableCheck, rowDifferences map[uint32][]string) (ids []uint32, err error) {
 	differing := slices.DeleteFunc(slices.Clone(scanned), func(check tableCheck) bool { return len(rowDifferences[check.table.ID]) == 0 })
 	if len(differing) == 0 {
 		return nil, nil

@@ -64,8 +64,8 @@ type checkRecord struct {
 	EqualRowsRevision string `json:"equal_rows_revision,omitempty"`
 	// IsCopyCompared means that a scan has found the table's rows equal since they were copied. A recopy gives the table a new ID.
 	IsCopyCompared bool `json:"is_copy_compared,omitempty"`
-	// IsUnversioned means that the source's table has no snapshots, although the catalog says InnoDB: the binlog omits default_storage_engine.
-	IsUnversioned bool `json:"is_unversioned,omitempty"`
+	// IsNontransactional means that the source's table has no snapshots, although the catalog says InnoDB: the binlog omits default_storage_engine.
+	IsNontransactional bool `json:"is_unversioned,omitempty"`
 	// Tables and HasDifferingRoutine say what a verification found different.
 	Tables              source.TableNames `json:"tables,omitempty"`
 	HasDifferingRoutine bool              `json:"has_differing_routine,omitempty"`
@@ -102,22 +102,22 @@ type tableCheck struct {
 	includesRows bool
 	// isOnlyForCopy means that the only reason for includesRows is that the rows have never been compared.
 	isOnlyForCopy bool
-	// isUnversioned is checkRecord.IsUnversioned for this revision.
-	isUnversioned bool
+	// isNontransactional is checkRecord.IsNontransactional for this revision.
+	isNontransactional bool
 	// sourceIsCluster is that of the record. A cluster has snapshots of all tables.
 	sourceIsCluster bool
 }
 
 // needsFreeze reports whether the source has no consistent snapshots of the rows.
 func (c tableCheck) needsFreeze() bool {
-	return c.includesRows && !c.sourceIsCluster && (!c.table.HasTransactionalEngine() || c.isUnversioned)
+	return c.includesRows && !c.sourceIsCluster && (!c.table.HasTransactionalEngine() || c.isNontransactional)
 }
 
 // subtract returns what remains of c after the comparison last, which is the zero value if there was none.
 func (c tableCheck) subtract(last checkRecord) (remaining tableCheck, isPending bool) {
 	areRowsOutdated := !strings.HasPrefix(last.EqualRowsRevision, c.rowsRevision) && (c.includesRows || last.Version != 0)
 	c.isOnlyForCopy = c.isOnlyForCopy && !last.IsCopyCompared && !areRowsOutdated
-	c.isUnversioned = last.IsUnversioned && strings.HasPrefix(last.Revision, c.revision)
+	c.isNontransactional = last.IsNontransactional && strings.HasPrefix(last.Revision, c.revision)
 	c.includesRows = areRowsOutdated || c.isOnlyForCopy
 	return c, !strings.HasPrefix(last.Revision, c.revision) || (c.includesRows && len(last.Differences) == 0)
 }

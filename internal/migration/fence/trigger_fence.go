@@ -273,7 +273,7 @@ type triggerFence struct {
 	renameGTIDSet gtid.Set
 }
 
-// extend returns ErrAlterationsRemain after a time that lets the other duties run.
+// extend returns ErrAlterationsRemain after a time that lets the other periodic tasks run.
 func (f *triggerFence) extend(ctx context.Context, session Session, current state.Record, mayEndSessions bool) error {
 	const maxDuration = 2 * time.Second
 	applied := session.store.Machine.State()

@@ -15,7 +15,7 @@ const unloggedChangeMarker = "(not in the binlog)"
 
 func (s *ServerState) encodeAccountDigests() logentry.RecordWrite {
 	digests := map[string][]byte{}
-	for _, account := range s.carried.List() {
+	for _, account := range s.migrated.List() {
 		digests[account.Quote()] = account.HashAccess()
 	}
 	return encodeRecord(stream.AccountDigestsRecordName, stream.AccountDigests{Version: recordVersion, Digests: digests})
@@ -45,12 +45,12 @@ func (s *ServerState) ListAccountChangeRecords(accountsBeforeRead []byte, state 
 		return nil, err
 	}
 	for _, name := range slices.Concat(copied, s.AccountNames) {
-		own, carried := set.Lookup(name), s.carried.Lookup(name)
+		own, migrated := set.Lookup(name), s.migrated.Lookup(name)
 		var digest []byte
-		if carried != nil {
-			digest = carried.HashAccess()
+		if migrated != nil {
+			digest = migrated.HashAccess()
 		}
-		differsFromCopy := (carried == nil) != (own == nil) || own != nil && !isSameAccount(own, carried)
+		differsFromCopy := (migrated == nil) != (own == nil) || own != nil && !isSameAccount(own, migrated)
 		isChanged := previous.Digests == nil || !bytes.Equal(digest, previous.Digests[name.Quote()])
 		switch old := before.Lookup(name); {
 		case !differsFromCopy || !isChanged || own != nil && (own.IsLocal || own.IsReserved()):

@@ -16,14 +16,14 @@ func TestAccountChangeAfterTheReadIsNotUnlogged(t *testing.T) {
 	epoch := committest.Start(t).WaitForEpoch(t)
 	buildServerState := func(privilege string) *ServerState {
 		name := accounts.Name{User: "app", Host: "%"}
-		carried, failures := accounts.Import([]accounts.Definition{{Name: name, Statements: []string{"CREATE USER app", "GRANT " + privilege + " ON d.* TO app"}}})
+		migrated, failures := accounts.Import([]accounts.Definition{{Name: name, Statements: []string{"CREATE USER app", "GRANT " + privilege + " ON d.* TO app"}}})
 		require.Empty(t, failures)
-		return &ServerState{AccountNames: []accounts.Name{name}, carried: carried}
+		return &ServerState{AccountNames: []accounts.Name{name}, migrated: migrated}
 	}
 	// setPrivilege changes only the cluster's account, as the stream or a client does.
 	setPrivilege := func(privilege string) {
 		transaction := &logentry.Transaction{}
-		require.NoError(t, buildServerState(privilege).carried.AddToTransaction(transaction, epoch.State().Record(accounts.RecordName)))
+		require.NoError(t, buildServerState(privilege).migrated.AddToTransaction(transaction, epoch.State().Record(accounts.RecordName)))
 		require.NoError(t, epoch.Commit(t.Context(), transaction))
 	}
 	marksStale := func(readPrivilege string, accountsBeforeRead []byte) bool {
@@ -47,9 +47,9 @@ func TestAccountChangeAfterTheReadIsNotUnlogged(t *testing.T) {
 
 	// The source logs a change, and undoes it without a binlog event.
 	setPrivilege("UPDATE")
-	granted := buildServerState("DROP").carried
+	granted := buildServerState("DROP").migrated
 	transaction = &logentry.Transaction{}
-	require.NoError(t, stream.InvalidateAccountDigests(transaction, epoch.State().Record(stream.AccountDigestsRecordName), buildServerState("UPDATE").carried.ListChangedNames(granted)))
+	require.NoError(t, stream.InvalidateAccountDigests(transaction, epoch.State().Record(stream.AccountDigestsRecordName), buildServerState("UPDATE").migrated.ListChangedNames(granted)))
 	require.NoError(t, epoch.Commit(t.Context(), transaction))
 	setPrivilege("DROP")
 	require.True(t, marksStale("UPDATE", epoch.State().Record(accounts.RecordName)), "the read equals the last one")
@@ -58,12 +58,12 @@ func TestAccountChangeAfterTheReadIsNotUnlogged(t *testing.T) {
 func TestUnloggedChangeOfALoginRuleMarksAccountsStale(t *testing.T) {
 	name := accounts.Name{User: "app", Host: "%"}
 	buildServerState := func(clause string, secondaryCredential []byte) *ServerState {
-		carried, failures := accounts.Import([]accounts.Definition{
+		migrated, failures := accounts.Import([]accounts.Definition{
 			{Name: accounts.Name{User: "reader", Host: "%"}, Statements: []string{"CREATE USER reader"}},
 			{Name: name, Statements: []string{"CREATE USER app " + clause, "GRANT reader TO app"}, PasswordState: accounts.PasswordState{SecondaryCredential: secondaryCredential}},
 		})
 		require.Empty(t, failures)
-		return &ServerState{AccountNames: []accounts.Name{name}, carried: carried}
+		return &ServerState{AccountNames: []accounts.Name{name}, migrated: migrated}
 	}
 	epoch, transaction := committest.Start(t).WaitForEpoch(t), &logentry.Transaction{}
 	require.NoError(t, buildServerState("", nil).AddCopiedAccounts(transaction, epoch.State()))

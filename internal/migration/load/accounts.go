@@ -13,11 +13,11 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
-// carriedAccountsRecordName holds the accounts that came from the source, so that a later copy
+// migratedAccountsRecordName holds the accounts that came from the source, so that a later copy
 // removes those that the source has dropped. It outlives the load.
-const carriedAccountsRecordName = "carried_accounts"
+const migratedAccountsRecordName = "carried_accounts"
 
-type carriedAccountsRecord struct {
+type migratedAccountsRecord struct {
 	Version int             `json:"version"`
 	Names   []accounts.Name `json:"names"`
 }
@@ -29,9 +29,9 @@ type ServerState struct {
 	CutoverSettings []logentry.RecordWrite
 	// AccountNames lists every account of the source. It is empty if the migration's account may not read them.
 	AccountNames []accounts.Name
-	// AccountFailures has the cause for each account that is not carried, except for reserved ones.
+	// AccountFailures has the cause for each account that is not migrated, except for reserved ones.
 	AccountFailures map[accounts.Name]error
-	carried         *accounts.Set
+	migrated        *accounts.Set
 }
 
 // ReadServerState reads the current settings and accounts.
@@ -44,7 +44,7 @@ func ReadServerState(ctx context.Context, conn *source.Conn) (*ServerState, erro
 	for _, definition := range definitions {
 		server.AccountNames = append(server.AccountNames, definition.Name)
 	}
-	server.carried, server.AccountFailures = accounts.Import(definitions)
+	server.migrated, server.AccountFailures = accounts.Import(definitions)
 	return server.ReadSettings(ctx, conn)
 }
 
@@ -90,16 +90,16 @@ func (s *ServerState) addAccounts(transaction *logentry.Transaction, state *stat
 	if err != nil {
 		return err
 	}
-	carried := s.carried
+	migrated := s.migrated
 	if keepsLocal {
-		carried = carried.Filter(func(name accounts.Name) bool { return set.Lookup(name) == nil || !set.Lookup(name).IsLocal })
+		migrated = migrated.Filter(func(name accounts.Name) bool { return set.Lookup(name) == nil || !set.Lookup(name).IsLocal })
 	}
-	names := slices.DeleteFunc(slices.Clone(s.AccountNames), func(name accounts.Name) bool { return carried.Lookup(name) == nil })
-	transaction.Records = append(transaction.Records, encodeRecord(carriedAccountsRecordName, carriedAccountsRecord{recordVersion, names}), s.encodeAccountDigests())
+	names := slices.DeleteFunc(slices.Clone(s.AccountNames), func(name accounts.Name) bool { return migrated.Lookup(name) == nil })
+	transaction.Records = append(transaction.Records, encodeRecord(migratedAccountsRecordName, migratedAccountsRecord{recordVersion, names}), s.encodeAccountDigests())
 	// An account that can no longer be carried is dropped too: its earlier copy may give access that the source has revoked.
-	dropped := slices.DeleteFunc(copied, func(name accounts.Name) bool { return carried.Lookup(name) != nil })
+	dropped := slices.DeleteFunc(copied, func(name accounts.Name) bool { return migrated.Lookup(name) != nil })
 	// A cluster without accounts creates its administrator first, which an empty record would prevent.
-	if set = set.Merge(carried, dropped); len(set.List()) == 0 {
+	if set = set.Merge(migrated, dropped); len(set.List()) == 0 {
 		return nil
 	}
 	return set.AddToTransaction(transaction, state.Record(accounts.RecordName))
@@ -110,8 +110,8 @@ func listCopiedAccounts(state *statemachine.State) (set *accounts.Set, copied []
 	if set, err = accounts.Decode(state.Record(accounts.RecordName)); err != nil {
 		return nil, nil, err
 	}
-	var record carriedAccountsRecord
-	if err := decodeRecord(state, carriedAccountsRecordName, &record, &record.Version); err != nil {
+	var record migratedAccountsRecord
+	if err := decodeRecord(state, migratedAccountsRecordName, &record, &record.Version); err != nil {
 		return nil, nil, err
 	}
 	for _, account := range set.List() {
@@ -137,7 +137,7 @@ func MarkLocalAccounts(transaction *logentry.Transaction, state *statemachine.St
 	previous := state.Record(accounts.RecordName)
 	set, err := accounts.Decode(previous)
 	isUnmarked := func(account *accounts.Account) bool { return !account.IsReserved() && !account.IsLocal }
-	if err != nil || state.Record(carriedAccountsRecordName) != nil || !slices.ContainsFunc(set.List(), isUnmarked) {
+	if err != nil || state.Record(migratedAccountsRecordName) != nil || !slices.ContainsFunc(set.List(), isUnmarked) {
 		return err
 	}
 	return set.MarkLocal(true, isUnmarked).AddToTransaction(transaction, previous)

@@ -27,7 +27,7 @@ type copier struct {
 // copyJobs reads jobs into the queue of r until they are done or the snapshot has reached maximumAge.
 func (l *loader) copyJobs(ctx context.Context, r *round, jobs []*scan.Job, maximumAge time.Duration) error {
 	snapshot := r.snapshot
-	if err := snapshot.RejectUnversionedTables(ctx, listTargetTables(jobs)); err != nil {
+	if err := snapshot.RejectNontransactionalTables(ctx, listTargetTables(jobs)); err != nil {
 		return err
 	}
 	c := &copier{loader: l, round: r, openChunks: map[string]*chunk{}}

@@ -66,7 +66,7 @@ type tableRecord struct {
 }
 
 type storedRecord interface {
-	stageRecord | tableRecord | carriedAccountsRecord | stream.AccountDigests
+	stageRecord | tableRecord | migratedAccountsRecord | stream.AccountDigests
 }
 
 // isLoaded reports whether the load owns a database. Clients may use the others meanwhile.

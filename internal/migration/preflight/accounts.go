@@ -73,7 +73,7 @@ func (c *checker) formatGrant(privileges, object string) string {
 	return "GRANT " + privileges + " ON " + object + " TO the account " + catalog.QuoteString(c.options.Source.User)
 }
 
-// checkDefiners reports the objects that run as an account which is not carried. It must follow checkAccounts.
+// checkDefiners reports the objects that run as an account which is not migrated. It must follow checkAccounts.
 func (c *checker) checkDefiners(schema *catalog.Catalog) {
 	if len(c.accountFailures) == 0 || c.options.HasAccount == nil {
 		return

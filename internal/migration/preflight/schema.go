@@ -40,7 +40,7 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 			"change or drop it on the source, or leave it out with --exclude-tables or --databases")
 	}
 	for _, definition := range schema.Definitions {
-		c.checkUncarriedDefinition(definition)
+		c.checkUnmigratedDefinition(definition)
 	}
 	for _, summary := range schema.Tables {
 		if table := plan.Catalog.Table(summary.Database, summary.Name); table != nil {
@@ -203,7 +203,7 @@ func (c *checker) checkResultLabels(schema *catalog.Catalog) {
 	}
 }
 
-func (c *checker) checkUncarriedDefinition(definition source.Definition) {
+func (c *checker) checkUnmigratedDefinition(definition source.Definition) {
 	c.checkEncryption(definition.Describe(), definition.Kind == source.KindTable && source.DeclaresEncryption(definition.SQL))
 }
 

@@ -11,7 +11,7 @@ import (
 func TestEncryptedTableIsRefusedWithoutConsent(t *testing.T) {
 	listFindings := func(options Options, tableOptions string) []Finding {
 		c := checker{options: options}
-		c.checkUncarriedDefinition(source.Definition{Kind: source.KindTable, SQL: "CREATE TABLE `t` (`id` int) ENGINE=InnoDB " + tableOptions})
+		c.checkUnmigratedDefinition(source.Definition{Kind: source.KindTable, SQL: "CREATE TABLE `t` (`id` int) ENGINE=InnoDB " + tableOptions})
 		return c.report.Findings
 	}
 	const encrypted = "/*!80016 ENCRYPTION='Y' */"

@@ -104,7 +104,7 @@ func (c *comparison) trySample(ctx context.Context, sample proxy.Sample) (outcom
 	if err := c.openSnapshot(ctx); err != nil {
 		return outcome{}, err
 	}
-	if analyzeDeterminism(text, sqlMode, schema.AllObjects(), c.snapshot.UnversionedTables...).dependsOnSession {
+	if analyzeDeterminism(text, sqlMode, schema.AllObjects(), c.snapshot.NontransactionalTables...).dependsOnSession {
 		return outcome{}, nil
 	}
 	read.sourceSetup = []string{fmt.Sprintf("%s, max_execution_time = %d, lock_wait_timeout = 1", settings, sourceTimeout.Milliseconds())}

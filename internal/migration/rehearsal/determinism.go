@@ -32,11 +32,11 @@ type determinism struct {
 	limitOffset int
 }
 
-// analyzeDeterminism also covers every view that text may name. A table of unversionedTables rules a read out, as a stored
+// analyzeDeterminism also covers every view that text may name. A table of nontransactionalTables rules a read out, as a stored
 // function does: a snapshot shows its latest rows, and a read blocks its writers.
-func analyzeDeterminism(text, sqlMode string, objects []*catalog.Object, unversionedTables ...string) (found determinism) {
+func analyzeDeterminism(text, sqlMode string, objects []*catalog.Object, nontransactionalTables ...string) (found determinism) {
 	unvisited := map[string][]*catalog.Object{}
-	for _, name := range unversionedTables {
+	for _, name := range nontransactionalTables {
 		unvisited[strings.ToLower(name)] = []*catalog.Object{{Kind: catalog.ObjectFunction}}
 	}
 	for _, object := range objects {

@@ -129,8 +129,8 @@ func (s *Stream) listLaggingCounters(ctx context.Context, conn *source.Conn, cur
 	}), nil
 }
 
-// carryCounters requires a source that has every transaction of the fenced cluster.
-func (s *Stream) carryCounters(ctx context.Context, session fence.Session, current state.Record) error {
+// copyCounters requires a source that has every transaction of the fenced cluster.
+func (s *Stream) copyCounters(ctx context.Context, session fence.Session, current state.Record) error {
 	if current.Reverse == nil {
 		return nil
 	}

@@ -85,7 +85,7 @@ func (s *Stream) runBeforeFreeze(ctx context.Context, checked state.Record, step
 		defer cancel()
 		defer context.AfterFunc(ctx, cancel)()
 		stepError = step(stepContext, session)
-		return nil // The next duty detects the loss of the session.
+		return nil // The next periodic task detects the loss of the session.
 	})
 	return cmp.Or(err, stepError)
 }
@@ -120,8 +120,8 @@ func (s *Stream) WaitForLowLag(ctx context.Context, current state.Record) {
 		start, required := time.Now(), catalog.QuoteString(s.store.Machine.State().ExecutedGTIDSet().String())
 		err = conn.Execute(ctx, fmt.Sprintf("DO WAIT_FOR_EXECUTED_GTID_SET(%s, %.0f)", required, preferenceTime.Seconds()))
 		lag, isGrowing = time.Since(start), time.Since(start) > max(lag, largeLag)
-		if lag > preferredReverseLag && time.Since(firstStart) > largeLag && current.CanRelaxSource() && !current.SourceIsMySQL57 && !s.needsLowerReverseLag.Swap(true) {
-			for lag, isGrowing = preferenceTime, false; err == nil && !s.status.Load().IsRelaxed; {
+		if lag > preferredReverseLag && time.Since(firstStart) > largeLag && current.CanAddApplierWorkers() && !current.SourceIsMySQL57 && !s.needsLowerReverseLag.Swap(true) {
+			for lag, isGrowing = preferenceTime, false; err == nil && !s.status.Load().HasExtraApplierWorkers; {
 				err = poll.Sleep(ctx, poll.MinimumRetryDelay)
 			}
 		}

@@ -142,7 +142,7 @@ func (s *Stream) confirmReverseStreamEnd(ctx context.Context, session fence.Sess
 			return err
 		}
 	}
-	if err := s.carryCounters(ctx, session, current); err != nil {
+	if err := s.copyCounters(ctx, session, current); err != nil {
 		return err
 	}
 	return restoreDurability(ctx, session, current.GetOriginalValues())

@@ -245,7 +245,7 @@ func streamManualCommits(ctx context.Context, config source.Config, serverID str
 	return nextOffset, manual, err
 }
 
-// advanceBinlogScan is the duty of detectManualCommits.
+// advanceBinlogScan is the periodic task of detectManualCommits.
 func (s *Stream) advanceBinlogScan(ctx context.Context, conn *source.Conn) error {
 	if err := s.detectManualCommits(ctx, conn, reverseStatusInterval); !errors.Is(err, errBinlogScanIncomplete) {
 		return err

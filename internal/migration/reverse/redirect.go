@@ -31,7 +31,7 @@ type reverseSource struct {
 	// runningTime is the last time at which neither thread of the channel was stopped.
 	runningTime      time.Time
 	attemptedRepairs []tableRepair
-	// attemptedSaves and completedSaves last until the end of the refill.
+	// attemptedSaves and completedSaves last until the end of the resync.
 	attemptedSaves, completedSaves []saveAttempt
 }
 

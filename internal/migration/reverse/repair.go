@@ -17,7 +17,7 @@ const myISAMEngine = "MyISAM"
 
 // listMyISAMTables returns the migrated MyISAM tables by their names on the source, which may lag.
 func listMyISAMTables(ctx context.Context, conn *source.Conn, current state.Record) (source.TableNames, error) {
-	engines, err := source.ReadUnversionedEngines(ctx, conn, current.Selection)
+	engines, err := source.ReadNontransactionalEngines(ctx, conn, current.Selection)
 	var names []ddl.Name
 	for name, engine := range engines {
 		if engine == myISAMEngine {
@@ -65,14 +65,14 @@ func (s *Stream) listCrashedTableIDs(ctx context.Context, conn *source.Conn, cur
 	return ids, err
 }
 
-// tableRepair lets the applier pass a MyISAM table that is crashed or full. The refill then restores its rows.
+// tableRepair lets the applier pass a MyISAM table that is crashed or full. The resync then restores its rows.
 type tableRepair struct {
 	statement string
 	// serverStart is ReverseStream.ServerStart. A term tries each repair once.
 	serverStart string
 }
 
-// planRepair returns a repair and the tables to refill after it, or nil unless one is possible now, and may end the applier's error.
+// planRepair returns a repair and the tables to resync after it, or nil unless one is possible now, and may end the applier's error.
 func (r *memoryResync) planRepair(ctx context.Context, current state.Record) (*tableRepair, []uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()

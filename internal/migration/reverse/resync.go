@@ -44,7 +44,7 @@ var errResyncing = errors.New("the source's MEMORY, MyISAM or resent tables are 
 // errStaleObjects lasts until a rebuild.
 var errStaleObjects = errors.New("the source has stale objects")
 
-// errResyncIsDue ends the session, so that the next one begins the refill.
+// errResyncIsDue ends the session, so that the next one begins the resync.
 var errResyncIsDue = fmt.Errorf("%w: %w", errResyncing, source.ErrRetry)
 
 // checkResyncHasEnded returns errResyncing until the source has the rows of its MEMORY tables again.
@@ -85,7 +85,7 @@ func (s *Stream) WaitForResync(ctx context.Context) error {
 
 // listMemoryTables returns the migrated MEMORY tables by their names on the source, which may lag, and in the cluster.
 func (s *Stream) listMemoryTables(ctx context.Context, conn *source.Conn, current state.Record) (onSource source.TableNames, inCluster []*catalog.Table, err error) {
-	engines, err := source.ReadUnversionedEngines(ctx, conn, current.Selection)
+	engines, err := source.ReadNontransactionalEngines(ctx, conn, current.Selection)
 	for name, engine := range engines {
 		if engine == source.MemoryEngine {
 			onSource = onSource.Union(name)
@@ -99,7 +99,7 @@ func (s *Stream) listMemoryTables(ctx context.Context, conn *source.Conn, curren
 	return onSource, inCluster, err
 }
 
-// memoryResync is the progress of the refill on one Session.
+// memoryResync is the progress of the resync on one Session.
 type memoryResync struct {
 	stream          *Stream
 	session         fence.Session
@@ -206,14 +206,14 @@ func (r *memoryResync) resumeDeferred(expected state.Record, recorded *state.Rev
 }
 
 func (r *memoryResync) setVariables(ctx context.Context, values map[string]string) error {
-	// After --external-fence the account may lack the privilege. The refill then succeeds unless the applier misses a row.
+	// After --external-fence the account may lack the privilege. The resync then succeeds unless the applier misses a row.
 	if err := r.session.Execute(ctx, FormatSetGlobal(values)); !source.IsAccessDenied(err) {
 		return err
 	}
 	return nil
 }
 
-// recordImplicitTruncations finds the transactions that MySQL logs when it first opens a MEMORY table. The refill undoes
+// recordImplicitTruncations finds the transactions that MySQL logs when it first opens a MEMORY table. The resync undoes
 // them, so the cluster must not apply them after a rollback.
 func (r *memoryResync) recordImplicitTruncations(ctx context.Context, expected state.Record, names source.TableNames) error {
 	before, err := r.session.ReadExecutedGTIDSet(ctx)

@@ -18,7 +18,7 @@ import (
 )
 
 // A stale table may have unlogged rows that no comparison has found, so a rebuild saves it on the source before its DROP.
-// The refill of a crashed MyISAM table does the same before its TRUNCATE.
+// The resync of a crashed MyISAM table does the same before its TRUNCATE.
 
 const (
 	// savedTableDatabase is never migrated, fenced or compared.
@@ -72,12 +72,12 @@ func listPresentKeys(schema *catalog.Catalog, changes []loggedChange, key catalo
 	return slices.DeleteFunc(listKeysTiedByRenames(changes, key), func(tied catalog.ObjectKey) bool { return schema.Table(tied.Database, tied.Name) == nil })
 }
 
-// saveCrashedTables copies the source's tables of ReverseStream.CrashedTableIDs, and returns the IDs that the refill may overwrite.
+// saveCrashedTables copies the source's tables of ReverseStream.CrashedTableIDs, and returns the IDs that the resync may overwrite.
 // A table without a copy keeps its rows, so a comparison decides whether it needs a resend. It may stop the applier.
 func (r *memoryResync) saveCrashedTables(ctx context.Context, expected, current state.Record) ([]uint32, error) {
 	s := r.stream
 	ids := slices.DeleteFunc(slices.Clone(current.Reverse.CrashedTableIDs), func(id uint32) bool {
-		// Only a restart justifies the refill of a former MEMORY table, which gets no copy.
+		// Only a restart justifies the resync of a former MEMORY table, which gets no copy.
 		table := s.store.Machine.State().Catalog.TableByID(id)
 		return slices.Contains(current.Reverse.ResentTableIDs, id) || current.Reverse.AreMemoryTablesIntact && table != nil && table.Engine != myISAMEngine
 	})
@@ -150,7 +150,7 @@ func (r *memoryResync) forgetInterruptedSave(ctx context.Context, expected state
 	return r.stream.store.CommitEvent(&expected, state.TableSaveFailed(saved))
 }
 
-// saveAttempt identifies the copy of a table that a term tries once for a refill.
+// saveAttempt identifies the copy of a table that a term tries once for a resync.
 type saveAttempt struct {
 	name ddl.Name
 	// serverStart is ReverseStream.ServerStart.

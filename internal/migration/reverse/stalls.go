@@ -22,7 +22,7 @@ const (
 	retryCountQuery = "SELECT SUM(COUNT_TRANSACTIONS_RETRIES) FROM performance_schema.replication_applier_status"
 )
 
-// workerStalls tracks the retried transactions of a relaxed source.
+// workerStalls tracks the retried transactions of a source with extra workers.
 type workerStalls struct {
 	retryCount string
 	times      []time.Time
@@ -57,11 +57,11 @@ func (r *reverseTuner) detectActivity(ctx context.Context) (bool, error) {
 	return previousCount != "" && previousCount != row[0], nil
 }
 
-// adaptWorkerCount alternates between the parallel workers of a relaxed source and a single one.
+// adaptWorkerCount alternates between the parallel workers of a source with extra workers and a single one.
 func (r *reverseTuner) adaptWorkerCount(ctx context.Context, current state.Record) error {
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()
-	settings := getRelaxedSettings(current.GetOriginalValues())
+	settings := getExtraWorkerSettings(current.GetOriginalValues())
 	var next workerStalls
 	if r.stalls.singleWorkerEnd.IsZero() {
 		variable, singleValue := replicaWorkerCountVariable, "1"

@@ -210,7 +210,7 @@ func (s *Stream) measureLag(ctx context.Context, session fence.Session) (*Status
 	if err != nil {
 		return nil, err
 	}
-	status := &Status{LagTransactions: required.Subtract(executed).Count(), IsRelaxed: current.IsSourceRelaxed(), Error: skipCause}
+	status := &Status{LagTransactions: required.Subtract(executed).Count(), HasExtraApplierWorkers: current.HasExtraApplierWorkers(), Error: skipCause}
 	if err := threads.GetError(); err != nil && skipCause == "" {
 		status.Error = err.Error()
 	}
@@ -226,7 +226,7 @@ func (s *Stream) measureLag(ctx context.Context, session fence.Session) (*Status
 type Status struct {
 	Running         bool   `json:"running"`
 	LagTransactions uint64 `json:"lag_transactions"`
-	// IsRelaxed says that the source may have more applier workers, in order to keep up.
-	IsRelaxed bool   `json:"relaxed,omitempty"`
-	Error     string `json:"error,omitempty"`
+	// HasExtraApplierWorkers says that the source may have more applier workers, in order to keep up.
+	HasExtraApplierWorkers bool   `json:"relaxed,omitempty"`
+	Error                  string `json:"error,omitempty"`
 }

@@ -26,7 +26,7 @@ import (
 )
 
 // With its default settings, MySQL applies a fraction of the rate that it commits as a primary; see journal/reverse-stream-speed.md.
-// While the old source lags, the leader therefore relaxes those settings. The cluster has every transaction meanwhile.
+// While the old source lags, the leader therefore changes those settings. The cluster has every transaction meanwhile.
 //
 //   - The original values are committed before the first change, and restored and synced before the source is unfenced.
 //   - The commit order stays, because a client can read the old source at any time.
@@ -35,10 +35,10 @@ import (
 //     a rollback waits for it.
 
 const (
-	// maxReverseLag is the number of transactions above which a rollback does not begin, and the source is relaxed.
+	// maxReverseLag is the number of transactions above which a rollback does not begin, and the source gets extra workers.
 	maxReverseLag = 1000
-	// relaxedPeriod is the time without such a lag after which the source gets its own settings again.
-	relaxedPeriod = 10 * time.Minute
+	// extraWorkersPeriod is the time without such a lag after which the source gets its own settings again.
+	extraWorkersPeriod = 10 * time.Minute
 	// firstVersionWithCommitOrder has commitOrderVariable. By default, earlier versions apply on one thread.
 	firstVersionWithCommitOrder = 80026
 	// firstVersionWithGTIDsInRedoLog keeps the GTIDs of transactions that its binlog has lost.
@@ -53,21 +53,21 @@ const (
 	workerOrderVariable  = "slave_preserve_commit_order"
 	// replicaWorkerCountVariable is WorkerCountVariable from firstVersionWithCommitOrder on. The workers share each sync of the redo log.
 	replicaWorkerCountVariable = "replica_parallel_workers"
-	relaxedWorkerCount         = 32
+	raisedWorkerCount          = 32
 )
 
-// getRelaxedSettings returns the global variables of originalValues with the values for a source that lags.
-func getRelaxedSettings(originalValues map[string]string) map[string]string {
+// getExtraWorkerSettings returns the global variables of originalValues with the values for a source that lags.
+func getExtraWorkerSettings(originalValues map[string]string) map[string]string {
 	// The syncs and commitOrderVariable keep their original values, which also restores them after a leader of an earlier release.
 	settings := maps.Clone(originalValues)
 	if settings[state.WorkerCountVariable] == "0" {
-		settings[state.WorkerCountVariable], settings[parallelTypeVariable] = strconv.Itoa(relaxedWorkerCount), "LOGICAL_CLOCK"
+		settings[state.WorkerCountVariable], settings[parallelTypeVariable] = strconv.Itoa(raisedWorkerCount), "LOGICAL_CLOCK"
 		if _, canRestore := settings[workerOrderVariable]; canRestore {
 			settings[workerOrderVariable] = "1"
 		}
 	}
 	if workerCount, _ := strconv.Atoi(settings[replicaWorkerCountVariable]); workerCount > 1 {
-		settings[replicaWorkerCountVariable] = strconv.Itoa(max(workerCount, relaxedWorkerCount))
+		settings[replicaWorkerCountVariable] = strconv.Itoa(max(workerCount, raisedWorkerCount))
 	}
 	return settings
 }
@@ -141,7 +141,7 @@ func (s *Stream) detectUnsyncedCommits(ctx context.Context, session fence.Sessio
 }
 
 // restoreDurability returns once the source has synced its redo log, which its own settings may not do at each commit.
-// A relaxed source then has originalValues, except for those of its applier.
+// A source with extra workers then has originalValues, except for those of its applier.
 func restoreDurability(ctx context.Context, session fence.Session, originalValues map[string]string) error {
 	if originalValues == nil {
 		return session.Execute(ctx, formatLogFlush(session.Conn))
@@ -169,7 +169,7 @@ func formatLogFlush(conn *source.Conn) string {
 	return flush
 }
 
-// EndReverseStream removes the channel, and gives a relaxed source its originalValues.
+// EndReverseStream removes the channel, and gives a source with extra workers its originalValues.
 func EndReverseStream(ctx context.Context, session fence.Session, originalValues map[string]string) error {
 	if err := (fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel}).Remove(ctx); err != nil {
 		return err
@@ -181,9 +181,9 @@ func EndReverseStream(ctx context.Context, session fence.Session, originalValues
 type reverseTuner struct {
 	stream  *Stream
 	session fence.Session
-	// isRelaxed says that this session has applied relaxedSettings. An earlier one may have ended halfway.
-	isRelaxed   bool
-	lastLagTime time.Time
+	// hasExtraApplierWorkers says that this session has applied extraWorkerSettings. An earlier one may have ended halfway.
+	hasExtraApplierWorkers bool
+	lastLagTime            time.Time
 	// failedAt is the source's GTID set at the last failure of its parallel workers.
 	failedAt gtid.Set
 	stalls   workerStalls
@@ -192,17 +192,17 @@ type reverseTuner struct {
 // adaptSettings follows each measurement of the reverse stream.
 func (r *reverseTuner) adaptSettings(ctx context.Context, expected state.Record, status *Status) error {
 	current, err := r.stream.store.Read()
-	if err != nil || !current.CanRelaxSource() {
+	if err != nil || !current.CanAddApplierWorkers() {
 		return err
 	} else if !status.Running {
 		return r.recoverWorkers(ctx, expected, current)
 	}
-	if r.needsFasterApply(current, status) || current.IsSourceRelaxed() && !r.isRelaxed {
+	if r.needsFasterApply(current, status) || current.HasExtraApplierWorkers() && !r.hasExtraApplierWorkers {
 		r.lastLagTime = time.Now()
 	}
-	if shouldRelax := time.Since(r.lastLagTime) < relaxedPeriod; shouldRelax && r.isRelaxed {
+	if needsExtraWorkers := time.Since(r.lastLagTime) < extraWorkersPeriod; needsExtraWorkers && r.hasExtraApplierWorkers {
 		return r.adaptWorkerCount(ctx, current)
-	} else if shouldRelax == r.isRelaxed {
+	} else if needsExtraWorkers == r.hasExtraApplierWorkers {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
@@ -211,16 +211,16 @@ func (r *reverseTuner) adaptSettings(ctx context.Context, expected state.Record,
 	if isActive, err := r.detectActivity(ctx); err != nil || !isActive && status.LagTransactions > 0 {
 		return err
 	}
-	if r.isRelaxed {
+	if r.hasExtraApplierWorkers {
 		err = r.restoreSettings(ctx, expected, current.GetOriginalValues())
 	} else {
-		err = r.relaxSettings(ctx, expected, current.GetOriginalValues())
+		err = r.applyExtraWorkerSettings(ctx, expected, current.GetOriginalValues())
 	}
 	if err != nil {
 		return fmt.Errorf("adapt the source's settings to its lag: %w", err)
 	}
-	r.isRelaxed, r.stalls = !r.isRelaxed, workerStalls{}
-	r.stream.store.Logger.Info("the old source's settings have changed", "is_relaxed", r.isRelaxed, "lag_transactions", status.LagTransactions)
+	r.hasExtraApplierWorkers, r.stalls = !r.hasExtraApplierWorkers, workerStalls{}
+	r.stream.store.Logger.Info("the old source's settings have changed", "is_relaxed", r.hasExtraApplierWorkers, "lag_transactions", status.LagTransactions)
 	return nil
 }
 
@@ -272,28 +272,28 @@ func detectCommits(ctx context.Context, conn *source.Conn) (bool, error) {
 	return !after.Equal(before), err
 }
 
-// relaxSettings takes the recorded originalValues, which are nil for a source that is not relaxed yet.
-func (r *reverseTuner) relaxSettings(ctx context.Context, expected state.Record, originalValues map[string]string) error {
+// applyExtraWorkerSettings takes the recorded originalValues, which are nil for a source without extra workers.
+func (r *reverseTuner) applyExtraWorkerSettings(ctx context.Context, expected state.Record, originalValues map[string]string) error {
 	values, err := readTunedSettings(ctx, r.session.Conn)
 	if err == nil && originalValues == nil {
 		originalValues = values
-		err = r.stream.store.CommitEvent(&expected, state.RelaxationPlanned{OriginalValues: values})
+		err = r.stream.store.CommitEvent(&expected, state.ExtraWorkersPlanned{OriginalValues: values})
 	}
 	if err != nil {
 		return err
 	}
-	relaxedSettings := getRelaxedSettings(originalValues)
-	if maps.Equal(values, relaxedSettings) {
+	extraWorkerSettings := getExtraWorkerSettings(originalValues)
+	if maps.Equal(values, extraWorkerSettings) {
 		return nil
 	}
-	return r.restartApplierWith(ctx, relaxedSettings)
+	return r.restartApplierWith(ctx, extraWorkerSettings)
 }
 
 func (r *reverseTuner) restoreSettings(ctx context.Context, expected state.Record, originalValues map[string]string) error {
 	if err := r.restartApplierWith(ctx, originalValues); err != nil {
 		return err
 	}
-	return r.stream.store.CommitEvent(&expected, state.RelaxationEnded{SyncsEachCommit: originalValues[redoSyncVariable] == "1"})
+	return r.stream.store.CommitEvent(&expected, state.ExtraWorkersRemoved{SyncsEachCommit: originalValues[redoSyncVariable] == "1"})
 }
 
 // restartApplierWith may leave the applier stopped after an error, until the next startChannel.

@@ -22,8 +22,8 @@ type BoundedSnapshot struct {
 	Conn *Conn
 	// CommitsInOrder says that the snapshot has a prefix of the binlog, and not any subset of concurrent transactions.
 	CommitsInOrder bool
-	// UnversionedTables are the names, without a database, of the tables whose engine has no snapshots.
-	UnversionedTables []string
+	// NontransactionalTables are the names, without a database, of the tables whose engine has no snapshots.
+	NontransactionalTables []string
 }
 
 // ConnectBoundedSnapshot prepares a snapshot, which ends with ctx.
@@ -48,7 +48,7 @@ func ConnectBoundedSnapshot(ctx context.Context, config Config) (*BoundedSnapsho
 		return nil, err
 	}
 	for _, row := range rows {
-		snapshot.UnversionedTables = append(snapshot.UnversionedTables, row[0])
+		snapshot.NontransactionalTables = append(snapshot.NontransactionalTables, row[0])
 	}
 	ordersCommits, err := conn.ReadVariable(ctx, "binlog_order_commits")
 	snapshot.CommitsInOrder = ordersCommits == "1"

@@ -112,11 +112,11 @@ func TestCompression(t *testing.T) {
 	require.Less(t, rate, streamCompressionThreshold)
 
 	require.NoError(t, plain.Execute(ctx, "SET GLOBAL protocol_compression_algorithms = DEFAULT"))
-	requireTwinsFollowTheLink(t, config)
+	requireCompressionFollowsTheLink(t, config)
 }
 
-// requireTwinsFollowTheLink needs a slow link to the server of TestCompression.
-func requireTwinsFollowTheLink(t *testing.T, config Config) {
+// requireCompressionFollowsTheLink needs a slow link to the server of TestCompression.
+func requireCompressionFollowsTheLink(t *testing.T, config Config) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	config.Compression = CompressionAuto
@@ -135,14 +135,14 @@ func requireTwinsFollowTheLink(t *testing.T, config Config) {
 	conn := snapshot.Connections[0]
 	require.Same(t, conn, conn.SelectTransport())
 	readUntilShare(1, 0)
-	twin := conn.SelectTransport()
-	require.NotSame(t, conn, twin)
+	compressedConnection := conn.SelectTransport()
+	require.NotSame(t, conn, compressedConnection)
 	require.NoError(t, snapshot.watcher.useControl(func(control *Conn) error { return control.Execute(ctx, "DELETE FROM d.t WHERE id = 0") }))
-	row, err := twin.QueryRow(ctx, "SELECT MIN(id) FROM d.t", 1)
+	row, err := compressedConnection.QueryRow(ctx, "SELECT MIN(id) FROM d.t", 1)
 	require.NoError(t, err)
 	require.Equal(t, "0", row[0])
-	require.NoError(t, twin.Execute(ctx, "SELECT REPEAT('x', 4000) FROM "+FormatSequence(20)+" AS a"))
-	require.Greater(t, cap(twin.client.Conn.Conn.(*compressedSocket).decoded), 64<<10, "a frame has the size of the source's buffer")
+	require.NoError(t, compressedConnection.Execute(ctx, "SELECT REPEAT('x', 4000) FROM "+FormatSequence(20)+" AS a"))
+	require.Greater(t, cap(compressedConnection.client.Conn.Conn.(*compressedSocket).decoded), 64<<10, "a frame has the size of the source's buffer")
 	readUntilShare(0, 10*time.Millisecond)
 }
 

@@ -151,8 +151,8 @@ type Conn struct {
 	// isGuarded is set by Snapshot.startGuard.
 	isGuarded bool
 	usage     *usage
-	// compressedTwin, if set, is a compressed connection of the same snapshot.
-	compressedTwin *Conn
+	// compressedConnection, if set, is a compressed connection of the same snapshot.
+	compressedConnection *Conn
 	// isReceivingRows is set from the first row of Snapshot.Read to its end.
 	isReceivingRows, isAwaitingBytes atomic.Bool
 	// lastQuery is the last one sent, and lastReadTime is the start of the last read of the socket, in Unix nanoseconds.

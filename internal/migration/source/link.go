@@ -29,7 +29,7 @@ type link struct {
 	mutex      sync.Mutex
 	rate       float64
 	expiryTime time.Time
-	// compressedShare is the share of reads for which Conn.SelectTransport selects the twin.
+	// compressedShare is the share of reads for which Conn.SelectTransport selects the compressed connection.
 	compressedShare float64
 }
 

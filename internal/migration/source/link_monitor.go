@@ -11,7 +11,7 @@ import (
 )
 
 // Compression costs the source several times as much as sending wide rows, and is fixed when a session starts. So a load has a
-// compressed twin of each connection, and uses the twins only while its reads wait for the link. See journal/load-network.md.
+// compressed counterpart of each connection, and uses the compressed connections only while its reads wait for the link. See journal/load-network.md.
 
 const (
 	linkSampleInterval = 50 * time.Millisecond
@@ -42,10 +42,10 @@ func (s observedSocket) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// SelectTransport returns c or its compressed twin, which has the same snapshot, for one range of rows.
+// SelectTransport returns c or its compressed connection, which has the same snapshot, for one range of rows.
 func (c *Conn) SelectTransport() *Conn {
-	if c.compressedTwin != nil && rand.Float64() < c.usage.link.getCompressedShare() {
-		return c.compressedTwin
+	if c.compressedConnection != nil && rand.Float64() < c.usage.link.getCompressedShare() {
+		return c.compressedConnection
 	}
 	return c
 }

@@ -92,7 +92,7 @@ func (s *Snapshot) startWithLockedCopy(ctx context.Context, isSelected func(ddl.
 	if number := GetErrorNumber(err); number == sqlerror.NoSuchTable || number == sqlerror.UnknownDatabase {
 		return fmt.Errorf("DDL has removed a MyISAM or MEMORY table (%s): %w", err.Error(), ErrRetry)
 	} else if IsAccessDenied(err) {
-		// A verification then reads the latest rows, and RejectUnversionedTables stops a load.
+		// A verification then reads the latest rows, and RejectNontransactionalTables stops a load.
 		conn.Close()
 		if s.lockedCopy = (lockedCopy{}); !isStarted {
 			return start(ctx)

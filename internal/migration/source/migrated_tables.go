@@ -20,9 +20,9 @@ func ListMigratedDatabases(ctx context.Context, conn *Conn, selection Selection)
 	return slices.DeleteFunc(databases, func(name string) bool { return !selection.IncludesDatabase(name) }), err
 }
 
-// ReadUnversionedEngines returns the engine of each migrated table that the source keeps outside InnoDB. The catalog
+// ReadNontransactionalEngines returns the engine of each migrated table that the source keeps outside InnoDB. The catalog
 // may name another, because the binlog omits default_storage_engine.
-func ReadUnversionedEngines(ctx context.Context, conn *Conn, selection Selection) (map[ddl.Name]string, error) {
+func ReadNontransactionalEngines(ctx context.Context, conn *Conn, selection Selection) (map[ddl.Name]string, error) {
 	if !conn.Capabilities().HasStorageEngines {
 		return nil, nil
 	}

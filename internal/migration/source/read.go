@@ -145,7 +145,7 @@ func (s *Snapshot) hasHealthThrottle() bool {
 // MonitorHealth adapts the number of concurrent reads to the latency of the source's application, until ctx ends.
 // It calls notify after each adjustment. It also adapts their compression to the link.
 func (s *Snapshot) MonitorHealth(ctx context.Context, notify func()) {
-	if s.Connections[0].compressedTwin != nil {
+	if s.Connections[0].compressedConnection != nil {
 		go s.monitorLink(ctx)
 	}
 	if s.hasHealthThrottle() {

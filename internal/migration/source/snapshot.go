@@ -24,7 +24,7 @@ type SnapshotOptions struct {
 	RejectPreparedXA bool
 	// NeedsLockedCopy, if set, selects the MyISAM and MEMORY tables that the snapshot must include; see lockedCopy.
 	NeedsLockedCopy func(ddl.Name) bool
-	// AdaptsCompression lets half of the connections be compressed twins of the others; see Conn.SelectTransport.
+	// AdaptsCompression lets half of the connections be compressed counterparts of the others; see Conn.SelectTransport.
 	AdaptsCompression bool
 	// ReceiveBufferBytes bounds the memory of ReceivedTransactions.
 	ReceiveBufferBytes int64
@@ -46,7 +46,7 @@ type Snapshot struct {
 	config  Config
 	options SnapshotOptions
 	usage   *usage
-	// readers are Connections and their twins.
+	// readers are Connections and their compressed connections.
 	readers      []*Conn
 	watcher      *definitionWatcher
 	stopWatchdog func()
@@ -94,14 +94,14 @@ func (s *Snapshot) open(ctx context.Context) error {
 		return err
 	}
 	s.HasSlowLink = linkRate < slowLinkRate
-	const minimumTwinCount = 4
+	const minimumCompressedCount = 4
 	count := s.options.ConnectionCount
-	hasTwins := s.options.AdaptsCompression && s.config.Compression == CompressionAuto && !s.HasSlowLink && linkRate < fastLinkRate && count >= 2*minimumTwinCount
-	isCompressed, err := selectCompression(ctx, s.config, s.HasSlowLink || hasTwins)
+	hasCompressedConnections := s.options.AdaptsCompression && s.config.Compression == CompressionAuto && !s.HasSlowLink && linkRate < fastLinkRate && count >= 2*minimumCompressedCount
+	isCompressed, err := selectCompression(ctx, s.config, s.HasSlowLink || hasCompressedConnections)
 	if err != nil {
 		return err
 	}
-	if err := s.connectReaders(ctx, isCompressed, hasTwins && isCompressed); err != nil {
+	if err := s.connectReaders(ctx, isCompressed, hasCompressedConnections && isCompressed); err != nil {
 		return err
 	}
 	if s.options.WaitsForBaseline {
@@ -113,18 +113,18 @@ func (s *Snapshot) open(ctx context.Context) error {
 	if err := s.startReaders(ctx, connector); err != nil {
 		return err
 	}
-	isCompressed = isCompressed && (!hasTwins || linkRate < watcherCompressionThreshold)
+	isCompressed = isCompressed && (!hasCompressedConnections || linkRate < watcherCompressionThreshold)
 	s.watcher, err = startDefinitionWatcher(ctx, s.config, s.GTIDSet, isCompressed, s.options, subscription)
 	return err
 }
 
-func (s *Snapshot) connectReaders(ctx context.Context, isCompressed, hasTwins bool) error {
+func (s *Snapshot) connectReaders(ctx context.Context, isCompressed, hasCompressedConnections bool) error {
 	s.readers = make([]*Conn, s.options.ConnectionCount)
-	if s.Connections = s.readers; hasTwins {
+	if s.Connections = s.readers; hasCompressedConnections {
 		s.Connections = s.readers[:(len(s.readers)+1)/2]
 	}
 	err := runConcurrently(len(s.readers), func(i int) (err error) {
-		if s.readers[i], err = connect(ctx, s.config, isCompressed && (!hasTwins || i >= len(s.Connections))); err != nil {
+		if s.readers[i], err = connect(ctx, s.config, isCompressed && (!hasCompressedConnections || i >= len(s.Connections))); err != nil {
 			return err
 		}
 		return s.readers[i].prepareReader(ctx)
@@ -132,8 +132,8 @@ func (s *Snapshot) connectReaders(ctx context.Context, isCompressed, hasTwins bo
 	if err != nil {
 		return err
 	}
-	for i, twin := range s.readers[len(s.Connections):] {
-		s.Connections[i].compressedTwin = twin
+	for i, compressedConnection := range s.readers[len(s.Connections):] {
+		s.Connections[i].compressedConnection = compressedConnection
 	}
 	return nil
 }

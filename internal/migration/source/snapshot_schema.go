@@ -92,10 +92,10 @@ func (s *Snapshot) ReadDefinitions(ctx context.Context, schema *Schema, frequent
 	})
 }
 
-// RejectUnversionedTables returns an error if one of tables has an engine that shows a snapshot its latest rows.
+// RejectNontransactionalTables returns an error if one of tables has an engine that shows a snapshot its latest rows.
 // It asks the source, because the binlog omits an engine that comes from default_storage_engine. A later
 // change of the engine invalidates the reads of its table.
-func (s *Snapshot) RejectUnversionedTables(ctx context.Context, tables []*catalog.Table) error {
+func (s *Snapshot) RejectNontransactionalTables(ctx context.Context, tables []*catalog.Table) error {
 	if !s.Connections[0].Capabilities().HasStorageEngines {
 		return nil
 	}

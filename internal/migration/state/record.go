@@ -58,7 +58,7 @@ type Record struct {
 	SourceIsMySQL57 bool `json:"source_is_mysql57,omitempty"`
 	// SourceOnlyGTIDSet has the transactions that the old source committed after the cutover. The cluster lacks them.
 	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
-	// ImplicitTruncations are the old source's own transactions that a refill has undone; see memoryResync.
+	// ImplicitTruncations are the old source's own transactions that a resync has undone; see memoryResync.
 	ImplicitTruncations gtid.Set `json:"implicit_truncations,omitzero"`
 	// SavedTables stay on the old source until an operator drops them.
 	SavedTables []SavedTable `json:"saved_tables,omitempty"`

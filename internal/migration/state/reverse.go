@@ -37,17 +37,17 @@ type ReverseStream struct {
 	NeedsResync bool `json:"needs_refill,omitempty"`
 	// IsResyncDeferred becomes NeedsResync in resumeDeferred.
 	IsResyncDeferred bool `json:"is_refill_deferred,omitempty"`
-	// AreMemoryTablesIntact means that no restart is among the causes of the due refill, which then omits the MEMORY tables that no resend names.
+	// AreMemoryTablesIntact means that no restart is among the causes of the due resync, which then omits the MEMORY tables that no resend names.
 	AreMemoryTablesIntact bool `json:"are_memory_tables_intact,omitempty"`
-	// CrashedTableIDs are the tables outside MEMORY that the refill includes.
+	// CrashedTableIDs are the tables outside MEMORY that the resync includes.
 	CrashedTableIDs []uint32 `json:"crashed_table_ids,omitempty"`
 	// MemoryTableIDs are the tables that a leader has seen in MEMORY since the cutover.
 	MemoryTableIDs []uint32 `json:"memory_table_ids,omitempty"`
-	// ResentTableIDs are the tables that an operator has added to the next refill.
+	// ResentTableIDs are the tables that an operator has added to the next resync.
 	ResentTableIDs []uint32 `json:"resent_table_ids,omitempty"`
 	// Stale is empty unless the source has skipped a transaction that it rejected, or has another definition.
 	Stale StaleObjects `json:"stale,omitzero"`
-	// OriginalHeapLimit is the source's max_heap_table_size if the refill may have raised that, and otherwise 0.
+	// OriginalHeapLimit is the source's max_heap_table_size if the resync may have raised that, and otherwise 0.
 	OriginalHeapLimit uint64 `json:"original_heap_limit,omitempty"`
 	// HasExactLocalAccounts means that the source has no account that is marked IsLocal.
 	HasExactLocalAccounts bool `json:"has_exact_local_accounts,omitempty"`
@@ -65,7 +65,7 @@ type BinlogPosition struct {
 type ReverseTuning struct {
 	// AccountsDigest is the result of computeAccountsDigest at the cutover.
 	AccountsDigest uint64 `json:"accounts_digest"`
-	// OriginalValues has the source's own value of each variable that may be relaxed now, and is nil otherwise.
+	// OriginalValues has the source's own value of each variable that may be changed now, and is nil otherwise.
 	OriginalValues map[string]string `json:"original_values,omitempty"`
 	// ServerStart is the start time, in Unix seconds, of a process that may have commits that are not synced, or empty.
 	ServerStart string `json:"server_start,omitempty"`
@@ -100,8 +100,8 @@ const (
 // WorkerCountVariable is the number of applier workers of MySQL 5.7.
 const WorkerCountVariable = "slave_parallel_workers"
 
-// CanRelaxSource reports whether the leader may change the old source's settings to reduce its lag.
-func (r *Record) CanRelaxSource() bool {
+// CanAddApplierWorkers reports whether the leader may change the old source's settings to reduce its lag.
+func (r *Record) CanAddApplierWorkers() bool {
 	return r.Reverse != nil && r.Reverse.Tuning != nil && !r.Fence.IsExternal
 }
 
@@ -113,8 +113,8 @@ func (r *Record) GetOriginalValues() map[string]string {
 	return r.Reverse.Tuning.OriginalValues
 }
 
-// IsSourceRelaxed reports whether the old source may have the leader's settings instead of its own.
-func (r *Record) IsSourceRelaxed() bool { return r.GetOriginalValues() != nil }
+// HasExtraApplierWorkers reports whether the old source may have the leader's settings instead of its own.
+func (r *Record) HasExtraApplierWorkers() bool { return r.GetOriginalValues() != nil }
 
 // HasAddedWorkers reports whether the leader has made the source apply in parallel.
 func (r *Record) HasAddedWorkers() bool { return r.GetOriginalValues()[WorkerCountVariable] == "0" }
@@ -122,7 +122,7 @@ func (r *Record) HasAddedWorkers() bool { return r.GetOriginalValues()[WorkerCou
 // NeedsResync is ReverseStream.NeedsResync, or false without a reverse stream.
 func (r *Record) NeedsResync() bool { return r.Reverse != nil && r.Reverse.NeedsResync }
 
-// keepMemoryTables precedes the request for a refill that no restart has caused.
+// keepMemoryTables precedes the request for a resync that no restart has caused.
 func (r *ReverseStream) keepMemoryTables() {
 	if !r.NeedsResync && !r.IsResyncDeferred {
 		r.AreMemoryTablesIntact = true
@@ -137,7 +137,7 @@ func (r *ReverseStream) addCrashedTables(ids []uint32) {
 	}
 }
 
-// GetValuesBeforeResync returns the source's own values of the global variables that a refill changes.
+// GetValuesBeforeResync returns the source's own values of the global variables that a resync changes.
 func (r *ReverseStream) GetValuesBeforeResync() map[string]string {
 	values := map[string]string{ApplierModeVariable: "STRICT"}
 	if r.OriginalHeapLimit != 0 {

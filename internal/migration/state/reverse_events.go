@@ -143,10 +143,10 @@ func (e UnsyncedCommitsDetected) apply(t *transition) error {
 	return nil
 }
 
-// RelaxationPlanned precedes the statements that replace the source's OriginalValues.
-type RelaxationPlanned struct{ OriginalValues map[string]string }
+// ExtraWorkersPlanned precedes the statements that replace the source's OriginalValues.
+type ExtraWorkersPlanned struct{ OriginalValues map[string]string }
 
-func (e RelaxationPlanned) apply(t *transition) error {
+func (e ExtraWorkersPlanned) apply(t *transition) error {
 	if t.Reverse == nil {
 		return ErrSuperseded
 	}
@@ -154,10 +154,10 @@ func (e RelaxationPlanned) apply(t *transition) error {
 	return nil
 }
 
-// RelaxationEnded says that the source has its own settings again.
-type RelaxationEnded struct{ SyncsEachCommit bool }
+// ExtraWorkersRemoved says that the source has its own settings again.
+type ExtraWorkersRemoved struct{ SyncsEachCommit bool }
 
-func (e RelaxationEnded) apply(t *transition) error {
+func (e ExtraWorkersRemoved) apply(t *transition) error {
 	if t.Reverse == nil {
 		return ErrSuperseded
 	}

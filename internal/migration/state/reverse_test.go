@@ -37,7 +37,7 @@ func newCompletedRecord(t *testing.T, events ...Event) Record {
 }
 
 func TestRestartOfTheOldSourceRequiresWhatItMayHaveLost(t *testing.T) {
-	relaxed, unsynced := RelaxationPlanned{map[string]string{"sync_binlog": "1"}}, UnsyncedCommitsDetected{"100"}
+	relaxed, unsynced := ExtraWorkersPlanned{map[string]string{"sync_binlog": "1"}}, UnsyncedCommitsDetected{"100"}
 	for name, test := range map[string]struct {
 		earlier                             []Event
 		restart                             SourceRestarted
@@ -46,7 +46,7 @@ func TestRestartOfTheOldSourceRequiresWhatItMayHaveLost(t *testing.T) {
 		"synced commits":                 {[]Event{relaxed}, SourceRestarted{AccountsDigest: 2}, false, false},
 		"unchanged accounts":             {[]Event{unsynced}, SourceRestarted{AccountsDigest: 1}, false, false},
 		"unsynced account changes":       {[]Event{unsynced}, SourceRestarted{AccountsDigest: 2}, true, false},
-		"commits that were synced later": {[]Event{unsynced, relaxed, RelaxationEnded{true}}, SourceRestarted{AccountsDigest: 2}, false, false},
+		"commits that were synced later": {[]Event{unsynced, relaxed, ExtraWorkersRemoved{true}}, SourceRestarted{AccountsDigest: 2}, false, false},
 		"MEMORY table":                   {nil, SourceRestarted{HasMemoryTables: true}, false, true},
 		"crashed table":                  {nil, SourceRestarted{CrashedTableIDs: []uint32{7}}, false, true},
 		"deferred resync":                {[]Event{ImplicitTruncationsFound{ConvertedTableIDs: []uint32{7}}}, SourceRestarted{}, false, true},
@@ -54,7 +54,7 @@ func TestRestartOfTheOldSourceRequiresWhatItMayHaveLost(t *testing.T) {
 		test.restart.ServerStart = "200"
 		actual, effects := applyEvents(t, newCompletedRecord(t, test.earlier...), test.restart)
 		require.NotEmpty(t, effects.ComparisonCause, name)
-		require.False(t, actual.IsSourceRelaxed(), name)
+		require.False(t, actual.HasExtraApplierWorkers(), name)
 		require.Equal(t, test.needsAccountComparison, actual.Reverse.NeedsAccountComparison, name)
 		require.Equal(t, test.needsResync, actual.NeedsResync(), name)
 	}
@@ -70,13 +70,13 @@ func TestRepeatedFindingIsCommittedOnce(t *testing.T) {
 }
 
 func TestFinishRestoresEverySettingBeforeItForgetsThePassword(t *testing.T) {
-	finished, effects := applyEvents(t, newCompletedRecord(t), RelaxationPlanned{map[string]string{"sync_binlog": "1"}}, TableRepairPlanned{[]uint32{7}},
+	finished, effects := applyEvents(t, newCompletedRecord(t), ExtraWorkersPlanned{map[string]string{"sync_binlog": "1"}}, TableRepairPlanned{[]uint32{7}},
 		HeapLimitIncreasePlanned{16}, HeapLimitIncreasePlanned{32}, Finished{})
 	require.True(t, effects.DropsReverseAccount)
 	require.Equal(t, map[string]string{"sync_binlog": "1", ApplierModeVariable: "STRICT", HeapLimitVariable: "16"}, finished.Cleanup.OriginalValues)
 	require.NotEmpty(t, finished.Source.Password)
 	for _, late := range []Event{
-		ReverseStreamConfigured{}, SkipRulesDetected{}, LocalAccountsCorrected{}, UnsyncedCommitsDetected{}, RelaxationPlanned{}, RelaxationEnded{},
+		ReverseStreamConfigured{}, SkipRulesDetected{}, LocalAccountsCorrected{}, UnsyncedCommitsDetected{}, ExtraWorkersPlanned{}, ExtraWorkersRemoved{},
 		TableRepairPlanned{}, HeapLimitIncreasePlanned{}, ResyncResumed{}, ResyncCompleted{},
 	} {
 		_, _, err := Apply(finished, Cluster{}, late)

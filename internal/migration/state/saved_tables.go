@@ -2,7 +2,7 @@ package state
 
 import "slices"
 
-// SavedTable has the rows that a table had on the old source before its rebuild or refill, or when a comparison found it to differ.
+// SavedTable has the rows that a table had on the old source before its rebuild or resync, or when a comparison found it to differ.
 type SavedTable struct {
 	OriginalName string `json:"original_name"`
 	SavedName    string `json:"saved_name"`

@@ -15,7 +15,7 @@ const (
 	gainIntervalCount = 5
 	// maxUnhealthyCount consecutive intervals halve the connections. One slow interval is as common without them.
 	maxUnhealthyCount = 2
-	// A trial of several connections that was withdrawn is repeated after a number of intervals that doubles between these.
+	// A probe of several connections that was withdrawn is repeated after a number of intervals that doubles between these.
 	minProbeDelay = 5
 	maxProbeDelay = 300
 )
@@ -39,7 +39,7 @@ func (p *connectionPolicy) shouldStartProbe(sample readSample) bool {
 	return p.remainingDelay < 0 && sample.waitShare >= minWaitShare && sample.backlogSeconds >= minBacklogSeconds && sample.bytesPerSecond < maxSingleRate
 }
 
-// finishProbe delays the next trial, unless this one lasted long enough to have been useful.
+// finishProbe delays the next probe, unless this one lasted long enough to have been useful.
 func (p *connectionPolicy) finishProbe(finished *probe) {
 	if finished.intervalCount > 4*gainIntervalCount {
 		p.probeDelay = 0

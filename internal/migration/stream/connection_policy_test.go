@@ -8,7 +8,7 @@ import (
 
 var sourceLimitedSample = readSample{connectionCount: 1, bytesPerSecond: 200e6, waitShare: 0.95, backlogSeconds: 60}
 
-func TestTrialStartsOnlyIfTheSourceLimitsALongBacklog(t *testing.T) {
+func TestProbeStartsOnlyIfTheSourceLimitsALongBacklog(t *testing.T) {
 	require.True(t, new(connectionPolicy).shouldStartProbe(sourceLimitedSample))
 	for name, change := range map[string]func(*readSample){
 		"limited by the cluster": func(sample *readSample) { sample.waitShare = 0.5 },
@@ -21,7 +21,7 @@ func TestTrialStartsOnlyIfTheSourceLimitsALongBacklog(t *testing.T) {
 	}
 }
 
-func TestWithdrawnTrialsBecomeRare(t *testing.T) {
+func TestWithdrawnProbesBecomeRare(t *testing.T) {
 	var policy connectionPolicy
 	var delays []int
 	for _, intervalCount := range []int{6, 6, 6, 6, 6, 6, 6, 6, 100, 6} {
@@ -35,7 +35,7 @@ func TestWithdrawnTrialsBecomeRare(t *testing.T) {
 	require.Equal(t, []int{5, 10, 20, 40, 80, 160, 300, 300, 0, 5}, delays)
 }
 
-func TestTrialLastsWhileItIsFasterAndHarmless(t *testing.T) {
+func TestProbeLastsWhileItIsFasterAndHarmless(t *testing.T) {
 	for name, test := range map[string]struct {
 		rates []float64
 		// health has a minus sign for each unhealthy interval.

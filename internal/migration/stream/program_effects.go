@@ -15,8 +15,8 @@ import (
 //   - If it sets foreign_key_checks, the flag of an event is not the value that InnoDB had for each row.
 //   - If it creates or drops a temporary table, MySQL 8 logs the rows of the statement even if that fails and is rolled back.
 
-// rowDoubts says in which of those ways a logged row may be misleading.
-type rowDoubts struct{ hasUncertainKeyChecks, mayBeRolledBack bool }
+// unconfirmedRowFlags says in which of those ways a logged row may be misleading.
+type unconfirmedRowFlags struct{ hasUncertainKeyChecks, mayBeRolledBack bool }
 
 // programReach describes the statements that may run a program of one kind.
 type programReach struct {
@@ -44,7 +44,7 @@ func (p *programReach) includes(event *binlog.RowsEvent) bool {
 	return p.tables != nil && (p.hasFunction || isReached(event.Table) || slices.ContainsFunc(event.StatementTables, isReached))
 }
 
-// assessRow sets r.currentEvent and r.doubts.
+// assessRow sets r.currentEvent and r.rowFlags.
 func (r *rowResolver) assessRow(row *decodedRow) error {
 	if row.event != nil {
 		r.currentEvent = row.event
@@ -58,7 +58,7 @@ func (r *rowResolver) assessRow(row *decodedRow) error {
 	}
 	event := r.currentEvent
 	hasHiddenTrigger := r.options.UnmigratedPrograms.findHiddenTriggerTable(event) != nil
-	r.doubts = rowDoubts{
+	r.rowFlags = unconfirmedRowFlags{
 		// Few triggers set the variable, so one that cannot be seen leaves the first row of an event to the confirmation.
 		hasUncertainKeyChecks: !event.HasLoggedCascades() && (programs.keyCheckUse.includes(event) || hasHiddenTrigger && row.event == nil),
 		mayBeRolledBack:       !r.isMySQL57 && (hasHiddenTrigger || programs.temporaryTableUse.includes(event)),

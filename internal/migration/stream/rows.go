@@ -67,9 +67,9 @@ type rowResolver struct {
 	unorderedForeignKeys map[parentChange][][2]*catalog.ForeignKey
 	// programEffects caches findProgramEffects for catalog, or is nil.
 	programEffects *programEffects
-	// currentEvent is that of the row being resolved, and doubts are those about that row.
+	// currentEvent is that of the row being resolved, and rowFlags describe that row.
 	currentEvent *binlog.RowsEvent
-	doubts       rowDoubts
+	rowFlags     unconfirmedRowFlags
 	// lockingForeignKeys caches referencesUniqueKey.
 	lockingForeignKeys map[*catalog.ForeignKey]bool
 	// virtualObjects caches the results of compileVirtualObjects.
@@ -374,7 +374,7 @@ func (r *rowResolver) findLoggedRow(row *decodedRow) (key, stored []byte, err er
 // affects copied rows if it changes the key, or through a cascade.
 func (r *rowResolver) resolveUncopiedRow(row *decodedRow) (err error) {
 	table, after := row.table, row.after
-	if r.doubts.hasUncertainKeyChecks {
+	if r.rowFlags.hasUncertainKeyChecks {
 		var changed columnSet
 		if after.exists() {
 			changed = func(int) bool { return true }

@@ -30,7 +30,7 @@ func (r *rowResolver) recordAction(action referentialAction, before, after rowco
 	if r.unconfirmed == nil || !r.options.IncludesTable(ddl.GetTableName(action.Child)) {
 		return
 	}
-	if r.doubts.hasUncertainKeyChecks {
+	if r.rowFlags.hasUncertainKeyChecks {
 		r.unconfirmed.MarkAmbiguous()
 	}
 	r.unconfirmed.AddValues(action.Child, action.ForeignKey.Columns, before, action.parentColumns, cascadeInference)
@@ -77,7 +77,7 @@ func (r *rowResolver) recordSkippedActions(row *decodedRow, stored, after []byte
 // recordLoggedChange is called for a logged change of the row stored to the complete row after. Either may be nil.
 func (r *rowResolver) recordLoggedChange(table *catalog.Table, stored, after []byte) error {
 	// No rollback undoes a change outside InnoDB, and no snapshot of the source could confirm it.
-	mayBeRolledBack := r.doubts.mayBeRolledBack && table.HasTransactionalEngine()
+	mayBeRolledBack := r.rowFlags.mayBeRolledBack && table.HasTransactionalEngine()
 	if r.unconfirmed == nil || !mayBeRolledBack && (after == nil || !slices.ContainsFunc(table.ForeignKeys, r.skipsParentLock)) {
 		return nil
 	}

@@ -126,7 +126,7 @@ func (r *rowResolver) skipsParentLock(foreignKey *catalog.ForeignKey) bool {
 		isLocking = referencesUniqueKey(r.catalog, foreignKey)
 		r.lockingForeignKeys[foreignKey] = isLocking
 	}
-	return !isLocking || !r.currentEvent.NeedsCascade() || r.doubts.hasUncertainKeyChecks
+	return !isLocking || !r.currentEvent.NeedsCascade() || r.rowFlags.hasUncertainKeyChecks
 }
 
 func referencesUniqueKey(schema *catalog.Catalog, foreignKey *catalog.ForeignKey) bool {

@@ -112,7 +112,7 @@ func (v *verifier) runRound(ctx context.Context) error {
 	options := &v.options
 	snapshotOptions := source.SnapshotOptions{ConnectionCount: options.ConnectionCount, Databases: options.Databases, Feed: options.Feed}
 	// A comparison after DDL reads tables outside InnoDB only during a freeze.
-	if options.TableIDs == nil || options.LocksUnversionedTables {
+	if options.TableIDs == nil || options.LocksNontransactionalTables {
 		snapshotOptions.NeedsLockedCopy = options.IncludesTable
 	}
 	if options.Followed != nil {

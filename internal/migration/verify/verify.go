@@ -57,8 +57,8 @@ type Options struct {
 	MayLackEvents bool
 	// TableIDs, unless nil, restricts the comparison to the rows of those tables.
 	TableIDs map[uint32]bool
-	// LocksUnversionedTables copies the MyISAM and MEMORY tables under a lock even if TableIDs is set.
-	LocksUnversionedTables bool
+	// LocksNontransactionalTables copies the MyISAM and MEMORY tables under a lock even if TableIDs is set.
+	LocksNontransactionalTables bool
 	// IsReverse means that the source follows the cluster.
 	IsReverse bool
 	// Followed is the cluster's state machine if the source follows it without log_replica_updates, and nil otherwise.

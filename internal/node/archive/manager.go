@@ -101,11 +101,11 @@ func (m *Manager) Claim(ctx context.Context, setting Setting) (Claim, error) {
 	if err != nil {
 		return Claim{}, err
 	}
-	claimant := owner{ServerUUID: epoch.State().ServerUUID}
+	requestedOwner := owner{ServerUUID: epoch.State().ServerUUID}
 	if epoch.SupportsFeature(logentry.FeatureArchivedSettings) {
-		claimant.ArchiveID = rand.Text()
+		requestedOwner.ArchiveID = rand.Text()
 	}
-	current, err := claimStore(ctx, store, claimant)
+	current, err := claimStore(ctx, store, requestedOwner)
 	return Claim{setting, current.ArchiveID}, err
 }
 

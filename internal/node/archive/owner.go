@@ -56,12 +56,12 @@ func readOwner(ctx context.Context, store objectstore.Store) (owner, error) {
 	return stored.owner, err
 }
 
-// claimStore makes an empty store the archive of claimant, or accepts one of that cluster. It returns the owner of the store.
-func claimStore(ctx context.Context, store objectstore.Store, claimant owner) (owner, error) {
+// claimStore makes an empty store the archive of requestedOwner, or accepts one of that cluster. It returns the owner of the store.
+func claimStore(ctx context.Context, store objectstore.Store, requestedOwner owner) (owner, error) {
 	current, err := readOwner(ctx, store)
-	if err == nil && current.ServerUUID != claimant.ServerUUID {
+	if err == nil && current.ServerUUID != requestedOwner.ServerUUID {
 		return current, fmt.Errorf("the location has the archive of another cluster: its server UUID is %s, and this cluster's is %s; "+
-			"a restored or recovered cluster needs a new location too", current.ServerUUID, claimant.ServerUUID)
+			"a restored or recovered cluster needs a new location too", current.ServerUUID, requestedOwner.ServerUUID)
 	}
 	if !errors.Is(err, ErrNoArchive) {
 		return current, err
@@ -71,8 +71,8 @@ func claimStore(ctx context.Context, store objectstore.Store, claimant owner) (o
 	} else if names = slices.DeleteFunc(names, isTemporary); len(names) > 0 {
 		return current, fmt.Errorf("the location is neither empty nor an archive: it has %s", names[0])
 	}
-	name := formatOwnerName(claimant.ServerUUID)
-	if err := putDocument(ctx, store, name, ownerDocument{formatVersion, claimant}); err != nil {
+	name := formatOwnerName(requestedOwner.ServerUUID)
+	if err := putDocument(ctx, store, name, ownerDocument{formatVersion, requestedOwner}); err != nil {
 		return current, err
 	}
 	// Of two concurrent claims, at least one sees the other here.

@@ -9,7 +9,7 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-func TestTextShowsObstacles(t *testing.T) {
+func TestTextShowsPinReasons(t *testing.T) {
 	for text, expected := range map[string]string{
 		"SELECT 'LOCK TABLES t READ' /* GET_LOCK( */":                          "",
 		"DO 1; /*!40000 LOCK TABLES t READ */":                                 PinReasonTableLock,

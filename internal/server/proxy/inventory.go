@@ -32,8 +32,8 @@ type Inventory struct {
 	NamedStatements map[string]string
 	// NamedSettings has the settings of those statements. It may omit one that the client has prepared itself.
 	NamedSettings map[string]engine.ParsingSettings
-	// Obstacle names state that cannot move, or is empty.
-	Obstacle string
+	// PinReason names state that cannot move, or is empty.
+	PinReason string
 }
 
 // inspector lets the sessions of a node share one inspection of the source.
@@ -63,7 +63,7 @@ func (p *Proxy) getInventory(source SessionInspector, serverUUID string, connect
 		}
 	}
 	if i.err == nil && i.serverUUID != serverUUID {
-		return Inventory{Obstacle: pinReasonFormerSource}, nil
+		return Inventory{PinReason: pinReasonFormerSource}, nil
 	}
 	return i.inventories[connectionID], i.err
 }

@@ -155,17 +155,17 @@ func (s *Session) leaveFormerSide() {
 func (s *Session) readInventory() (inventory Inventory, err error) {
 	if s.side == Cluster {
 		inventory = s.connection.GetInventory()
-	} else if inventory.Obstacle = s.tracked.findPinReason(!s.source.isTransload); inventory.Obstacle == "" {
+	} else if inventory.PinReason = s.tracked.findPinReason(!s.source.isTransload); inventory.PinReason == "" {
 		inventory, err = s.inspectSource()
 	}
 	if s.inTransaction() {
-		inventory.Obstacle = cmp.Or(inventory.Obstacle, pinReasonTransaction)
+		inventory.PinReason = cmp.Or(inventory.PinReason, pinReasonTransaction)
 	}
 	if len(inventory.NamedStatements) > len(inventory.NamedSettings) && s.tracked.hasStaleNamedStatements {
-		inventory.Obstacle = cmp.Or(inventory.Obstacle, PinReasonNamedStatement)
+		inventory.PinReason = cmp.Or(inventory.PinReason, PinReasonNamedStatement)
 	}
-	if inventory.Obstacle != "" {
-		err = newPinReasonError(inventory.Obstacle)
+	if inventory.PinReason != "" {
+		err = newPinReasonError(inventory.PinReason)
 	}
 	return inventory, err
 }

@@ -64,7 +64,7 @@ func (p *Proxy) getStatus() (status Status) {
 		}
 		if published.pinReason == "" && published.needsInspection && route.IsEnabled {
 			inventory, _ := p.getInventory(route.Inspector, published.serverUUID, published.sourceID, minimumTime) // The stream's status shows an unreachable source.
-			published.pinReason = inventory.Obstacle
+			published.pinReason = inventory.PinReason
 		}
 		if published.pinReason == "" && session.getActivityAge() > route.DrainTimeout {
 			published.pinReason = pinReasonTransaction

@@ -26,7 +26,8 @@ type SessionState struct {
 	NamedSettings   map[string]engine.ParsingSettings
 	// HasNextTransaction says that SET TRANSACTION has not taken effect yet.
 	HasNextTransaction bool
-	Obstacle           string
+	// Obstacle is Inventory.PinReason. Its name is part of the encoding.
+	Obstacle string
 }
 
 // Encode uses gob, which unlike JSON preserves text that is not UTF-8.
@@ -38,9 +39,9 @@ func (s SessionState) Encode() ([]byte, error) {
 
 // BuildInventory lists only the system variables that differ from initialVariables, an earlier value of s.SystemVariables.
 func (s SessionState) BuildInventory(initialVariables map[string]string) Inventory {
-	inventory := Inventory{UserVariables: s.UserVariables, NamedStatements: s.NamedStatements, NamedSettings: s.NamedSettings, Obstacle: s.Obstacle}
+	inventory := Inventory{UserVariables: s.UserVariables, NamedStatements: s.NamedStatements, NamedSettings: s.NamedSettings, PinReason: s.Obstacle}
 	if s.HasNextTransaction {
-		inventory.Obstacle = pinReasonTransaction
+		inventory.PinReason = pinReasonTransaction
 	}
 	for _, variables := range []map[string]string{s.SystemVariables, initialVariables} {
 		for name := range variables {

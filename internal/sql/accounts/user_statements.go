@@ -9,8 +9,8 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-// hasPaddedTwin reports whether an account differs from name only in trailing spaces, which the key of mysql.user ignores.
-func (e *editor) hasPaddedTwin(name Name) bool {
+// hasPaddedDuplicate reports whether an account differs from name only in trailing spaces, which the key of mysql.user ignores.
+func (e *editor) hasPaddedDuplicate(name Name) bool {
 	for other, account := range e.accounts {
 		if account != nil && other.Host == name.Host && strings.TrimRight(other.User, " ") == strings.TrimRight(name.User, " ") {
 			return true
@@ -24,7 +24,7 @@ func (e *editor) create(operation string, account *Account, ifNotExists bool) (b
 	if err := e.checkOrphans(operation, account.Name); err != nil {
 		return false, err
 	}
-	exists := e.accounts[account.Name] != nil || !e.replicated && !e.session.isReplay && e.hasPaddedTwin(account.Name)
+	exists := e.accounts[account.Name] != nil || !e.replicated && !e.session.isReplay && e.hasPaddedDuplicate(account.Name)
 	switch {
 	case !e.includes(account.Name), exists && ifNotExists:
 		return false, nil

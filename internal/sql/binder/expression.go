@@ -37,7 +37,7 @@ func (s *scope) bindExpression(e ast.Expression) plan.Expression {
 	case *ast.Row:
 		return expression.NewTuple(s.bindExpressions(e.Elements)...)
 	case *ast.Subquery:
-		if value := s.findLoneVariableAccess(e.Query); value != nil {
+		if value := s.findSingleVariableAccess(e.Query); value != nil {
 			return s.bindScalar(value)
 		}
 		return must(expression.NewScalarSubquery(s.ctx, s.bindSubquery(e.Query, queryUse{isScalar: true})))

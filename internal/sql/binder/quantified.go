@@ -14,7 +14,7 @@ func (s *scope) bindQuantified(e *ast.Quantified) plan.Expression {
 	left, tested := s.bindTestedOperand(e.Left)
 	rejectIf(hasLimit(e.Query), "LIMIT & IN/ALL/ANY/SOME subquery") // as MySQL does
 	result, test := s.bindNestedQuery(e.Query, queryUse{isPredicate: true}), memberTest{comparison: expression.Comparison(e.Operator)}
-	if value := findLoneValue(result.block); value != nil {
+	if value := findSingleValue(result.block); value != nil {
 		if comparesLoneValueExactly(left, value) {
 			value = must(expression.NewScalarSubquery(s.ctx, plan.NewSubquery(result.node)))
 		}
@@ -99,8 +99,8 @@ func appendUnionOperands(operands []plan.Node, node plan.Node) []plan.Node {
 	return append(operands, node)
 }
 
-// findLoneValue returns the expression of b if that has no other item and no other clause, or else nil. b may be nil.
-func findLoneValue(b *block) plan.Expression {
+// findSingleValue returns the expression of b if that has no other item and no other clause, or else nil. b may be nil.
+func findSingleValue(b *block) plan.Expression {
 	if b == nil || len(b.tables)+len(b.where)+len(b.having)+len(b.windowCalls) > 0 || b.isGrouped() || len(b.items) > 1 {
 		return nil
 	}

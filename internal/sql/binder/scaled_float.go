@@ -33,7 +33,7 @@ func isFoldedOperand(e plan.Expression) bool {
 func (s *scope) inlineFoldedSubquery(comparison *ast.Operation, operands []plan.Expression) {
 	for i, operand := range comparison.Operands {
 		if subquery, isSubquery := operand.(*ast.Subquery); isSubquery && !expression.IsRow(operands[1-i]) && isScaledFloatColumn(operands[1-i].Type()) {
-			switch value := findLoneItem(subquery.Query); value.(type) {
+			switch value := findSingleSelectItem(subquery.Query); value.(type) {
 			case *ast.Literal, *ast.Parameter:
 				operands[i] = s.bindScalar(value)
 			}

@@ -94,8 +94,8 @@ func (s *scope) recordVariableAccess() {
 	s.block.accessesVariables = true
 }
 
-// findLoneItem returns value if query is SELECT value, or else nil.
-func findLoneItem(query ast.QueryExpression) ast.Expression {
+// findSingleSelectItem returns value if query is SELECT value, or else nil.
+func findSingleSelectItem(query ast.QueryExpression) ast.Expression {
 	block, isBlock := query.(*ast.Select)
 	if !isBlock || len(block.Items) != 1 || block.Items[0].Value == nil ||
 		len(block.From)+len(block.GroupBy)+len(block.OrderBy) > 0 || block.With != nil || block.Where != nil || block.Having != nil || block.Limit != nil {
@@ -104,9 +104,9 @@ func findLoneItem(query ast.QueryExpression) ast.Expression {
 	return block.Items[0].Value
 }
 
-// findLoneVariableAccess returns the result of findLoneItem if that uses an assigned variable, or else nil.
-func (s *scope) findLoneVariableAccess(query ast.QueryExpression) ast.Expression {
-	value := findLoneItem(query)
+// findSingleVariableAccess returns the result of findSingleSelectItem if that uses an assigned variable, or else nil.
+func (s *scope) findSingleVariableAccess(query ast.QueryExpression) ast.Expression {
+	value := findSingleSelectItem(query)
 	if s.assignedVariables == nil || value == nil {
 		return nil
 	}

@@ -71,7 +71,7 @@ type Executor struct {
 	Transactions *txn.Manager
 	Evaluator    schemachange.Evaluator
 	// CheckSourceSyntax rejects DDL that the old source rejects. It may be nil.
-	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, trial ddl.Trial) error
+	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, dryRun ddl.DryRun) error
 
 	ConnectionID uint32
 	Account      accounts.Name

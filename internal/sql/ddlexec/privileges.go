@@ -118,8 +118,8 @@ func checkRoutineGrants(transaction *logentry.Transaction, state *statemachine.S
 	if limits == nil || limits.GrantsRoutinePrivileges == nil || *limits.GrantsRoutinePrivileges == grantsRoutinePrivileges(state) {
 		return nil
 	}
-	trial := logentry.Transaction{Catalog: transaction.Catalog}
-	if err := accounts.AddRoutineGrants(&trial, state, creator, access); err != nil || len(trial.Records) == 0 {
+	dryRun := logentry.Transaction{Catalog: transaction.Catalog}
+	if err := accounts.AddRoutineGrants(&dryRun, state, creator, access); err != nil || len(dryRun.Records) == 0 {
 		return err
 	}
 	return ddl.NewReplayError("creating or dropping this routine with another automatic_sp_privileges than the source's")

@@ -45,7 +45,7 @@ func (e *Executor) newSourceSyntaxCheck(ctx context.Context, epoch *commit.Epoch
 		}
 		isChecked = true
 		state := epoch.State()
-		return check(ctx, state, ddl.NewTrial(state.Catalog, &session, statement, result))
+		return check(ctx, state, ddl.NewDryRun(state.Catalog, &session, statement, result))
 	}
 }
 

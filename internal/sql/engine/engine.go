@@ -42,7 +42,7 @@ type Config struct {
 	// HasMySQL57Source selects the default of transload_mysql_version in a state. It may be nil.
 	HasMySQL57Source func(*statemachine.State) bool
 	// CheckSourceSyntax refuses DDL that the old source rejects. It may be nil.
-	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, trial ddl.Trial) error
+	CheckSourceSyntax func(ctx context.Context, state *statemachine.State, dryRun ddl.DryRun) error
 	// CheckExternalChildren may be nil.
 	CheckExternalChildren CheckChildrenFunc
 	BinlogRetention       time.Duration

@@ -139,8 +139,8 @@ func (s *Session) setSessionVariable(ctx *expression.Context, target ast.Variabl
 	if s.storeVariable(target.Name, value); target.Name != "session_track_state_change" {
 		s.recordEvents(eventStateChange)
 	}
-	if companion, companionValue := sessionvar.GetCompanion(target.Name, value); companion != "" {
-		s.storeVariable(companion, companionValue)
+	if dependentVariable, dependentValue := sessionvar.GetDependentVariable(target.Name, value); dependentVariable != "" {
+		s.storeVariable(dependentVariable, dependentValue)
 	}
 	s.refreshSettings()
 	return nil
@@ -172,8 +172,8 @@ func (s *Session) setGlobalVariable(ctx *expression.Context, definition *sysvar.
 		return err
 	}
 	records := []logentry.RecordWrite{sessionvar.NewRecord(name, value)}
-	if companion, companionValue := sessionvar.GetCompanion(name, value); companion != "" {
-		records = append(records, sessionvar.NewRecord(companion, companionValue))
+	if dependentVariable, dependentValue := sessionvar.GetDependentVariable(name, value); dependentVariable != "" {
+		records = append(records, sessionvar.NewRecord(dependentVariable, dependentValue))
 	}
 	err = epoch.Commit(ctx, &logentry.Transaction{Records: records})
 	s.hasCommitted = s.hasCommitted || err == nil

@@ -10,8 +10,8 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// GetCompanion returns the variable that changes together with a character set or collation, and its new value.
-func GetCompanion(name string, value any) (companion, companionValue string) {
+// GetDependentVariable returns the variable that changes together with a character set or collation, and its new value.
+func GetDependentVariable(name string, value any) (dependentVariable, dependentValue string) {
 	text, _ := value.(string)
 	switch prefix, subject, _ := strings.Cut(strings.Replace(name, "character_set", "charset", 1), "_"); {
 	case subject != "connection" && subject != "server" && subject != "database":
@@ -39,8 +39,8 @@ func ResolveCollationID(definition *sysvar.Definition, value sqlvalue.Value) (*s
 	}
 	name := collation.Name()
 	if strings.HasPrefix(definition.Name, "character_set_") {
-		if companion, _ := GetCompanion(definition.Name, collation.CharsetName()); companion != "" {
-			definition = sysvar.Lookup(companion)
+		if dependentVariable, _ := GetDependentVariable(definition.Name, collation.CharsetName()); dependentVariable != "" {
+			definition = sysvar.Lookup(dependentVariable)
 		} else {
 			name = collation.CharsetName()
 		}

@@ -11,7 +11,7 @@ import (
 // takes no locks, so locks from before the change protect nothing.
 var ErrAuthorityChanged = errors.New("a cutover or rollback has moved the writes of the database")
 
-// AccessPeriod is the part of an epoch between two submitted changes of the Gate. It is safe for concurrent use.
+// AccessPeriod is the part of an epoch between two submitted changes of the AccessPolicy. It is safe for concurrent use.
 type AccessPeriod struct {
 	accessPolicy logentry.AccessPolicy
 	// next is set before ended is closed.
@@ -19,7 +19,7 @@ type AccessPeriod struct {
 	ended chan struct{}
 }
 
-// AccessPeriod returns the current period. It is never older than the Gate of an earlier result of State.
+// AccessPeriod returns the current period. It is never older than the AccessPolicy of an earlier result of State.
 func (e *Epoch) AccessPeriod() *AccessPeriod { return e.accessPeriod.Load() }
 
 // startAccessPeriod requires e.mutex once the epoch is in use.

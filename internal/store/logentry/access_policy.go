@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// AccessMode says who may read and write the databases of a Gate. The values are stored.
+// AccessMode says who may read and write the databases of a AccessPolicy. The values are stored.
 type AccessMode uint8
 
 const (

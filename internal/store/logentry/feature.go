@@ -6,7 +6,7 @@ const (
 	MinimumFormatVersion = 8
 	// NewestFormatVersion is the version that this release reports to its peers, and the highest that a Decoder accepts.
 	// It changes with each release, so a condition must name a Feature instead.
-	NewestFormatVersion = 11
+	NewestFormatVersion = 12
 	// NewestFunctionsVersion is statemachine.FunctionsVersion, which this release also reports to its peers.
 	NewestFunctionsVersion = 4
 )

@@ -13,7 +13,7 @@ import (
 type Origin uint8
 
 const (
-	// OriginInternal is the cluster's own bookkeeping. It has no GTID and no Gate stops it.
+	// OriginInternal is the cluster's own bookkeeping. It has no GTID and no AccessPolicy stops it.
 	OriginInternal Origin = iota
 	// OriginClient gets the cluster's next GTID and goes to the binlog.
 	OriginClient

@@ -22,13 +22,13 @@ var (
 	ErrNotEmpty = fmt.Errorf("%w: the cluster is not empty", ErrConditionFailed)
 	// ErrDuplicateGTID means that an upstream transaction was already applied.
 	ErrDuplicateGTID = errors.New("upstream transaction is already applied")
-	// ErrSourceRejected means that the Gate accepts no upstream transactions.
+	// ErrSourceRejected means that the AccessPolicy accepts no upstream transactions.
 	ErrSourceRejected = errors.New("the cluster does not accept upstream transactions")
 	// ErrUnknownTable means that a row change names a table that is not in the catalog.
 	ErrUnknownTable = errors.New("table is not in the catalog")
 )
 
-// AccessPolicyError means that the Gate refuses a client.
+// AccessPolicyError means that the AccessPolicy refuses a client.
 type AccessPolicyError struct{ Mode logentry.AccessMode }
 
 func (e AccessPolicyError) Error() string { return "the cluster is in mode " + e.Mode.String() }
@@ -164,7 +164,7 @@ func (s *State) checkConditions(conditions logentry.Conditions) error {
 	return nil
 }
 
-// checkClientWrite enforces the Gate. A transaction that touches no database, such as an account
+// checkClientWrite enforces the AccessPolicy. A transaction that touches no database, such as an account
 // statement, is refused only while the whole cluster is read-only.
 func (s *State) checkClientWrite(t *logentry.Transaction, after *catalog.Catalog) error {
 	accessPolicy := s.AccessPolicy

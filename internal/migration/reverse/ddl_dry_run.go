@@ -20,7 +20,7 @@ import (
 
 // CheckSourceSyntax refuses DDL that the old source cannot parse, or cannot execute on an empty copy of its table.
 // A source that does not answer in time refuses nothing, so that the cluster does not depend on it.
-func CheckSourceSyntax(ctx context.Context, applied *statemachine.State, trial ddl.Trial) error {
+func CheckSourceSyntax(ctx context.Context, applied *statemachine.State, dryRun ddl.DryRun) error {
 	const timeout = 3 * time.Second
 	current, err := state.Read(applied)
 	if err != nil || current.Reverse == nil || current.SourceIsMySQL57 || current.ServerUUID != gtid.FormatUUID(applied.ServerUUID) {
@@ -33,26 +33,26 @@ func CheckSourceSyntax(ctx context.Context, applied *statemachine.State, trial d
 		return nil
 	}
 	defer conn.Close()
-	if cause := findParseError(ctx, conn, trial); cause != "" {
+	if cause := findParseError(ctx, conn, dryRun); cause != "" {
 		return ddl.NewReplayError("a statement that MySQL cannot parse (%s)", cause)
 	}
-	if cause := findExecutionError(ctx, conn, trial); cause != nil {
+	if cause := findExecutionError(ctx, conn, dryRun); cause != nil {
 		return ddl.NewReplayError("a statement that MySQL rejects (%s)", cause)
 	}
 	return nil
 }
 
-func findParseError(ctx context.Context, conn *source.Conn, trial ddl.Trial) string {
+func findParseError(ctx context.Context, conn *source.Conn, dryRun ddl.DryRun) string {
 	const errorParseInDigest = 3676
 	// The parser needs some default database, and the source may not have created the statement's yet.
-	err := conn.Execute(ctx, "USE mysql", "SET sql_mode = "+catalog.QuoteString(trial.SQLMode), fmt.Sprintf("SET @digest = STATEMENT_DIGEST(_utf8mb4 x'%x')", trial.SQL))
+	err := conn.Execute(ctx, "USE mysql", "SET sql_mode = "+catalog.QuoteString(dryRun.SQLMode), fmt.Sprintf("SET @digest = STATEMENT_DIGEST(_utf8mb4 x'%x')", dryRun.SQL))
 	if source.GetErrorNumber(err) != errorParseInDigest {
 		return ""
 	}
 	_, cause, _ := strings.Cut(err.Error(), "digest function: ")
 	isInCause := func(text string) bool { return strings.Contains(strings.ToLower(cause), text) }
 	// These errors depend on the default database or the account. Those of a table may also depend on the session's settings.
-	mayBeContextual := !trial.IsProgram || slices.ContainsFunc([]string{"mysql", "access", "denied", "database", "schema", "table", "character", "collation"}, isInCause)
+	mayBeContextual := !dryRun.IsProgram || slices.ContainsFunc([]string{"mysql", "access", "denied", "database", "schema", "table", "character", "collation"}, isInCause)
 	if mayBeContextual && !isInCause("error in your sql syntax") && !isInCause("unknown system variable") {
 		return ""
 	}
@@ -72,27 +72,27 @@ var inconclusiveErrors = []uint16{
 }
 
 // findExecutionError runs the statement on a temporary table, which hides the real one from this session and which the fence allows.
-func findExecutionError(ctx context.Context, conn *source.Conn, trial ddl.Trial) error {
-	if trial.Table == nil {
+func findExecutionError(ctx context.Context, conn *source.Conn, dryRun ddl.DryRun) error {
+	if dryRun.Table == nil {
 		return nil
 	}
 	preparation, statement := []string{
 		"SET sql_log_bin = 0, sql_mode = 'ALLOW_INVALID_DATES', time_zone = '+00:00', lock_wait_timeout = 1, explicit_defaults_for_timestamp = ON, sql_require_primary_key = OFF",
-		"SET /*!80030 sql_generate_invisible_primary_key = OFF, */ default_tmp_storage_engine = InnoDB", "USE " + catalog.QuoteIdentifier(trial.Table.Database),
-	}, trial.TemporarySQL
+		"SET /*!80030 sql_generate_invisible_primary_key = OFF, */ default_tmp_storage_engine = InnoDB", "USE " + catalog.QuoteIdentifier(dryRun.Table.Database),
+	}, dryRun.TemporarySQL
 	if statement == "" {
-		preparation, statement = append(preparation, "CREATE TEMPORARY"+strings.TrimPrefix(ddl.FormatCreateTableIn(trial.Table, 0, time.UTC), "CREATE")), trial.SQL
+		preparation, statement = append(preparation, "CREATE TEMPORARY"+strings.TrimPrefix(ddl.FormatCreateTableIn(dryRun.Table, 0, time.UTC), "CREATE")), dryRun.SQL
 	}
-	if conn.Execute(ctx, append(preparation, "SET sql_mode = "+catalog.QuoteString(trial.SQLMode))...) != nil {
+	if conn.Execute(ctx, append(preparation, "SET sql_mode = "+catalog.QuoteString(dryRun.SQLMode))...) != nil {
 		return nil
 	}
-	if trial.TemporarySQL != "" {
+	if dryRun.TemporarySQL != "" {
 		row, err := conn.QueryRow(ctx, "SELECT @@collation_database", 1)
 		if err != nil {
 			return nil
 		}
 		// Before MySQL 8.0.30, the names of utf8mb3 start with utf8_.
-		if collation, _ := catalog.LookupCollation(row[0]); collation != trial.DatabaseCollation {
+		if collation, _ := catalog.LookupCollation(row[0]); collation != dryRun.DatabaseCollation {
 			return nil
 		}
 	}

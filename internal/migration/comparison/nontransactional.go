@@ -18,7 +18,7 @@ import (
 
 // OpenMemoryTables makes a source that has restarted log the loss of their rows, which the stream then applies.
 func OpenMemoryTables(ctx context.Context, conn *source.Conn, current state.Record) error {
-	engines, err := source.ReadUnversionedEngines(ctx, conn, current.Selection)
+	engines, err := source.ReadNontransactionalEngines(ctx, conn, current.Selection)
 	if err != nil {
 		return err
 	}
@@ -26,10 +26,10 @@ func OpenMemoryTables(ctx context.Context, conn *source.Conn, current state.Reco
 	return source.OpenTables(ctx, conn, slices.Collect(maps.Keys(engines)))
 }
 
-// RequestUnversionedChecks makes the freeze of a cutover compare the tables outside InnoDB. No earlier comparison
+// RequestNontransactionalChecks makes the freeze of a cutover compare the tables outside InnoDB. No earlier comparison
 // counts, because a restart of the source changes them without a binlog event.
-func (c *Comparer) RequestUnversionedChecks(ctx context.Context, conn *source.Conn, current state.Record) error {
-	engines, err := source.ReadUnversionedEngines(ctx, conn, current.Selection)
+func (c *Comparer) RequestNontransactionalChecks(ctx context.Context, conn *source.Conn, current state.Record) error {
+	engines, err := source.ReadNontransactionalEngines(ctx, conn, current.Selection)
 	if err != nil || len(engines) == 0 {
 		return err
 	}
@@ -40,7 +40,7 @@ func (c *Comparer) RequestUnversionedChecks(ctx context.Context, conn *source.Co
 			if table == nil {
 				continue
 			}
-			request := checkRecord{Revision: readTableCheck(applied, table, &current).revision, IsUnversioned: true}
+			request := checkRecord{Revision: readTableCheck(applied, table, &current).revision, IsNontransactional: true}
 			if applied.Record(getCheckRecordName(table)) != nil {
 				transaction.Records = append(transaction.Records, request.encode(getCheckRecordName(table)))
 			}
@@ -52,14 +52,14 @@ func (c *Comparer) RequestUnversionedChecks(ctx context.Context, conn *source.Co
 	})
 }
 
-// startFirstUnversionedCheck runs checkUncomparedUnversionedTables until stop is called. It delays no other comparison, since its lock may keep timing out.
-func (c *Comparer) startFirstUnversionedCheck(ctx context.Context, current state.Record) (stop func()) {
+// startFirstNontransactionalCheck runs checkUncomparedNontransactionalTables until stop is called. It delays no other comparison, since its lock may keep timing out.
+func (c *Comparer) startFirstNontransactionalCheck(ctx context.Context, current state.Record) (stop func()) {
 	const maxRetryDelay = 30 * time.Second
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
 		for backoff := (poll.Backoff{Minimum: checkInterval, Maximum: maxRetryDelay}); ; {
-			if err := c.checkUncomparedUnversionedTables(ctx, current); err == nil {
+			if err := c.checkUncomparedNontransactionalTables(ctx, current); err == nil {
 				backoff.Reset()
 			} else if ctx.Err() == nil {
 				c.store.Logger.Warn("the MyISAM and MEMORY tables from a replica have not been compared; retrying", "error", err)
@@ -75,9 +75,9 @@ func (c *Comparer) startFirstUnversionedCheck(ctx context.Context, current state
 	}
 }
 
-// checkUncomparedUnversionedTables makes the equal tables from a replica readable, for which other rounds wait for the freeze.
+// checkUncomparedNontransactionalTables makes the equal tables from a replica readable, for which other rounds wait for the freeze.
 // It records no result, because a source that refuses the lock can change them during the read.
-func (c *Comparer) checkUncomparedUnversionedTables(ctx context.Context, current state.Record) error {
+func (c *Comparer) checkUncomparedNontransactionalTables(ctx context.Context, current state.Record) error {
 	applied, tableIDs := c.store.Machine.State(), map[uint32]bool{}
 	if current.Reverse != nil || current.SourceIsCluster {
 		return nil
@@ -91,7 +91,7 @@ func (c *Comparer) checkUncomparedUnversionedTables(ctx context.Context, current
 		return nil
 	}
 	options := c.newVerifyOptions(current)
-	options.TableIDs, options.LocksUnversionedTables = tableIDs, true
+	options.TableIDs, options.LocksNontransactionalTables = tableIDs, true
 	report, err := verify.Run(ctx, options)
 	if err != nil {
 		return err

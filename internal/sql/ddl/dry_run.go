@@ -9,8 +9,8 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-// Trial is a statement that the old source checks before the cluster commits it.
-type Trial struct {
+// DryRun is a statement that the old source checks before the cluster commits it.
+type DryRun struct {
 	SQL, SQLMode string
 	// IsProgram is true for a view or a stored program.
 	IsProgram bool
@@ -22,32 +22,32 @@ type Trial struct {
 	DatabaseCollation catalog.Collation
 }
 
-// NewTrial returns the trial of a statement with result, which was planned on schema in session.
-func NewTrial(schema *catalog.Catalog, session *Session, statement *Classification, result *Result) Trial {
-	trial := Trial{SQL: result.BinlogSQL, SQLMode: session.SQLMode, IsProgram: statement.Object == catalog.ObjectView || statement.Object.IsStoredProgram()}
-	if trial.IsProgram {
-		return trial
+// NewDryRun returns the dry run of a statement with result, which was planned on schema in session.
+func NewDryRun(schema *catalog.Catalog, session *Session, statement *Classification, result *Result) DryRun {
+	dryRun := DryRun{SQL: result.BinlogSQL, SQLMode: session.SQLMode, IsProgram: statement.Object == catalog.ObjectView || statement.Object.IsStoredProgram()}
+	if dryRun.IsProgram {
+		return dryRun
 	}
 	// The logged mode is at most this lenient.
-	trial.SQLMode = strings.TrimPrefix(RemoveModes(RemoveStrictModes(session.SQLMode), "NO_ZERO_DATE", "NO_ZERO_IN_DATE")+",ALLOW_INVALID_DATES", ",")
+	dryRun.SQLMode = strings.TrimPrefix(RemoveModes(RemoveStrictModes(session.SQLMode), "NO_ZERO_DATE", "NO_ZERO_IN_DATE")+",ALLOW_INVALID_DATES", ",")
 	if result.IsBinlogSQLGenerated {
-		trial.SQLMode = RemoveModes(trial.SQLMode, "NO_BACKSLASH_ESCAPES")
+		dryRun.SQLMode = RemoveModes(dryRun.SQLMode, "NO_BACKSLASH_ESCAPES")
 	}
 	isAlteration := statement.Object == ObjectIndex || statement.Object == ObjectTable && statement.Action == ActionAlter
 	isCreation := statement.Object == ObjectTable && statement.Action == ActionCreate
-	// The trial runs in UTC and in utf8mb4.
+	// The dry run runs in UTC and in utf8mb4.
 	if !isAlteration && !isCreation || len(statement.Targets) != 1 || len(statement.References) > 0 || len(result.Change.PutTables) != 1 ||
-		session.LegacyTimestampDefaults || result.UsesTimeZone() || !utf8.ValidString(trial.SQL) || session.Collation != 0 && !strings.HasPrefix(session.Collation.Name(), "utf8") {
-		return trial
+		session.LegacyTimestampDefaults || result.UsesTimeZone() || !utf8.ValidString(dryRun.SQL) || session.Collation != 0 && !strings.HasPrefix(session.Collation.Name(), "utf8") {
+		return dryRun
 	}
 	table := result.Change.PutTables[0]
-	if cursor := lexer.NewCursor(trial.SQL, lexer.Mode{}); isCreation && cursor.Accept("CREATE") && canBeTemporary(table) && schema.Database(table.Database) != nil {
-		trial.Table, trial.TemporarySQL = table, trial.SQL[:cursor.Token.Offset]+"TEMPORARY "+trial.SQL[cursor.Token.Offset:]
-		trial.DatabaseCollation = schema.Database(table.Database).Collation
+	if cursor := lexer.NewCursor(dryRun.SQL, lexer.Mode{}); isCreation && cursor.Accept("CREATE") && canBeTemporary(table) && schema.Database(table.Database) != nil {
+		dryRun.Table, dryRun.TemporarySQL = table, dryRun.SQL[:cursor.Token.Offset]+"TEMPORARY "+dryRun.SQL[cursor.Token.Offset:]
+		dryRun.DatabaseCollation = schema.Database(table.Database).Collation
 	} else if old := schema.TableByID(table.ID); old != nil && GetTableName(old) == statement.Targets[0] && canBeTemporary(old) && canBeTemporary(table) && slices.Equal(old.Options, table.Options) {
-		trial.Table = old
+		dryRun.Table = old
 	}
-	return trial
+	return dryRun
 }
 
 func canBeTemporary(table *catalog.Table) bool {

@@ -4,19 +4,19 @@ import (
 	"context"
 
 	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/maintenance"
 	"github.com/transload/transload/internal/migration/state"
-	"github.com/transload/transload/internal/migration/upkeep"
 )
 
-// Start makes the source follow the cluster if current has a reverse stream. It returns the duties for session.
+// Start makes the source follow the cluster if current has a reverse stream. It returns the periodic tasks for session.
 // After an error, those are the ones that do not need the stream. Each step has its own timeout.
-func (s *Stream) Start(ctx context.Context, session fence.Session, current state.Record) ([]upkeep.Duty, error) {
+func (s *Stream) Start(ctx context.Context, session fence.Session, current state.Record) ([]maintenance.PeriodicTask, error) {
 	resync := &memoryResync{stream: s, session: session}
-	duties := []upkeep.Duty{{Name: "detect writes", Run: func(ctx context.Context) error { return s.detectSourceWrites(ctx, resync, current) }}}
+	tasks := []maintenance.PeriodicTask{{Name: "detect writes", Run: func(ctx context.Context) error { return s.detectSourceWrites(ctx, resync, current) }}}
 	if current.Reverse == nil {
-		return duties, nil
+		return tasks, nil
 	}
-	fenceExtension := upkeep.Duty{Name: "extend the schema fence", Run: session.ExtendSchemaFence}
+	fenceExtension := maintenance.PeriodicTask{Name: "extend the schema fence", Run: session.ExtendSchemaFence}
 	err := runStep(ctx, func(ctx context.Context) error {
 		if err := s.detectSourceRestart(ctx, session); err != nil {
 			return err
@@ -27,7 +27,7 @@ func (s *Stream) Start(ctx context.Context, session fence.Session, current state
 		err = resync.begin(ctx, current)
 	}
 	if err != nil { // Only begin tells implicit truncations from writes.
-		return []upkeep.Duty{fenceExtension}, err
+		return []maintenance.PeriodicTask{fenceExtension}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()
@@ -39,9 +39,9 @@ func (s *Stream) Start(ctx context.Context, session fence.Session, current state
 		err = s.startChannel(ctx, session, current)
 	}
 	if err == nil {
-		duties = append(duties, s.listChannelDuties(resync, current)...)
+		tasks = append(tasks, s.listChannelTasks(resync, current)...)
 	}
-	return append(duties, fenceExtension), err
+	return append(tasks, fenceExtension), err
 }
 
 // runStep bounds step by fence.StepTimeout.
@@ -51,11 +51,11 @@ func runStep(ctx context.Context, step func(context.Context) error) error {
 	return step(ctx)
 }
 
-func (s *Stream) listChannelDuties(resync *memoryResync, current state.Record) []upkeep.Duty {
+func (s *Stream) listChannelTasks(resync *memoryResync, current state.Record) []maintenance.PeriodicTask {
 	session := resync.session
 	tuner := &reverseTuner{stream: s, session: session}
 	var status *Status // It is nil if the measurement of this round has failed.
-	return []upkeep.Duty{
+	return []maintenance.PeriodicTask{
 		{Name: "measure the reverse stream", Run: func(ctx context.Context) (err error) {
 			status, err = s.measureLag(ctx, session)
 			return err
