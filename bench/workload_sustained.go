@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -18,17 +19,19 @@ import (
 
 type sustainedSettings struct {
 	writeRate, readRate, connectionCount int
-	killsLeader                          bool
+	killsLeader, spreadsWriters          bool
 }
 
 func (s *sustainedSettings) registerFlags() {
 	pflag.IntVar(&s.writeRate, "sustained-writes", 6000, "write transactions per second that the workload sustained offers")
 	pflag.IntVar(&s.readRate, "sustained-reads", 20_000, "reads per second that it offers")
 	pflag.IntVar(&s.connectionCount, "sustained-connections", 2000, "its connections, of which a quarter write")
+	pflag.BoolVar(&s.spreadsWriters, "sustained-spread-writers", false, "connect its writers to all nodes of Transload, as its readers are, instead of the leader")
 	pflag.BoolVar(&s.killsLeader, "sustained-kill", false, "kill and restart Transload's leader in the middle of each of its measured runs")
 }
 
-// sustainedWorkload offers freight transactions and checked reads at fixed rates. Latency includes the wait for a connection.
+// sustainedWorkload offers freight transactions and checked reads at fixed rates. Latency includes the wait for an idle connection.
+// All connections log in before the measured interval.
 type sustainedWorkload struct {
 	sustainedSettings
 	target           target
@@ -56,9 +59,10 @@ func (w *sustainedWorkload) run(ctx context.Context, endpoints []sqlclient.Endpo
 	var mutex sync.Mutex
 	var readLatencies []time.Duration
 	var mismatch error
-	writerCount, startTime := max(1, w.connectionCount/4), time.Now()
-	writes := w.dataset.Start(ctx, w.ledger, workload.Options{Endpoints: endpoints, ClientCount: writerCount, Rate: w.writeRate})
-	readOptions := workload.Options{Endpoints: endpoints, ClientCount: w.connectionCount - writerCount, Rate: w.readRate, SpreadClients: true}
+	writerCount, logins := max(1, w.connectionCount/4), newLoginBarrier(ctx, w.connectionCount)
+	writeOptions := workload.Options{Endpoints: endpoints, ClientCount: writerCount, Rate: w.writeRate, SpreadClients: w.spreadsWriters, Prepare: logins.logIn}
+	writes := w.dataset.Start(ctx, w.ledger, writeOptions)
+	readOptions := workload.Options{Endpoints: endpoints, ClientCount: w.connectionCount - writerCount, Rate: w.readRate, SpreadClients: true, Prepare: logins.logIn}
 	reads := workload.StartClients(ctx, readOptions, func(pool *sql.DB, _ string, dueTime time.Time) error {
 		err := w.reader.ReadShipment(context.WithoutCancel(ctx), pool, rand.New(rand.NewPCG(rand.Uint64(), 0)))
 		mutex.Lock()
@@ -70,6 +74,7 @@ func (w *sustainedWorkload) run(ctx context.Context, endpoints []sqlclient.Endpo
 		}
 		return err
 	})
+	startTime, loginErr := logins.release()
 	err := poll.Sleep(ctx, duration/2)
 	if err == nil && isCluster && w.killsLeader && duration == w.measuredDuration {
 		err = cluster.crashLeader(ctx)
@@ -84,12 +89,50 @@ func (w *sustainedWorkload) run(ctx context.Context, endpoints []sqlclient.Endpo
 	slices.Sort(readLatencies)
 	commitCount, seconds := history.Count(workload.Acknowledged), endTime.Sub(startTime).Seconds()
 	return trafficReport{int64(commitCount), float64(commitCount) / seconds, history.ComputeLatency(0.99).Seconds() * 1000, []measurement{
+		{metric{"commit median", "ms", false}, history.ComputeCommitLatency(0.5).Seconds() * 1000},
+		{metric{"commit p99", "ms", false}, history.ComputeCommitLatency(0.99).Seconds() * 1000},
+		{metric{"login p99", "ms", false}, workload.GetQuantile(logins.latencies, 0.99).Seconds() * 1000},
 		{metric{"p99 of the last quarter", "ms", false}, lastQuarter.ComputeLatency(0.99).Seconds() * 1000},
 		{metric{"longest gap", "ms", false}, history.FindLongestGap(startTime, endTime).Seconds() * 1000},
 		{metric{"failures", "transactions", false}, float64(len(history) - commitCount)},
 		{metric{"reads", "reads/s", true}, float64(len(readLatencies)) / seconds},
 		{metric{"read p99", "ms", false}, workload.GetQuantile(readLatencies, 0.99).Seconds() * 1000},
-	}}, errors.Join(err, mismatch)
+	}}, errors.Join(err, loginErr, mismatch)
+}
+
+// loginBarrier times the concurrent logins of clients, and holds each client until all have logged in.
+type loginBarrier struct {
+	ctx      context.Context
+	pending  sync.WaitGroup
+	released chan struct{}
+
+	mutex     sync.Mutex
+	latencies []time.Duration
+	firstErr  error
+}
+
+func newLoginBarrier(ctx context.Context, clientCount int) *loginBarrier {
+	b := &loginBarrier{ctx: ctx, released: make(chan struct{})}
+	b.pending.Add(clientCount)
+	return b
+}
+
+func (b *loginBarrier) logIn(pool *sql.DB) {
+	startTime := time.Now()
+	err := pool.PingContext(b.ctx)
+	b.mutex.Lock()
+	b.latencies, b.firstErr = append(b.latencies, time.Since(startTime)), cmp.Or(b.firstErr, err)
+	b.mutex.Unlock()
+	b.pending.Done()
+	<-b.released
+}
+
+// release waits for all logins, sorts latencies, and returns a time before any client has continued.
+func (b *loginBarrier) release() (time.Time, error) {
+	b.pending.Wait()
+	defer close(b.released)
+	slices.Sort(b.latencies)
+	return time.Now(), b.firstErr
 }
 
 func (w *sustainedWorkload) check(ctx context.Context, writer sqlclient.Endpoint) error {

@@ -105,7 +105,7 @@ func (s *Server) serveClient(socket net.Conn) {
 	defer c.closeSession()
 	s.acceptedConnectionCount.Add(1)
 	defer s.connectionCount.Add(-1)
-	if s.connectionCount.Add(1) > int64(s.config.MaxConnections+reservedConnectionCount) {
+	if s.connectionCount.Add(1); s.exceedsConnectionLimit(reservedConnectionCount) {
 		c.reply(s.rejectConnection())
 		return
 	}

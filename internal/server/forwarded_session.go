@@ -40,27 +40,13 @@ func (s *Server) serveForwardedSession(socket net.Conn) {
 	if body, err := f.receive(messageOpen); err != nil || json.Unmarshal(body, &owner.identity) != nil {
 		return
 	}
+	s.forwardedSessionCount.Add(1)
 	defer s.forwardedSessionCount.Add(-1)
-	if limit := int64(s.config.MaxForwardedSessions); s.forwardedSessionCount.Add(1) > limit && limit > 0 {
-		f.rejectRequest(s.rejectConnection())
-		return
-	}
 	f.session = s.newSession(owner, f.openLocalFile)
 	defer f.session.close()
 	s.processes.add(owner)
 	defer s.processes.remove(owner)
 	for f.serveRequest() == nil {
-	}
-}
-
-// rejectRequest answers the first request with cause, which closes the client's connection and so the link.
-func (f *forwardedSession) rejectRequest(cause error) {
-	if _, err := f.receive(messageRequest); err != nil {
-		return
-	}
-	reply := response{isFatal: true, failure: *toSQLError(cause)}
-	if f.link.sendMessage(reply.append(f.link.beginMessage(messageResponse))) == nil {
-		<-f.link.messages
 	}
 }
 

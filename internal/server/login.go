@@ -119,8 +119,7 @@ func (c *connection) logIn(login wire.Login) error {
 		}
 		return err
 	}
-	if c.server.connectionCount.Load() > int64(c.server.config.MaxConnections) &&
-		!set.GetAccess(account.Name).HasGlobal(accounts.Super, "CONNECTION_ADMIN") {
+	if c.server.exceedsConnectionLimit(0) && !set.GetAccess(account.Name).HasGlobal(accounts.Super, "CONNECTION_ADMIN") {
 		return c.server.rejectConnection()
 	}
 	if !account.IsReserved() && !account.IsLocal {

@@ -76,7 +76,13 @@ func (c *connection) openProxiedSession(account *accounts.Account) (err error) {
 	}
 	c.credential = nil
 	adapter := &proxiedConnection{connection: c, initialVariables: c.session.engine.DescribeState().SystemVariables}
-	if c.proxied, err = c.server.config.Proxy.Open(c.ctx, adapter, login); err != nil {
+	if c.server.proxiedSessionCount.Add(1); c.server.exceedsConnectionLimit(reservedConnectionCount) {
+		err = c.server.rejectConnection()
+	} else {
+		c.proxied, err = c.server.config.Proxy.Open(c.ctx, adapter, login)
+	}
+	if err != nil {
+		c.server.proxiedSessionCount.Add(-1)
 		return err
 	}
 	status, side := c.proxied.GetStatus()
@@ -97,6 +103,7 @@ func (c *connection) closeProxiedSession() {
 	if c.proxied != nil {
 		c.proxied.Close()
 		c.proxied = nil
+		c.server.proxiedSessionCount.Add(-1)
 	}
 }
 

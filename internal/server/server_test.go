@@ -165,6 +165,16 @@ func TestConnectionLimitReservesRoomForAdministrators(t *testing.T) {
 	connect(t, server.root, "SELECT 1")
 }
 
+func TestProxiedSessionsCountAgainstTheSocketLimit(t *testing.T) {
+	server := startServer(t, Config{MaxConnections: 10, MaxSockets: 3})
+	connect(t, server.root, "CREATE USER u")
+	user := sqlclient.Endpoint{Address: server.root.Address, User: "u"}
+	connect(t, user)
+	server.proxiedSessionCount.Add(1)
+	_, err := tryConnect(t, user)
+	require.EqualValues(t, 1040, sqlclient.GetErrorNumber(err))
+}
+
 func TestPreparedStatementLimitIsReleasedByClose(t *testing.T) {
 	server := startServer(t, Config{})
 	root := connect(t, server.root)

@@ -41,5 +41,5 @@ func TestClientsCannotExhaustOpenFileLimit(t *testing.T) {
 	clustertest.Execute(t, session, "CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, n INT)", "INSERT INTO d.t VALUES (1, 1)", "CREATE INDEX n ON d.t (n)")
 	actual, err := sqlclient.QueryColumn(ctx, session, "SELECT @@max_connections")
 	require.NoError(t, err)
-	require.Equal(t, []string{"170"}, actual)
+	require.Equal(t, []string{"512"}, actual)
 }

@@ -121,6 +121,15 @@ func (h History) ComputeLatency(quantile float64) time.Duration {
 	return GetQuantile(latencies, quantile)
 }
 
+// ComputeCommitLatency is ComputeLatency for the statement COMMIT alone.
+func (h History) ComputeCommitLatency(quantile float64) time.Duration {
+	commits := slices.Clone(h)
+	for index := range commits {
+		commits[index].Start = commits[index].CommitStart
+	}
+	return commits.ComputeLatency(quantile)
+}
+
 // GetQuantile returns the given quantile, from 0 to 1, of sorted latencies, or 0 if there are none.
 func GetQuantile(latencies []time.Duration, quantile float64) time.Duration {
 	if len(latencies) == 0 {

@@ -41,6 +41,8 @@ type Options struct {
 	SpreadClients bool
 	// FailbackDelay is the time after which a client that has moved returns to its first endpoint; 0 is never.
 	FailbackDelay time.Duration
+	// Prepare, unless nil, precedes the first operation of each client. The schedule of Rate starts when the first call has returned.
+	Prepare func(pool *sql.DB)
 }
 
 // Generator produces the transactions of an application on Database.
@@ -82,7 +84,7 @@ type Operation func(pool *sql.DB, address string, dueTime time.Time) error
 // StartClients starts clients that repeat operation until Stop is called or ctx ends.
 func StartClients(ctx context.Context, options Options, operation Operation) *Run {
 	ctx, stop := context.WithCancel(ctx)
-	run := &Run{operation: operation, options: options, stop: stop, nextDueTime: time.Now()}
+	run := &Run{operation: operation, options: options, stop: stop}
 	for clientIndex := range options.ClientCount {
 		endpointIndex := 0
 		if options.SpreadClients {
@@ -108,6 +110,9 @@ func (r *Run) runClient(ctx context.Context, endpointIndex int) {
 		pools[index] = endpoint.Open(cmp.Or(r.options.Database, Database))
 		defer pools[index].Close()
 	}
+	if r.options.Prepare != nil {
+		r.options.Prepare(pools[endpointIndex])
+	}
 	firstIndex, failureTime := endpointIndex, time.Time{}
 	for r.options.TransactionCount == 0 || r.attemptCount.Add(1) <= r.options.TransactionCount {
 		dueTime := r.takeDueTime()
@@ -130,7 +135,7 @@ func (r *Run) takeDueTime() time.Time {
 	}
 	r.scheduleMutex.Lock()
 	defer r.scheduleMutex.Unlock()
-	dueTime := r.nextDueTime
+	dueTime := cmp.Or(r.nextDueTime, time.Now())
 	if earliest := time.Now().Add(-maximumBacklog); dueTime.Before(earliest) {
 		dueTime = earliest
 	}
