@@ -55,6 +55,7 @@ func printStatus(output io.Writer, status admin.Status) {
 	for _, warning := range status.Warnings {
 		fmt.Fprintf(output, "Warning: %s.\n", warning)
 	}
+	printRestrictions(output, status)
 	fmt.Fprintln(output)
 	if len(reporter.AwaitedMembers) == 0 { // A node that awaits members has no reports, so it would list running ones as unreachable.
 		printMembers(output, status.Nodes)
@@ -67,6 +68,19 @@ func printStatus(output io.Writer, status admin.Status) {
 	if status.Archive != nil {
 		fmt.Fprintln(output)
 		printArchiveStatus(output, status.Archive)
+	}
+}
+
+func printRestrictions(output io.Writer, status admin.Status) {
+	for _, throttle := range status.Throttles {
+		fmt.Fprintf(output, "Throttled %s: %s.\n", throttle.Target, throttle.Cause)
+	}
+	for _, pin := range status.Pins {
+		var size string
+		if pin.LimitBytes > 0 {
+			size = fmt.Sprintf(", %s of at most %s", progress.FormatBytes(pin.Bytes), progress.FormatBytes(pin.LimitBytes))
+		}
+		fmt.Fprintf(output, "Pinned %s%s: %s.\n", pin.Resource, size, pin.Cause)
 	}
 }
 

@@ -25,7 +25,9 @@ func (n *Node) waitForQuorumCompaction(ctx context.Context, leading *view) error
 		if leading.leadership.Err() != nil {
 			return ErrNotLeader
 		}
-		if err := poll.Sleep(ctx, transferRetryDelay); err != nil {
+		n.delayedFileCount.Add(1)
+		err := poll.Sleep(ctx, transferRetryDelay)
+		if n.delayedFileCount.Add(-1); err != nil {
 			return err
 		}
 	}

@@ -54,6 +54,7 @@ type Node struct {
 
 	views     viewPublisher
 	reports   reportTable
+	logPins   logPinList
 	proposals *proposalQueue
 	reads     *readCoordinator
 	// loop serves the probe links. It is nil on a system that does not support one.
@@ -76,7 +77,9 @@ type Node struct {
 	isCatchingUp atomic.Bool
 	// isApplyingFiles is true while the applier verifies or applies entries with bulk files.
 	isApplyingFiles atomic.Bool
-	diskProbe       diskProbe
+	// delayedFileCount is the number of bulk files that wait in waitForQuorumCompaction.
+	delayedFileCount atomic.Int64
+	diskProbe        diskProbe
 	// wakeFlusher follows each request to store a bulk file.
 	wakeFlusher chan struct{}
 	// slowDiskHandover is nil if there was none.

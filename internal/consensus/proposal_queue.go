@@ -26,9 +26,8 @@ type proposalQueue struct {
 	reservations []quotaReservation
 	// changed, if not nil, is closed when there is room in the window or term changes.
 	changed chan struct{}
-	// While bytesPerSecond is not zero, no proposal is admitted before admitTime.
-	bytesPerSecond int64
-	admitTime      time.Time
+	// lastFullTime is when a proposal last found no room in the window.
+	lastFullTime time.Time
 }
 
 type quotaReservation struct {
@@ -60,17 +59,11 @@ func (q *proposalQueue) tryEnqueue(proposal *Proposal) (<-chan struct{}, error) 
 	if q.term != proposal.term {
 		return nil, fmt.Errorf("%w of term %d", ErrNotLeader, proposal.term)
 	}
-	isFull := q.windowUsage > 0 && q.windowUsage+proposal.cost > proposalWindowSize
-	if isFull || (q.bytesPerSecond > 0 && time.Now().Before(q.admitTime)) {
-		if q.changed == nil {
+	if q.windowUsage > 0 && q.windowUsage+proposal.cost > proposalWindowSize {
+		if q.lastFullTime = time.Now(); q.changed == nil {
 			q.changed = make(chan struct{})
 		}
 		return q.changed, nil
-	}
-	if q.bytesPerSecond > 0 {
-		_, externalBytes := annotateEntry(proposal.entry)
-		seconds := float64(int64(len(proposal.entry.Data))+externalBytes) / float64(q.bytesPerSecond)
-		q.admitTime = time.Now().Add(time.Duration(seconds * float64(time.Second)))
 	}
 	q.windowUsage += proposal.cost
 	q.queued = append(q.queued, proposal)
@@ -96,11 +89,11 @@ func (q *proposalQueue) setTerm(term uint64) {
 	q.signalChangeLocked()
 }
 
-// setRateLimit throttles proposals, or stops doing so if bytesPerSecond is zero.
-func (q *proposalQueue) setRateLimit(bytesPerSecond int64) {
+// hasWaitedWithin reports whether a proposal has waited for room in the window during the last duration.
+func (q *proposalQueue) hasWaitedWithin(duration time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.bytesPerSecond = bytesPerSecond
+	return time.Since(q.lastFullTime) < duration
 }
 
 // takeQueued passes ownership of the queued proposals to the Raft loop, which

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -17,6 +19,8 @@ const (
 	// state's size, since replaying that much log beats sending the state.
 	retentionDivisor      = 4
 	minimumRetentionBytes = 2 << 30
+	// retentionSpaceDivisor bounds it by a fraction of the space that the log could grow into.
+	retentionSpaceDivisor = 4
 	// maximumRetainedCount bounds the memory of the log's index, 8 bytes an entry.
 	maximumRetainedCount = 16 << 20
 	// tailSegmentCount sets the log that is kept although no member needs it.
@@ -24,14 +28,9 @@ const (
 	// flushSegmentCount sets the log that a restart may have to replay.
 	flushSegmentCount = 16
 
-	// A pinned log may take pinBudgetFraction of the space that it could grow into.
-	// From throttleThreshold of that budget on, writes slow from maximumThrottledRate
-	// down to minimumThrottledRate. At pinReleaseThreshold the pin is given up.
-	pinBudgetFraction    = 0.5
-	throttleThreshold    = 0.75
-	pinReleaseThreshold  = 1.25
-	maximumThrottledRate = 64 << 20
-	minimumThrottledRate = 64 << 10
+	// A pinned log may take pinBudgetFraction of the space that it could grow into. Beyond that the pin is released, and its member
+	// continues with a delta. No pin slows the writes: a member that a quorum needs holds the commits back by itself.
+	pinBudgetFraction = 0.75
 
 	// roundsPerSweep is the number of retention rounds between sweeps of the bulk files.
 	roundsPerSweep = 10
@@ -70,9 +69,7 @@ func (r *replica) compactLog() error {
 	if len(node.Members()) > 1 && time.Since(node.startTime) < startupGracePeriod.scale(node.config.ElectionTimeout) {
 		return nil
 	}
-	index, throttledRate := r.planRetention()
-	node.proposals.setRateLimit(throttledRate)
-	index = min(index, node.machine.DurableIndex(), node.appliedIndex.Load())
+	index := min(r.planRetention(), node.machine.DurableIndex(), node.appliedIndex.Load())
 	if index <= log.State().CompactedIndex {
 		return nil
 	}
@@ -89,39 +86,69 @@ func (r *replica) compactLog() error {
 	return nil
 }
 
-// planRetention returns the index through which the peers allow compaction, and
-// the rate in bytes per second to which their pins limit writes, or zero.
-func (r *replica) planRetention() (index uint64, throttledRate int64) {
+// planRetention returns the index through which the peers allow compaction, and publishes their pins.
+func (r *replica) planRetention() (index uint64) {
 	node := r.node
 	retentionBytes := cmp.Or(node.config.LogRetentionBytes, max(minimumRetentionBytes, node.machine.Size()/retentionDivisor))
-	pinBudget := math.Inf(1)
+	var pinBudget int64 = math.MaxInt64
 	if usage, err := node.config.FS.GetDiskUsage(node.config.Directory); err == nil {
-		pinBudget = pinBudgetFraction * (float64(usage.AvailBytes) + float64(node.log.MeasureBytesAfter(0)))
-		retentionBytes = min(retentionBytes, int64(pinBudget/2))
+		space := int64(usage.AvailBytes) + node.log.MeasureBytesAfter(0)
+		retentionBytes = min(retentionBytes, space/retentionSpaceDivisor)
+		pinBudget = max(retentionBytes, int64(pinBudgetFraction*float64(space-node.config.MeasureRequiredFreeBytes())))
 	}
 	lastIndex := node.loadLastEntry().Index
 	retentionIndex := max(r.findIndexWithin(retentionBytes), lastIndex-min(lastIndex, maximumRetainedCount))
-	index = max(retentionIndex, r.findIndexWithin(tailSegmentCount*node.config.segmentSize))
+	tailIndex := max(retentionIndex, r.findIndexWithin(tailSegmentCount*node.config.segmentSize))
 
-	compactedIndex := node.log.State().CompactedIndex
+	index = tailIndex
+	var pins []LogPin
+	compactedIndex, previousPins := node.log.State().CompactedIndex, node.logPins.load()
 	for _, member := range node.views.load().configuration.ListPeers(r.id) {
-		last, _ := node.loadReport(member.ID)
-		index = min(index, max(last.appliedIndex, retentionIndex))
-		if !last.isPinning || time.Since(last.receiveTime) > snapshot.Expiry {
-			continue
+		last, isReachable := node.loadReport(member.ID)
+		pin := LogPin{Member: member, IsReachable: isReachable, LimitBytes: retentionBytes}
+		requiredIndex := max(last.appliedIndex, retentionIndex)
+		if pin.IsForSnapshot = last.isPinning && time.Since(last.receiveTime) <= snapshot.Expiry; pin.IsForSnapshot {
+			pin.index, pin.LimitBytes = last.pinnedIndex, pinBudget
+			wasReleased := slices.ContainsFunc(previousPins, func(previous LogPin) bool {
+				return previous.IsReleased && previous.ID == member.ID && previous.index == pin.index && pin.index < compactedIndex
+			})
+			if pin.IsReleased = wasReleased || node.log.MeasureBytesAfter(pin.index) > pinBudget; !pin.IsReleased {
+				requiredIndex = min(requiredIndex, max(pin.index, compactedIndex))
+			}
 		}
-		usage := float64(node.log.MeasureBytesAfter(last.pinnedIndex)) / pinBudget
-		if usage >= pinReleaseThreshold {
-			continue
+		if pin.Bytes = node.log.MeasureBytesAfter(requiredIndex); pin.IsForSnapshot || requiredIndex < tailIndex {
+			pins = append(pins, pin)
 		}
-		index = min(index, max(last.pinnedIndex, compactedIndex))
-		// Slowing down helps only a member that the log can still bring up to date.
-		if usage > throttleThreshold && last.pinnedIndex >= compactedIndex {
-			headroom := max(0, (1-usage)/(1-throttleThreshold))
-			throttledRate = min(cmp.Or(throttledRate, math.MaxInt64), max(minimumThrottledRate, int64(headroom*headroom*maximumThrottledRate)))
-		}
+		index = min(index, requiredIndex)
 	}
-	return index, throttledRate
+	node.logPins.store(pins)
+	return index
+}
+
+// LogPin is the log that this node keeps for a member that is behind.
+type LogPin struct {
+	Member
+	IsReachable bool
+	// IsForSnapshot is true while the member receives a snapshot, or replays the log after it.
+	IsForSnapshot bool
+	// IsReleased means that the log after that snapshot has exceeded LimitBytes, so the member will need a delta.
+	IsReleased        bool
+	Bytes, LimitBytes int64
+
+	// index is report.pinnedIndex if IsForSnapshot.
+	index uint64
+}
+
+// logPinList publishes the last result of planRetention.
+type logPinList struct{ pins atomic.Pointer[[]LogPin] }
+
+func (l *logPinList) store(pins []LogPin) { l.pins.Store(&pins) }
+
+func (l *logPinList) load() []LogPin {
+	if pins := l.pins.Load(); pins != nil {
+		return *pins
+	}
+	return nil
 }
 
 // findIndexWithin returns the lowest index after which the log has at most size bytes.
@@ -146,3 +173,6 @@ func (n *Node) flushMachineAbove(byteLimit int64) error {
 	}
 	return nil
 }
+
+// ListCheckpointReceivers returns the peer addresses of the members for which this node keeps a checkpoint.
+func (n *Node) ListCheckpointReceivers() []string { return n.snapshotSender.ListReceivers() }

@@ -136,29 +136,64 @@ func TestSnapshotWaitsForFreeDiskSpace(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 }
 
-func TestPinnedLogThrottlesWritesNearTheDiskBudget(t *testing.T) {
-	cluster := startTestCluster(t, 3, withShortRetention, withSlowSnapshots, func(node *testNode) {
-		node.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 4 << 20, TotalBytes: 1 << 30})
-	})
-	behind := cluster.nodes[0]
+// startPinningCluster returns a member that has died during its transfer. Each node's disk has freeBytes.
+func startPinningCluster(t *testing.T, freeBytes uint64, configure ...func(*testNode)) (cluster *testCluster, behind *testNode) {
+	cluster = startTestCluster(t, 3, append(configure, withShortRetention, withSlowSnapshots, func(node *testNode) {
+		node.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: freeBytes, TotalBytes: 1 << 30})
+	})...)
+	behind = cluster.nodes[0]
 	cluster.leaveBehind(behind)
 	cluster.startNodes(behind)
-	behind.waitForSnapshotProgress()
-	behind.kill() // The pin outlasts a restart of the receiver.
-	isThrottled := func(node *testNode) bool {
-		queue := node.node().proposals
-		queue.mutex.Lock()
-		defer queue.mutex.Unlock()
-		return queue.bytesPerSecond > 0
+	index := behind.waitForSnapshotProgress().Index
+	cluster.waitForPins(behind, func(pin LogPin) bool { return pin.index == index })
+	behind.kill()
+	return cluster, behind
+}
+
+// waitForPins waits until each other node has one pin, for the snapshot of behind, that satisfies isExpected.
+func (c *testCluster) waitForPins(behind *testNode, isExpected func(LogPin) bool) {
+	c.t.Helper()
+	for _, other := range c.listOthers(behind) {
+		c.waitUntil("the status has the expected pin", func() bool {
+			pins := other.node().Status().LogPins
+			return len(pins) == 1 && pins[0].PeerAddress == behind.config.PeerAddress && pins[0].IsForSnapshot && isExpected(pins[0])
+		})
 	}
-	cluster.waitUntil("writes are throttled", func() bool {
-		cluster.writeValues(1, 32<<10)
-		return slices.ContainsFunc(cluster.listOthers(behind), isThrottled)
-	})
+}
+
+func TestPinOutlastsARestartOfTheReceiver(t *testing.T) {
+	cluster, behind := startPinningCluster(t, 4<<20)
+	cluster.writeValues(32, 32<<10)
+	cluster.waitForPins(behind, func(pin LogPin) bool { return !pin.IsReachable && !pin.IsReleased && pin.Bytes >= 1<<20 })
 	cluster.startNodes(behind)
 	cluster.requireConverged(cluster.nodes...)
 	require.Equal(t, 1, behind.node().list.loadInstallCount())
-	cluster.waitUntil("the throttle is lifted", func() bool { return !slices.ContainsFunc(cluster.nodes, isThrottled) })
+	cluster.waitUntil("no pin remains", func() bool {
+		return !slices.ContainsFunc(cluster.nodes, func(node *testNode) bool { return len(node.node().Status().LogPins) > 0 })
+	})
+}
+
+func TestPinBeyondItsBudgetIsReleasedAndDelaysNoProposal(t *testing.T) {
+	// The simulated free space is constant, so the budget is reached at three times the part of it that is not required.
+	cluster, behind := startPinningCluster(t, 4<<20, func(node *testNode) {
+		node.config.MeasureRequiredFreeBytes = func() int64 { return 4<<20 - 512<<10 }
+	})
+	leader, term := cluster.waitForLeader(cluster.listOthers(behind)...)
+	for range 96 {
+		proposal := newProposal(term, 32<<10)
+		proposal.entry = encodeDataEntry(make([]byte, 32<<10), nil)
+		delay, err := leader.node().proposals.tryEnqueue(proposal)
+		require.Nil(t, delay)
+		if err != nil || proposal.Wait(cluster.ctx) != nil {
+			leader, term = cluster.waitForLeader(cluster.listOthers(behind)...)
+		}
+	}
+	cluster.waitForPins(behind, func(pin LogPin) bool { return pin.IsReleased })
+	// The released pin must not hold the later log either.
+	cluster.compactBeyond(leader.node().Status().LastIndex, cluster.listOthers(behind)...)
+	cluster.waitForPins(behind, func(pin LogPin) bool { return pin.IsReleased })
+	cluster.startNodes(behind)
+	cluster.requireConverged(cluster.nodes...)
 }
 
 func TestSnapshotReplacesAConflictingLog(t *testing.T) {

@@ -49,6 +49,11 @@ type Status struct {
 	Warnings       []string       `json:"warnings,omitempty"`
 	// Snapshot is set while this node receives a snapshot.
 	Snapshot *SnapshotStatus `json:"snapshot,omitempty"`
+
+	LogPins []LogPin `json:"-"`
+	// IsDelayingProposals is true while proposals wait for a quorum to apply earlier ones, and IsDelayingFiles while bulk files
+	// wait for the compactions of a quorum.
+	IsDelayingProposals, IsDelayingFiles bool `json:"-"`
 }
 
 // MemberStatus is the last known state of a member, on any node.
@@ -86,7 +91,8 @@ func (n *Node) Status() Status {
 		ClusterID: current.clusterID(), ID: current.id, Role: current.role, Term: current.term, LeaderID: current.leaderID,
 		WaitingFor: current.waitingFor, FirstIndex: state.CompactedIndex + 1, LastIndex: own.lastIndex,
 		CommitIndex: max(n.reads.loadCommitIndex(), own.appliedIndex), AppliedIndex: own.appliedIndex,
-		LogBytes: n.log.MeasureBytesAfter(0),
+		LogBytes: n.log.MeasureBytesAfter(0), LogPins: n.logPins.load(),
+		IsDelayingProposals: n.proposals.hasWaitedWithin(n.config.ElectionTimeout), IsDelayingFiles: n.delayedFileCount.Load() > 0,
 	}
 	if progress := n.snapshotReceiver.Progress(); progress.Source != "" {
 		status.Snapshot = new(SnapshotStatus(progress))

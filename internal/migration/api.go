@@ -171,6 +171,8 @@ type Status struct {
 	RecopyCount uint64 `json:"recopy_count,omitempty"`
 	// WaitingFor names a query that the source, or the replica of a load, has not answered for seconds.
 	WaitingFor string `json:"waiting_for,omitempty"`
+	// IsSourceThrottled is true while reads of the source, or of the replica of a load, wait to protect its application.
+	IsSourceThrottled bool `json:"-"`
 	// RetryError is the last error of an operation that the leader is retrying.
 	RetryError       string            `json:"retry_error,omitempty"`
 	Load             *LoadStatus       `json:"load,omitempty"`

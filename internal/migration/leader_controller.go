@@ -198,6 +198,7 @@ func (c *leaderController) addMeasurements(status *Status, current *state.Record
 	if status.WaitingFor == "" && current.Phase == PhaseLoading {
 		status.WaitingFor = dump.DescribeLongestWait(source.MinimumReportedWait)
 	}
+	status.IsSourceThrottled = source.IsThrottlingReads(current.Source) || current.Replica != nil && source.IsThrottlingReads(*current.Replica)
 	measurement := c.streamProgress.Measure()
 	if monitor := c.lagMonitor.Load(); monitor != nil && current.IsMigrating() {
 		status.Stream = monitor.getStatus(applied.SourceGTIDSet(), measurement, time.Now())

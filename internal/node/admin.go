@@ -129,11 +129,3 @@ func (n *node) registerArchive(server *admin.Server, binlog *binlogserver.Server
 	admin.EnableArchive.Handle(server, manager.Enable)
 	admin.DisableArchive.Handle(server, ignoreRequest(manager.Disable))
 }
-
-// getFirstUnarchivedNumber keeps the whole binlog until the state is open.
-func (n *node) getFirstUnarchivedNumber() uint64 {
-	if n.archive.Load() == nil {
-		return 0
-	}
-	return archive.GetFirstUnshippedNumber(n.machine.State())
-}

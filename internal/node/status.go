@@ -54,7 +54,8 @@ func (n *node) GetStatus() admin.Status {
 	result := admin.Status{
 		Leader: leader.SQLAddress, Nodes: status.Members, Migration: migrationStatus, Archive: n.archive.Load().GetStatus(),
 		SchemaChanges: schemachange.ListProgress(n.machine.State()), PreferredZones: status.PreferredZones,
-		Warnings: append(status.Warnings, listBinlogWarnings(status.Members)...),
+		Warnings:  append(status.Warnings, listBinlogWarnings(status.Members)...),
+		Throttles: n.listThrottles(status, migrationStatus), Pins: n.listPins(status, binlogUsage.LimitBytes),
 		Reporter: admin.Reporter{
 			SQLAddress: n.Consensus.SQLAddress, Version: n.Version, ClusterID: status.ClusterID, Role: status.Role, Term: status.Term,
 			WaitingFor: status.WaitingFor, Snapshot: status.Snapshot, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,

@@ -12,6 +12,15 @@ import (
 type TransactionLimiter interface {
 	Acquire(context.Context) (admission.Ticket, error)
 	Release(admission.Ticket)
+	GetWaiterCount() int
+}
+
+// QueueLengths counts the work that waits for admission.
+type QueueLengths struct{ TransactionCount, StatementCount int }
+
+// MeasureQueues returns the current QueueLengths.
+func (s *Server) MeasureQueues() QueueLengths {
+	return QueueLengths{TransactionCount: s.config.TransactionLimiter.GetWaiterCount(), StatementCount: s.config.Scheduler.GetWaiterCount()}
 }
 
 // admitTransaction precedes a transaction, or a statement outside one, that needs the leader. A rejection has error 1213, because

@@ -25,6 +25,8 @@ func (l singleTransactionLimiter) Acquire(context.Context) (admission.Ticket, er
 
 func (l singleTransactionLimiter) Release(admission.Ticket) { <-l }
 
+func (singleTransactionLimiter) GetWaiterCount() int { return 0 }
+
 func TestOverloadRejectsOnlyNewTransactions(t *testing.T) {
 	server := startServer(t, Config{TransactionLimiter: make(singleTransactionLimiter, 1)})
 	admitted := connect(t, server.root, "CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)", "BEGIN")

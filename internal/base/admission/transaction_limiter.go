@@ -99,6 +99,13 @@ func (l *TransactionLimiter) abandonWait(w *transactionWaiter, element *list.Ele
 	l.queueTimeout.recordAbandonment(time.Since(w.startTime))
 }
 
+// GetWaiterCount returns the number of transactions that wait for a ticket.
+func (l *TransactionLimiter) GetWaiterCount() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.waiters.Len()
+}
+
 // Release ends the transaction of ticket.
 func (l *TransactionLimiter) Release(ticket Ticket) {
 	l.mutex.Lock()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -98,6 +99,17 @@ func (s *Sender) LimitSpace(limit int64) error {
 		return nil
 	}
 	return s.removeOffers(func(*offer) bool { return true })
+}
+
+// ListReceivers returns the sorted peer addresses of the receivers of all checkpoints.
+func (s *Sender) ListReceivers() (addresses []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, kept := range s.offers {
+		addresses = append(addresses, kept.Receiver)
+	}
+	slices.Sort(addresses)
+	return addresses
 }
 
 func (s *Sender) removeOffers(matches func(*offer) bool) (err error) {

@@ -22,7 +22,10 @@ type Status struct {
 	PreferredZones []string `json:"preferred_zones,omitempty"`
 	// Warnings describe risks in the distribution of the voters over zones.
 	Warnings []string `json:"warnings,omitempty"`
-	Reporter Reporter `json:"reporter"`
+	// Throttles and Pins are those that the reporter applies at present.
+	Throttles []Throttle `json:"throttles,omitempty"`
+	Pins      []Pin      `json:"pins,omitempty"`
+	Reporter  Reporter   `json:"reporter"`
 }
 
 // Reporter describes the node that produced a Status.

@@ -180,6 +180,13 @@ func (e *Exporter) End(exportID string) error {
 	return os.RemoveAll(e.GetDirectory(exportID))
 }
 
+// HasCheckpoint reports whether a backup is running.
+func (e *Exporter) HasCheckpoint() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.idleTimers) > 0
+}
+
 // EndAll deletes every checkpoint.
 func (e *Exporter) EndAll() (err error) {
 	e.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/node/admin"
 	"github.com/transload/transload/internal/node/archive"
 )
 
@@ -41,6 +42,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("disk_full", "Whether a nearly full disk of any member stops inserts, updates and the migration.", convertBool(reporter.DiskProblem != ""), nil)
 	sink.addGauge("data_corrupt", "Whether this node has found corrupt data and not yet repaired it.", convertBool(reporter.IsCorrupt), nil)
 	sink.addGauge("receiving_snapshot", "Whether this node is receiving a snapshot.", convertBool(reporter.Snapshot != nil), nil)
+	sink.addRestrictions(status)
 	sink.addMigration(status.Migration)
 	sink.addArchive(status.Archive)
 }
@@ -53,6 +55,22 @@ func (s metricSink) addGauge(name, help string, value float64, labels prometheus
 
 func (s metricSink) addCounter(name, help string, value float64) {
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("transload_"+name, help, nil, nil), prometheus.CounterValue, value)
+}
+
+func (s metricSink) addRestrictions(status admin.Status) {
+	isThrottled, pinnedBytes := map[admin.ThrottleTarget]bool{}, map[admin.PinnedResource]int64{}
+	for _, throttle := range status.Throttles {
+		isThrottled[throttle.Target] = true
+	}
+	for target := range isThrottled {
+		s.addGauge("throttled", "The work that this node slows at present, as a label.", 1, prometheus.Labels{"target": string(target)})
+	}
+	for _, pin := range status.Pins {
+		pinnedBytes[pin.Resource] = max(pinnedBytes[pin.Resource], pin.Bytes)
+	}
+	for _, resource := range []admin.PinnedResource{admin.PinnedRaftLog, admin.PinnedBinlog} {
+		s.addGauge("pinned_bytes", "Disk space that the largest pin of a log keeps.", float64(pinnedBytes[resource]), prometheus.Labels{"resource": string(resource)})
+	}
 }
 
 func (s metricSink) addMigration(status migration.Status) {

@@ -30,6 +30,16 @@ func (l *Log) MeasureUsage() Usage {
 	return usage
 }
 
+// MeasureBytesFrom returns the size of the files that have the transaction with the GTID number firstNumber or a later one.
+func (l *Log) MeasureBytesFrom(firstNumber uint64) (size int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index, endNumber := len(l.files)-1, l.nextNumber; index >= 0 && endNumber > firstNumber; index-- {
+		size, endNumber = size+l.files[index].Size, l.files[index].FirstNumber
+	}
+	return size
+}
+
 func sumFileSizes(files []*file) (size int64) {
 	for _, listed := range files {
 		size += listed.Size

@@ -195,6 +195,16 @@ func (e *Epoch) ThrottleWriters(logID uint32) (throttle *WriterThrottle, stop fu
 	}
 }
 
+// GetWriterDelay returns the longest delay for each row of any WriterThrottle.
+func (e *Epoch) GetWriterDelay() (delayPerRow time.Duration) {
+	e.changes.mutex.Lock()
+	defer e.changes.mutex.Unlock()
+	for _, throttle := range e.changes.throttles {
+		delayPerRow = max(delayPerRow, time.Duration(throttle.delayPerRow.Load()))
+	}
+	return delayPerRow
+}
+
 // TakeEntryCount returns the number of entries since its last call.
 func (t *WriterThrottle) TakeEntryCount() int { return int(t.entryCount.Swap(0)) }
 

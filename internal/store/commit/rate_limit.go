@@ -26,3 +26,11 @@ func (e *Epoch) waitForClientLimiter(ctx context.Context, t *logentry.Transactio
 		return limiter == nil || limiter.Allow() || time.Since(startTime) > maxLimiterDelay
 	})
 }
+
+// GetClientLimit returns the clients' commits per second, or rate.Inf.
+func (e *Epoch) GetClientLimit() rate.Limit {
+	if limiter := e.clientLimiter.Load(); limiter != nil {
+		return limiter.Limit()
+	}
+	return rate.Inf
+}

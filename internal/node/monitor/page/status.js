@@ -122,11 +122,12 @@ function showProblems(...problems) {
   Object.assign(findElement("problem"), { textContent: text, hidden: !text });
 }
 
-function render({ leader, nodes, migration, reporter }) {
+function render({ leader, nodes, migration, reporter, throttles = [] }) {
   findElement("summary").textContent = `${leader ? `leader ${leader}` : "no leader"} · ${formatBytes(reporter.data_bytes)} on disk · ${reporter.version}`;
   findElement("source").textContent = migration.source ? `from ${migration.source}` : "";
   findElement("gtid-set").textContent = migration.applied_gtid_set || "empty";
   showProblems(!leader && "The cluster has no leader.", reporter.waiting_for, reporter.disk_problem,
+    ...throttles.map((throttle) => `Throttled ${throttle.target}: ${throttle.cause}.`),
     migration.failure, migration.retry_error, migration.reverse_stream?.error);
   renderPhases(migration);
   renderFigures(migration);
