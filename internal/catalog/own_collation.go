@@ -79,25 +79,6 @@ func findOwnCollation(matches func(colldata.Collation) bool) colldata.Collation 
 	return nil
 }
 
-// NamesOwnCollation reports whether text contains the name of latin1_german2_ci or of a mysql500 collation.
-func NamesOwnCollation(text string) bool {
-	text = strings.ToLower(text)
-	return strings.Contains(text, "latin1_german2_ci") || strings.Contains(text, "_general_mysql500_ci")
-}
-
-// UsesOwnCollation reports whether c may define something with a collation for which NamesOwnCollation is true.
-func (c *Change) UsesOwnCollation() bool {
-	isOwn := func(collation Collation) bool { return collation.IsSupported() && NamesOwnCollation(collation.Name()) }
-	return slices.ContainsFunc(c.PutDatabases, func(database *Database) bool { return isOwn(database.Collation) }) ||
-		slices.ContainsFunc(c.PutObjects, func(object *Object) bool {
-			return isOwn(object.Collation) || isOwn(object.DatabaseCollation) || NamesOwnCollation(object.SQL)
-		}) ||
-		slices.ContainsFunc(c.PutTables, func(table *Table) bool {
-			return isOwn(table.Collation) || slices.ContainsFunc(table.Columns, func(column Column) bool { return isOwn(column.Type.Collation) }) ||
-				slices.ContainsFunc(table.ListExpressions(), func(expression *string) bool { return NamesOwnCollation(*expression) })
-		})
-}
-
 func (c *ownCollation) ID() collations.ID         { return c.id }
 func (c *ownCollation) Name() string              { return c.name }
 func (c *ownCollation) Charset() colldata.Charset { return c.base.Charset() }

@@ -53,7 +53,6 @@ func newArchiveEnableCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		claim.Setting = setting // A leader of release 96ea947 returns none.
 		if err := probeArchive(ctx, session, claim); err != nil {
 			return err
 		}

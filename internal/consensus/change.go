@@ -12,7 +12,6 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
-	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/transport"
 )
 
@@ -29,8 +28,7 @@ type operation string
 
 const (
 	// operationAdd reserves an address, as a learner whose id no node has.
-	operationAdd operation = "add"
-	// operationAddNonVoter has its own name, so that a leader of an earlier release rejects it.
+	operationAdd         operation = "add"
 	operationAddNonVoter operation = "add non-voting"
 	// operationJoin replaces the member at an address with a learner.
 	operationJoin        operation = "join"
@@ -237,9 +235,6 @@ func (n *Node) planChange(ctx context.Context, current *view, request changeRequ
 		member.NeverVotes = request.Operation == operationAddNonVoter
 		return n.planAddition(configuration, member)
 	case operationPreferZones:
-		if err := n.validateFeature(logentry.FeatureZones); err != nil {
-			return nil, err
-		}
 		return configuration.WithPreferredZones(request.Zones)
 	case operationRemove:
 		if !hasID && slices.Contains(configuration.RemovedIDs, member.ID) {
@@ -275,9 +270,6 @@ func (n *Node) planChange(ctx context.Context, current *view, request changeRequ
 }
 
 func (n *Node) planAddition(configuration *membership.Configuration, member Member) (*membership.Configuration, error) {
-	if err := n.validateFeature(logentry.FeatureNonVoters); err != nil && member.NeverVotes {
-		return nil, err
-	}
 	switch existingMember, hasAddress := configuration.FindByAddress(member.PeerAddress); {
 	case hasAddress && existingMember.NeverVotes != member.NeverVotes:
 		return nil, fmt.Errorf("%s is already a member; to change whether it votes, remove it first", member.PeerAddress)
@@ -302,7 +294,7 @@ func (n *Node) planJoin(ctx context.Context, current *view, member Member) (*mem
 	case n.isRunning(existingMember.ID):
 		return nil, fmt.Errorf("another process is running as the member at %s", member.PeerAddress)
 	}
-	if err := errors.Join(validateJoiningVersion(current.configuration, member), n.checkAddressOwner(ctx, member)); err != nil {
+	if err := n.checkAddressOwner(ctx, member); err != nil {
 		return nil, err
 	}
 	member.Learner, member.NeverVotes = true, existingMember.NeverVotes

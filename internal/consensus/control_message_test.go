@@ -23,8 +23,4 @@ func TestControlMessageEncodingsAreStable(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, decoded.control)
 	}
-	decoded, err := decodeFrame([]byte("\x02\x03\x09\x08\x01\x07\x08\x01\x02\x01\x06"), 1, 2)
-	require.NoError(t, err)
-	reported.isReceivingEntry = false
-	require.Equal(t, reported, decoded.control.report, "a report of release 637b8e9")
 }

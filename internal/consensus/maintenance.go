@@ -8,7 +8,6 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
-	"github.com/transload/transload/internal/store/logentry"
 )
 
 // promotionTimeout is how soon a learner must apply what
@@ -97,8 +96,7 @@ func (r *replica) diagnoseMissingLeader() error {
 func (r *replica) publishMemberRecord(current *view) {
 	self := r.node.Self()
 	recorded, _ := current.configuration.FindByID(r.id)
-	hasNewZone := recorded.Zone != self.Zone && r.node.validateFeature(logentry.FeatureZones) == nil
-	if recorded.SQLAddress != self.SQLAddress || recorded.PeerAddress != self.PeerAddress || hasNewZone {
+	if recorded.SQLAddress != self.SQLAddress || recorded.PeerAddress != self.PeerAddress || recorded.Zone != self.Zone {
 		ctx, cancel := context.WithTimeout(r.ctx, peerCallTimeout.scale(r.node.config.ElectionTimeout))
 		defer cancel()
 		_ = r.node.requestChange(ctx, changeRequest{Operation: operationUpdate, Member: self}) // The next round retries.

@@ -101,8 +101,8 @@ type Node struct {
 	done   chan struct{}
 	err    error // readable once done is closed
 
-	// peerFunctionsVersions has the transport.Hello.FunctionsVersion of the last report, by member ID.
-	peerFunctionsVersions sync.Map
+	// outdatedPeerAddresses has the addresses that validatePeerVersion has logged.
+	outdatedPeerAddresses sync.Map
 }
 
 // Start opens the directory and returns without waiting for other members.
@@ -291,6 +291,9 @@ func (n *Node) buildHello(service string, to uint64) transport.Hello {
 // authorizeStream keeps other clusters out, and messages for a previous identity
 // of this address away from the current one.
 func (n *Node) authorizeStream(hello transport.Hello) error {
+	if err := n.validatePeerVersion(hello); err != nil {
+		return err
+	}
 	current := n.views.load()
 	// A member that has rebooted opens no link until its poll has succeeded.
 	if hello.Service == controlService || hello.Service == describeService && hello.ClusterID != "" && n.replica.Load() == nil {
@@ -306,5 +309,5 @@ func (n *Node) authorizeStream(hello transport.Hello) error {
 	case hello.To != 0 && n.isSupersededPeer(hello):
 		return fmt.Errorf("member %d has run with a later incarnation than %d", hello.From, hello.Incarnation)
 	}
-	return n.validatePeerVersion(hello)
+	return nil
 }

@@ -2,50 +2,32 @@ package consensus
 
 import (
 	"bytes"
-	"io"
 	"log/slog"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/transload/transload/internal/consensus/membership"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/transport"
 )
 
-func TestPeerIsRejectedUntilItReportsASupportedVersion(t *testing.T) {
+func TestPeerOfAnUnsupportedReleaseIsRejected(t *testing.T) {
 	var log bytes.Buffer
-	node := &Node{logger: slog.New(slog.NewTextHandler(&log, nil)), config: Config{ElectionTimeout: time.Hour}}
+	node := &Node{logger: slog.New(slog.NewTextHandler(&log, nil))}
 	node.views.initialize(1, 1)
-	receiver := &replica{node: node, ctx: t.Context(), id: 1, inbox: make(chan *raftpb.Message, 1)}
-	hello := transport.Hello{Service: appendService, From: 2, FromAddress: "peer"}
-	receiveVoteAfter := func(reports ...string) {
-		var stream bytes.Buffer
-		for _, encoded := range append(reports, string(encodeFrame(nil, frame{message: &raftpb.Message{Type: raftpb.MsgVote.Enum()}}))) {
-			sealed := append(make([]byte, transport.FrameHeaderSize), encoded...)
-			transport.SealFrame(sealed)
-			stream.Write(sealed)
+	for release, hello := range map[string]transport.Hello{
+		"637b8e9":  {},
+		"96ea947":  {EntryFormatVersion: 10},
+		"a400a097": {EntryFormatVersion: 11},
+	} {
+		hello.FromAddress = release
+		for _, hello.Service = range []string{controlService, appendService, changeService, describeService, foundingService} {
+			require.ErrorContains(t, node.authorizeStream(hello), "upgrade every node to 89daf07a first", release)
 		}
-		require.ErrorIs(t, receiver.receiveFrames(&stream, hello), io.EOF)
 	}
-	const firstFields = "\x02\x03\x09\x08\x01\x07"
-
-	receiveVoteAfter()
-	require.Empty(t, receiver.inbox, "unknown version")
-	for _, unsupported := range []string{firstFields, firstFields + "\x07\x00\x00\x01"} {
-		receiveVoteAfter(unsupported, unsupported)
-		require.Empty(t, receiver.inbox)
-		require.False(t, node.IsReachable(hello.From))
-		require.ErrorContains(t, node.validatePeerVersion(hello), "below the minimum version 8")
-	}
-	require.Equal(t, 2, bytes.Count(log.Bytes(), []byte("unsupported release")), "one message for each version")
-
-	receiveVoteAfter(firstFields + "\x08\x00\x00\x01\x00")
-	require.Len(t, receiver.inbox, 1)
-	require.True(t, node.IsReachable(hello.From))
-	require.NoError(t, node.validatePeerVersion(hello))
+	require.Equal(t, 3, bytes.Count(log.Bytes(), []byte("unsupported release")), "one message for each peer")
+	require.NoError(t, node.authorizeStream(transport.Hello{Service: describeService, EntryFormatVersion: 11, FunctionsVersion: 4}))
 }
 
 func TestCommonFormatVersionIsTheLowestAmongJoinedMembers(t *testing.T) {

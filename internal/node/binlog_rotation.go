@@ -6,7 +6,6 @@ import (
 	"net"
 
 	"github.com/transload/transload/internal/consensus"
-	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/transport"
 )
 
@@ -26,9 +25,6 @@ func (n *node) rotateClusterBinlog(ctx context.Context) error {
 	// A node that is catching up would not see its rotation, and request one more with each call.
 	if err := n.consensus.ReadIndex(ctx); err != nil {
 		return err
-	}
-	if !n.pipeline.SupportsFeature(logentry.FeatureBinlogRotation) {
-		return errors.ErrUnsupported
 	}
 	if err := n.pipeline.RotateBinlog(ctx); !errors.Is(err, consensus.ErrNotLeader) {
 		return err

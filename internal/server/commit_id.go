@@ -62,7 +62,7 @@ func (c *connection) assignCommitID(parsed *statement) {
 		parsed.commitID = logentry.CommitID{}
 	case !session.reservedID.IsZero():
 		parsed.commitID = session.reservedID
-	case parsed.engine != nil && session.engine.IsAutocommitRead(parsed.engine), !c.server.config.Pipeline.SupportsFeature(logentry.FeatureCommitIDs):
+	case parsed.engine != nil && session.engine.IsAutocommitRead(parsed.engine):
 		parsed.commitID = logentry.CommitID{}
 	default:
 		if session.lastID = c.server.newCommitID(session.lastID); session.lastID.IsReserved() {
@@ -94,18 +94,14 @@ func (s *statement) isCommitIDRequest() bool {
 
 // announceCommitID precedes TRANSLOAD COMMIT ID, and has the leader call beginReservation if the ID is for the next transaction.
 func (c *connection) announceCommitID(ctx context.Context) error {
-	if !c.session.reservedID.IsZero() || c.getPlacement() != routing.Unpinned || c.proxied != nil || !c.server.config.Pipeline.SupportsFeature(logentry.FeatureCommitIDs) {
+	if !c.session.reservedID.IsZero() || c.getPlacement() != routing.Unpinned || c.proxied != nil {
 		return nil
 	}
-	err := c.session.runInternalStatement(adminKeyword+" COMMIT ID", func(announcement *statement) error {
+	return c.session.runInternalStatement(adminKeyword+" COMMIT ID", func(announcement *statement) error {
 		announcement.local = func(ctx context.Context, _ engine.ResultWriter) error { return c.session.beginReservation(ctx) }
 		_, _, err := c.routeToLeader(ctx, announcement)
 		return err
 	})
-	if sqlerror.HasNumber(err, sqlerror.NotSupportedYet) { // The leader runs a release without reservations.
-		return nil
-	}
-	return err
 }
 
 // beginReservation makes a planned leader change wait for the session's next transaction as for an open one.
@@ -133,9 +129,6 @@ func (s *session) showCommitID(ctx context.Context, writer engine.ResultWriter) 
 		// The term and the applied index of the ID must be current.
 		if err := s.server.config.Cluster.ReadIndex(ctx); err != nil {
 			return err
-		}
-		if !s.server.config.Pipeline.SupportsFeature(logentry.FeatureCommitIDs) {
-			return sqlerror.NewUnsupported("TRANSLOAD COMMIT ID while a member runs an earlier release")
 		}
 		s.reservedID = s.server.newCommitID(logentry.CommitID{})
 	}
@@ -194,7 +187,7 @@ func appendCompletion(buffer []byte, completion *engine.Completion) []byte {
 	buffer = wire.AppendLength(wire.AppendLength(append(buffer, responseCompletion), result.AffectedRows), result.LastInsertID)
 	buffer = appendCounters(wire.AppendString(buffer, result.Info), completion.Counters)
 	buffer = wire.AppendString(wire.AppendString(buffer, completion.Diagnostics), completion.State)
-	if completion.HoldsLocks { // A release without this byte ignores it.
+	if completion.HoldsLocks {
 		buffer = append(buffer, 1)
 	}
 	return buffer

@@ -5,16 +5,11 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/transload/transload/internal/mysql/wire"
-	"github.com/transload/transload/internal/store/logentry"
 )
 
 const (
-	heartbeatInterval = time.Second
 	// maxMessageSize admits a statement together with its parameters and the session's state, or one large row.
 	maxMessageSize    = 1 << 30
 	maxQueuedMessages = 8
@@ -33,11 +28,8 @@ type link struct {
 	// messages is closed after the last message that arrived.
 	messages chan []byte
 
-	// writeMutex keeps a heartbeat from splitting a packet. Only one goroutine uses writer.
-	writeMutex sync.Mutex
-	writer     *wire.Writer
-
-	hasSent atomic.Bool
+	// Only one goroutine uses writer.
+	writer *wire.Writer
 }
 
 // newLink starts reading. intercept, if not nil, sees each message on arrival and returns true to consume it.
@@ -46,9 +38,6 @@ func (s *Server) newLink(parent context.Context, socket net.Conn, intercept func
 	l.ctx, l.close = context.WithCancel(parent)
 	go l.readMessages(intercept)
 	context.AfterFunc(l.ctx, func() { socket.Close() })
-	if !s.config.Pipeline.SupportsFeature(logentry.FeatureLinksWithoutHeartbeats) {
-		go l.sendHeartbeats()
-	}
 	return l
 }
 
@@ -61,6 +50,7 @@ func (l *link) readMessages(intercept func(*link, messageKind) bool) {
 		if err != nil {
 			return
 		}
+		// Release 89daf07a sends empty heartbeats while it does not know the version of a member.
 		if len(message) == 0 || intercept != nil && intercept(l, messageKind(message[0])) {
 			continue
 		}
@@ -72,30 +62,6 @@ func (l *link) readMessages(intercept func(*link, messageKind) bool) {
 	}
 }
 
-// sendHeartbeats is for release 637b8e9, which closes a link that has no message for 5 s.
-func (l *link) sendHeartbeats() {
-	ticker := time.NewTicker(heartbeatInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-l.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		if !l.hasSent.Swap(false) && l.writeMutex.TryLock() {
-			go l.sendHeartbeat()
-		}
-	}
-}
-
-// sendHeartbeat writes an empty packet and releases writeMutex. It can block, so it has its own goroutine.
-func (l *link) sendHeartbeat() {
-	defer l.writeMutex.Unlock()
-	if _, err := l.socket.Write(make([]byte, 4)); err != nil {
-		l.close()
-	}
-}
-
 // beginMessage returns the buffer to which the caller appends the body of a message.
 func (l *link) beginMessage(kind messageKind) []byte {
 	return append(l.writer.BeginPacket(), byte(kind))
@@ -103,16 +69,11 @@ func (l *link) beginMessage(kind messageKind) []byte {
 
 // queueMessage buffers a message that beginMessage started.
 func (l *link) queueMessage(buffer []byte) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
 	return l.writer.EndPacket(buffer)
 }
 
 // sendMessage sends a message that beginMessage started, and those queued before it.
 func (l *link) sendMessage(buffer []byte) error {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	l.hasSent.Store(true)
 	if l.writer.EndPacket(buffer) != nil || l.writer.Flush() != nil {
 		l.close()
 		return errLinkClosed

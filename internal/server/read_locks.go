@@ -111,7 +111,7 @@ func (p *readLockPeers) AcquireReadLocks(ctx context.Context, request txn.ReadLo
 	return txn.ReadGrant{}, decodeReadLockError(err)
 }
 
-// readLockErrors has the error of each code on readLockService. The codes are the messages of release 637b8e9, and stay as they
+// readLockErrors has the error of each code on readLockService. The codes are part of the peer protocol, and stay as they
 // are when a message changes. MySQL's numbers cannot serve as codes, because a leader change is also 1213.
 var readLockErrors = map[transport.RemoteError]error{
 	"ERROR 1205 (HY000): Lock wait timeout exceeded; try restarting transaction":                                 txn.ErrLockWaitTimeout,

@@ -3,13 +3,10 @@ package server
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"net"
 
 	"github.com/transload/transload/internal/base/admission"
-	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/store/commit"
-	"github.com/transload/transload/internal/transport"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -30,8 +27,6 @@ func (p *readLockPeers) OpenRemoteLocks(ctx context.Context, options txn.Delegat
 	case err == nil:
 	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
-	case errors.Is(err, transport.ErrRejected): // A leader of release 637b8e9 can only execute the whole statement.
-		return nil, consensus.ErrNotLeader
 	default:
 		return nil, commit.ErrNoQuorum
 	}

@@ -30,9 +30,9 @@ type Hello struct {
 	FromAddress string `json:"from_address,omitempty"`
 	// Incarnation distinguishes the copies of the data directory of From. A later one has a higher number.
 	Incarnation uint64 `json:"incarnation,omitempty"`
-	// EntryFormatVersion is the newest log entry format that the client applies. It is zero up to release 637b8e9.
+	// EntryFormatVersion is the newest log entry format that the client applies.
 	EntryFormatVersion uint64 `json:"entry_format_version,omitempty"`
-	// FunctionsVersion is logentry.NewestFunctionsVersion of the client. It is zero up to release a400a097.
+	// FunctionsVersion is logentry.NewestFunctionsVersion of the client.
 	FunctionsVersion int `json:"functions_version,omitempty"`
 	// To is the Raft id that the client expects, or zero for any.
 	To uint64 `json:"to,omitempty"`

@@ -104,13 +104,10 @@ func (r *sourceReader) requestContent() error {
 	}
 	transport.CloseWhenDone(r.ctx, stream)
 	limited := transport.IdleLimitedStream{Stream: stream, Timeout: readTimeout}
-	response, err := transport.Exchange[json.RawMessage](limited, readRequest{Reference: r.reference, Upstream: r.source.Upstream, AcceptsCoding: true, Offset: r.offset})
+	response, err := transport.Exchange[json.RawMessage](limited, readRequest{Reference: r.reference, Upstream: r.source.Upstream, Offset: r.offset})
 	r.content = &codingReader{stream: limited}
 	switch {
-	case err != nil, string(response) == responseResumed:
-		return err
-	case string(response) == responseCoded:
-		_, err := io.CopyN(io.Discard, r.content, r.offset)
+	case err != nil, string(response) == responseResumed, string(response) == responseCoded:
 		return err
 	default:
 		return ErrNotFound

@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/transload/transload/internal/store/logentry"
 )
 
 const (
@@ -224,11 +222,12 @@ func omitAddress(addresses []string, address string) []string {
 }
 
 // ExcludesVoterAt reports whether the node at peerAddress was removed or never votes. A leader promotes a later member at that address
-// only after every voter has learned of it, unless it runs an earlier release.
+// only after every voter has learned of it, unless it ran an earlier release, as a stored configuration may show.
 func (c *Configuration) ExcludesVoterAt(peerAddress string) bool {
+	const removedAddressesFormatVersion = 11
 	member, isMember := c.FindByAddress(peerAddress)
 	hasEarlierRelease := slices.ContainsFunc(c.Members, func(other Member) bool {
-		return other.EntryFormatVersion != 0 && other.EntryFormatVersion < uint64(logentry.FeatureRemovedAddresses)
+		return other.EntryFormatVersion != 0 && other.EntryFormatVersion < removedAddressesFormatVersion
 	})
 	return member.NeverVotes || !isMember && !hasEarlierRelease && slices.Contains(c.RemovedAddresses, peerAddress)
 }

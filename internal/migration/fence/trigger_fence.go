@@ -277,9 +277,6 @@ type triggerFence struct {
 func (f *triggerFence) extend(ctx context.Context, session Session, current state.Record, mayEndSessions bool) error {
 	const maxDuration = 2 * time.Second
 	applied := session.store.Machine.State()
-	if !applied.HasAppliedVersion11() { // A leader of an earlier release would not lift this fence.
-		return nil
-	}
 	if f.schema == nil || f.schema.Version != applied.Catalog.Version {
 		f.schema, f.schemaGTIDSet, f.isComplete = applied.Catalog, applied.ExecutedGTIDSet(), false
 	}

@@ -86,7 +86,7 @@ func (s *Stream) WaitForSaves(ctx context.Context) {
 
 // canSaveDifferingTables is false while the source has stale objects, whose filter would also skip the copy on MySQL 5.7.
 func (s *Stream) canSaveDifferingTables(current state.Record) bool {
-	return current.Reverse != nil && !current.SourceIsCluster && !current.HasStaleObjects() && s.store.Machine.State().HasAppliedVersion11()
+	return current.Reverse != nil && !current.SourceIsCluster && !current.HasStaleObjects()
 }
 
 // saveDifferingTable runs one requested save, if there is any. After an error the channel may be stopped.

@@ -99,7 +99,7 @@ func (r *memoryResync) saveCrashedTables(ctx context.Context, expected, current 
 			continue
 		}
 		attempt := saveAttempt{name: name, serverStart: current.Reverse.ServerStart}
-		if !slices.Contains(s.reverseSource.attemptedSaves, attempt) && s.store.Machine.State().HasAppliedVersion11() {
+		if !slices.Contains(s.reverseSource.attemptedSaves, attempt) {
 			err := r.runSave(ctx, func(ctx context.Context) error { return r.copyCrashedTable(ctx, expected, current, name) })
 			if err != nil && !errors.Is(err, errSaveIsImpossible) {
 				return nil, err

@@ -257,7 +257,7 @@ func (r *reverseTuner) recoverWorkers(ctx context.Context, expected, current sta
 func (r *reverseTuner) needsFasterApply(current state.Record, status *Status) bool {
 	isLagging := status.LagTransactions > maxReverseLag
 	if current.SourceIsMySQL57 {
-		return isLagging && r.stream.rollbackWaiterCount.Load() > 0 && r.stream.store.Epoch.SupportsFeature(logentry.FeatureOrderedMySQL57Workers)
+		return isLagging && r.stream.rollbackWaiterCount.Load() > 0
 	}
 	return isLagging || r.stream.needsLowerReverseLag.Load()
 }

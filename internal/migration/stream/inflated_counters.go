@@ -94,8 +94,7 @@ func (r *resolver) takeInflatedCounterRecords() (records []logentry.RecordWrite)
 		}
 	}
 	for id, counter := range r.rows.inflatedCounters {
-		// A leader of an earlier release would not remove the record.
-		if value, err := r.epoch.Counter(id); err == nil && max(value, marker.largestInsertedIDs[id]) <= counter.Bound && state.HasAppliedVersion11() {
+		if value, err := r.epoch.Counter(id); err == nil && max(value, marker.largestInsertedIDs[id]) <= counter.Bound {
 			encoded, _ := json.Marshal(counter) // Integers always encode.
 			records, marker.markedBounds[id] = append(records, logentry.RecordWrite{Name: formatInflatedCounterName(id), Value: encoded}), counter.Bound
 		}

@@ -65,7 +65,7 @@ func (w *relayWriter) updateCopy(ctx context.Context, state *statemachine.State)
 	}
 	base := applied.Union(w.written)
 	last, isWaiting := w.queue.findWaitingOmission(base)
-	if !isWaiting || time.Now().Before(w.nextCopyTime) || !state.HasAppliedVersion11() {
+	if !isWaiting || time.Now().Before(w.nextCopyTime) {
 		return nil
 	}
 	err := w.writeCopy(ctx, base, last)

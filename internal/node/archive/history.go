@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/transload/transload/internal/node/backup"
-	"github.com/transload/transload/internal/store/logentry"
 )
 
 // A cluster that returns from earlier copies of its disks keeps its UUID, and reuses GTID numbers, terms and generations.
@@ -22,11 +21,8 @@ func (w *writer) announceUpload(ctx context.Context) error {
 	return putDocument(ctx, w.store, uploadIndexName, w.getHeadIndex())
 }
 
-// getHeadIndex returns head.UpdateIndex. A leader of an earlier release would reset that of the progress.
+// getHeadIndex returns head.UpdateIndex.
 func (w *writer) getHeadIndex() uint64 {
-	if !w.epoch.SupportsFeature(logentry.FeatureArchivedSettings) {
-		return 0
-	}
 	return decodeRecord[progressRecord](w.GetState(), progressRecordName).UpdateIndex
 }
 

@@ -230,7 +230,7 @@ type head struct {
 	LastBackup *BackupID `json:"last_backup,omitempty"`
 	// ChangeCount is the sequence number of the last settingsChange.
 	ChangeCount uint64 `json:"change_count,omitempty"`
-	// UpdateIndex is that of the progress, or zero if an earlier release may lead.
+	// UpdateIndex is that of the progress, or zero if release 96ea947 could lead at that time.
 	UpdateIndex uint64 `json:"update_index,omitempty"`
 	// damage is set, instead of the other fields, if the object is corrupt.
 	damage error

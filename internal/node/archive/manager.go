@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"log/slog"
 	"math"
 	"strings"
@@ -101,11 +100,7 @@ func (m *Manager) Claim(ctx context.Context, setting Setting) (Claim, error) {
 	if err != nil {
 		return Claim{}, err
 	}
-	requestedOwner := owner{ServerUUID: epoch.State().ServerUUID}
-	if epoch.SupportsFeature(logentry.FeatureArchivedSettings) {
-		requestedOwner.ArchiveID = rand.Text()
-	}
-	current, err := claimStore(ctx, store, requestedOwner)
+	current, err := claimStore(ctx, store, owner{ServerUUID: epoch.State().ServerUUID, ArchiveID: rand.Text()})
 	return Claim{setting, current.ArchiveID}, err
 }
 
@@ -113,9 +108,6 @@ func (m *Manager) openLocation(setting Setting) (*commit.Epoch, objectstore.Stor
 	epoch, err := m.config.Pipeline.Epoch()
 	if err := cmp.Or(err, setting.validateValues()); err != nil {
 		return nil, nil, err
-	}
-	if !epoch.SupportsFeature(logentry.FeatureArchive) {
-		return nil, nil, errors.New("a member runs an earlier release, which would purge transactions that the archive lacks; upgrade every member first")
 	}
 	store, err := objectstore.Open(setting.Location, m.config.Key)
 	return epoch, store, err

@@ -20,7 +20,7 @@ var ErrNoArchive = errors.New("the location has no archive: it lacks " + ownerDi
 type owner struct {
 	ServerUUID uuid.UUID `json:"server_uuid"`
 	// ArchiveID tells apart two archives of one cluster, such as a mount and the directory below it.
-	// It is empty if the archive precedes logentry.FeatureArchivedSettings.
+	// It is empty if release 96ea947 has created the archive.
 	ArchiveID string `json:"archive_id,omitempty"`
 }
 

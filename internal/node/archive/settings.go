@@ -114,14 +114,14 @@ func getChangeCount(state *statemachine.State) uint64 {
 }
 
 // NewAnnotator returns the commit.Annotator that records each settingsChange while the archive is enabled.
-func NewAnnotator(pipeline *commit.Pipeline) commit.Annotator {
+func NewAnnotator() commit.Annotator {
 	return func(t *logentry.Transaction, before, after *statemachine.State) []logentry.RecordWrite {
 		isSetting := func(record logentry.RecordWrite) bool {
 			return record.Name == accounts.RecordName || strings.HasPrefix(record.Name, sessionvar.RecordPrefix) ||
 				record.Name == migrationstate.RecordName && readFinishedMigration(after) != nil
 		}
 		if t.Origin == logentry.OriginClient || before.AccessPolicy.Mode.AcceptsSource() || t.AccessPolicy == nil && !slices.ContainsFunc(t.Records, isSetting) ||
-			!decodeRecord[settingRecord](after, settingRecordName).isActive(after) || !pipeline.SupportsFeature(logentry.FeatureArchivedSettings) {
+			!decodeRecord[settingRecord](after, settingRecordName).isActive(after) {
 			return nil
 		}
 		sequenceNumber := getChangeCount(after) + 1

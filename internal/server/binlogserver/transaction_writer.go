@@ -26,7 +26,7 @@ type transactionWriter struct {
 	id             gtid.GTID
 	isOpen         bool
 	settingsNumber uint32
-	// ordersKeyReuse is false while a member may run release 96ea947, because all must write the same bytes.
+	// ordersKeyReuse is false for the entries of release 96ea947 and earlier, because all members must write the same bytes.
 	ordersKeyReuse bool
 	// ordersUniqueIndexes is for MySQL 5.7, whose workers can miss a deadlock with the commit order, and then never stop.
 	ordersUniqueIndexes bool

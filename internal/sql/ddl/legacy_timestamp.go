@@ -64,7 +64,7 @@ func (b *tableBuilder) applyLegacyTimestampDefault() {
 		return
 	}
 	if promotable != nil {
-		promotable.OnUpdateCurrentTimestamp, promotable.HasHiddenDefault = true, !b.session.OmitsHiddenDefaults
+		promotable.OnUpdateCurrentTimestamp, promotable.HasHiddenDefault = true, true
 	}
 	isFirst := true
 	for i := range b.table.Columns {

@@ -37,7 +37,6 @@ func startUpgrade(t *testing.T, functionsVersion int, statements string) upgrade
 	require.NoError(t, err)
 	u := upgrade{node, t, node.Connect(t), epoch}
 	u.client.MustExecute("SET innodb_lock_wait_timeout = 1;" + statements)
-	u.Log.HasOldMember.Store(true)
 	u.commit(&logentry.Transaction{Records: []logentry.RecordWrite{statemachine.NewFunctionsRecord(functionsVersion)}})
 	return u
 }
@@ -63,7 +62,6 @@ func (u upgrade) updateKeysFor(timeout time.Duration) {
 }
 
 func (u upgrade) finish() {
-	u.Log.HasOldMember.Store(false)
 	u.updateKeysFor(time.Minute)
 	require.Equal(u.t, statemachine.FunctionsVersion, u.epoch.State().GetFunctionsVersion())
 }
@@ -109,16 +107,6 @@ func TestKeysOfFunctionsVersion3AreChecked(t *testing.T) {
 	}
 }
 
-func TestKeyCheckWaitsForAMemberWithTheSameEntryFormat(t *testing.T) {
-	u := startUpgrade(t, 3, "CREATE TABLE t (day DATE, v BIGINT AS (COALESCE(day, day)), KEY (v))")
-	u.Log.HasOldMember.Store(false)
-	u.Log.HasMemberWithOldFunctions.Store(true)
-	u.updateKeysFor(500 * time.Millisecond)
-	require.Equal(t, 3, u.epoch.State().GetFunctionsVersion())
-	u.Log.HasMemberWithOldFunctions.Store(false)
-	u.finish()
-}
-
 func TestQuotientKeyDependsOnlyOnFieldsOfEarlierCatalogs(t *testing.T) {
 	u := startUpgrade(t, statemachine.FunctionsVersion, "SET div_precision_increment = 12; CREATE TABLE t (a INT, b INT, UNIQUE ((a / b))); INSERT INTO t VALUES (1, 3)")
 	schema := u.epoch.State().Catalog
@@ -146,7 +134,6 @@ func TestStaleKeysAreNotUsedBeforeTheirRebuild(t *testing.T) {
 			u.replaceInExpressions("7001", "7002")
 			condition := " WHERE " + test.searched + " = 7002"
 			query := "SELECT id FROM t FORCE INDEX (by_value)" + condition
-			u.updateKeysFor(50 * time.Millisecond)
 			u.client.RequireRows(query, "1; 2; 3")
 			u.client.MustExecute("DELETE FROM t" + condition + " AND id = 2; UPDATE t SET id = 5" + condition + " AND id = 3")
 			u.client.RequireRows(query, "1; 5")
@@ -194,7 +181,6 @@ func TestWaitingWriteContinuesAfterTheRebuild(t *testing.T) {
 	defer rebuild.Wait()
 	rebuild.Go(func() {
 		time.Sleep(200 * time.Millisecond) // The INSERT usually waits by then. Its expected result does not depend on that.
-		u.Log.HasOldMember.Store(false)
 		u.updateKeysFor(time.Minute)
 	})
 	u.client.RequireError("INSERT INTO t VALUES ('1')", sqlerror.DuplicateEntry)
@@ -203,7 +189,6 @@ func TestWaitingWriteContinuesAfterTheRebuild(t *testing.T) {
 func TestIndexStaysUnusedIfItsRebuildFindsADuplicate(t *testing.T) {
 	u := startUpgrade(t, 1, "CREATE TABLE t (id INT PRIMARY KEY, j JSON, v INT AS (IF(j, 7001, 7002)), UNIQUE (v)); INSERT INTO t (id, j) VALUES (1, '1'), (2, '0')")
 	u.replaceInExpressions("7001", "7002")
-	u.Log.HasOldMember.Store(false)
 	u.updateKeysFor(time.Second)
 	u.client.RequireRows("SELECT id FROM t WHERE v = 7002", "1; 2")
 	u.client.MustExecute("ALTER TABLE t DROP INDEX v; DELETE FROM t WHERE id = 2")
@@ -214,7 +199,6 @@ func TestStaleKeysAreNotUsedWhileFollowingASource(t *testing.T) {
 	u := startUpgrade(t, 1, "CREATE TABLE t (id INT PRIMARY KEY, j JSON, v INT AS (IF(j, 7001, 0)), KEY (v)); INSERT INTO t (id, j) VALUES (1, '1')")
 	u.replaceInExpressions("7001", "7002")
 	u.commit(&logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing}})
-	u.Log.HasOldMember.Store(false)
 	u.updateKeysFor(time.Second)
 	u.client.RequireRows("SELECT id FROM t WHERE v = 7002", "1")
 }

@@ -115,8 +115,7 @@ func (e *execution) addJob(reservation *logentry.Transaction, p plan) (j *job, e
 
 // canResume reports whether the checkpoints of p stay valid across a leader change, which releases all table locks.
 func (e *execution) canResume(p plan) bool {
-	return e.IsResumable && (!e.isOffline || e.Locks == nil) && p.Work.Removal == nil && !isSequential(p.Work) &&
-		e.epoch.SupportsFeature(logentry.FeatureResumableSchemaChanges)
+	return e.IsResumable && (!e.isOffline || e.Locks == nil) && p.Work.Removal == nil && !isSequential(p.Work)
 }
 
 // resumeJob takes over the interrupted job of the same statement, if there is one, and gives p its IDs. It releases the other

@@ -45,18 +45,8 @@ func (e *Epoch) addReceipt(t *logentry.Transaction, identified *IdentifiedContex
 	if e.fences.hasID(id) || e.term > id.Term {
 		return fmt.Errorf("%w: commit ID %s is no longer valid in term %d", ErrNotCommitted, id, e.term)
 	}
-	e.hasReceipts.Store(true)
 	if t.Receipt = (logentry.Receipt{Series: id.Series, Sequence: id.Sequence}); t.Origin == logentry.OriginClient {
 		t.Receipt.Response = identified.Response
 	}
 	return nil
-}
-
-// getEntryFormatVersion covers receipts, because the node that assigns an ID may learn of an upgrade before the leader.
-func (e *Epoch) getEntryFormatVersion() byte {
-	version := e.pipeline.log.GetCommonFormatVersion()
-	if e.hasReceipts.Load() {
-		return max(version, byte(logentry.FeatureCommitIDs))
-	}
-	return version
 }

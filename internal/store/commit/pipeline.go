@@ -60,7 +60,6 @@ type baseLog interface {
 	ConfirmCaughtUp(ctx context.Context) error
 	ClusterID() string
 	GetCommonFormatVersion() byte
-	HasCommonFunctionsVersion() bool
 	NewFilePath() string
 	ReplicateFile(ctx context.Context, term uint64, written diskfile.WrittenFile) (logentry.FileReference, error)
 	DeriveFiles(ctx context.Context, inputs []logentry.FileReference, parameters []byte)
@@ -149,9 +148,8 @@ func (e *Epoch) ensureIdentity() error {
 	}
 	failpoint.Trigger("before-identity")
 	transaction := &logentry.Transaction{Identity: logentry.NewIdentity(clusterID, e.State().Identity)}
-	if e.State().Catalog.TableCount() == 0 {
-		version := statemachine.GetCommonFunctionsVersion(e.SupportsFeature)
-		transaction.Records = []logentry.RecordWrite{statemachine.NewFunctionsRecord(version)}
+	if e.State().Catalog.TableCount() == 0 && e.SupportsNewestFunctions() {
+		transaction.Records = []logentry.RecordWrite{statemachine.NewFunctionsRecord(statemachine.FunctionsVersion)}
 	}
 	return e.Commit(e.ctx, transaction)
 }

@@ -23,7 +23,7 @@ type BinlogDetails struct {
 	NamesDatabase bool
 	// FollowsSource marks an empty transaction before which the binlog lacks transactions of the source.
 	FollowsSource bool
-	// LogsAllRowIDs gives the updates and deletes of a table without a key their hidden row IDs. It needs FeatureAllRowIDs.
+	// LogsAllRowIDs gives the updates and deletes of a table without a key their hidden row IDs. It is false in entries of release 637b8e9.
 	LogsAllRowIDs bool
 }
 

@@ -111,7 +111,7 @@ func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) 
 	next.AppliedIndex, next.AppliedTerm = entry.Index, entry.Term
 	if len(entry.Data) > 0 && entry.Data[0] >= logentry.CompressedRowsFormatVersion {
 		next.CompressesRows = true
-		next.hasFunctionsVersion3 = next.hasFunctionsVersion3 || entry.Data[0] >= byte(logentry.FeatureFunctionsVersion3)
+		next.hasFunctionsVersion3 = next.hasFunctionsVersion3 || entry.Data[0] >= functionsVersion3EntryFormatVersion
 	}
 	if entry.Configuration != nil {
 		next.Configuration = bytes.Clone(entry.Configuration)

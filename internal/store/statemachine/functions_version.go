@@ -10,21 +10,10 @@ const (
 	// FunctionsVersion increases in each release in which a deterministic SQL function gives another value. Package engine lists
 	// the changes. Release a400a097 has version 3, 96ea947 has 2, 637b8e9 has 1, and the earlier ones have 0.
 	FunctionsVersion = logentry.NewestFunctionsVersion
-	// FunctionsFeature is supported by the members that have FunctionsVersion, and by a400a097, which has the same entry format.
-	FunctionsFeature    = logentry.FeatureFunctionsVersion3
-	functionsRecordName = "functions_version"
+	// FunctionsFeature is the first format version whose members all have FunctionsVersion. Raise both together.
+	FunctionsFeature    logentry.Feature = 11
+	functionsRecordName                  = "functions_version"
 )
-
-// GetCommonFunctionsVersion returns the lowest functions version among the members.
-func GetCommonFunctionsVersion(isSupported func(logentry.Feature) bool) int {
-	switch {
-	case isSupported(FunctionsFeature):
-		return FunctionsVersion
-	case isSupported(logentry.FeatureFunctionsVersion2):
-		return 2
-	}
-	return 1
-}
 
 // NewFunctionsRecord returns the record that sets GetFunctionsVersion.
 func NewFunctionsRecord(version int) logentry.RecordWrite {

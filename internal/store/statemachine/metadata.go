@@ -22,9 +22,12 @@ const formatVersion = 1
 // compressedRowsFormatVersion replaces formatVersion once rows may be compressed, so that earlier releases refuse the state.
 const compressedRowsFormatVersion = 2
 
-// functionsFormatVersion replaces compressedRowsFormatVersion once keys may have logentry.FeatureFunctionsVersion3, so that release
+// functionsFormatVersion replaces compressedRowsFormatVersion once keys may have functions version 3, so that release
 // 96ea947 refuses the state. It would compute other keys, which no later check would find.
 const functionsFormatVersion = 3
+
+// functionsVersion3EntryFormatVersion is the first entry format whose keys may have functions version 3.
+const functionsVersion3EntryFormatVersion = 11
 
 // The metadata keys, all below storage.FirstDataByte.
 const (

@@ -49,7 +49,7 @@ type State struct {
 	HashRequestCount uint64
 	// CompressesRows is true from the first applied entry of logentry.CompressedRowsFormatVersion on. Only apply maintains it.
 	CompressesRows bool
-	// hasFunctionsVersion3 is the same for logentry.FeatureFunctionsVersion3.
+	// hasFunctionsVersion3 is the same for functionsVersion3EntryFormatVersion.
 	hasFunctionsVersion3 bool
 	// RecordsIndex changes whenever a record may have changed. It is local to one member.
 	RecordsIndex uint64

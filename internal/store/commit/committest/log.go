@@ -23,8 +23,6 @@ type Log struct {
 	worker        sync.WaitGroup
 	// HasOldMember simulates a member with logentry.MinimumFormatVersion, which supports no logentry.Feature.
 	HasOldMember atomic.Bool
-	// HasMemberWithOldFunctions makes HasCommonFunctionsVersion false.
-	HasMemberWithOldFunctions atomic.Bool
 	// IsBehind makes ConfirmCaughtUp fail, as on a node that has not caught up since its start.
 	IsBehind atomic.Bool
 
@@ -250,9 +248,6 @@ func (l *Log) GetCommonFormatVersion() byte {
 	}
 	return logentry.NewestFormatVersion
 }
-
-// HasCommonFunctionsVersion implements commit.Log.
-func (l *Log) HasCommonFunctionsVersion() bool { return !l.HasMemberWithOldFunctions.Load() }
 
 // ClusterID implements commit.Log.
 func (l *Log) ClusterID() string { return l.fileDirectory }
