@@ -93,7 +93,7 @@ func (c *leaderController) commitAtFinalSet(ctx context.Context, session fence.S
 	newChangeError := func() error {
 		return fmt.Errorf("the fenced source committed %s: %w", latest.Subtract(drained), source.ErrRetry)
 	}
-	if session.Dialect() != source.MySQL57 || !latest.ContainsSet(drained) {
+	if !session.Profile().LogsTemporaryTableDrops || !latest.ContainsSet(drained) {
 		if !latest.Equal(drained) {
 			return newChangeError()
 		}

@@ -182,7 +182,7 @@ func resolveNodeHost(ctx context.Context, host string, lookUp func(ctx context.C
 
 // checkSessionInspection rejects a source on which the proxy would fail to read the state of a session.
 func checkSessionInspection(ctx context.Context, conn *source.Conn) error {
-	if conn.Dialect() == source.Transload {
+	if conn.Profile().IsCluster {
 		if _, err := conn.Query(ctx, proxy.SessionStateQuery); err != nil {
 			return fmt.Errorf("the source does not report the state of its sessions; upgrade it: %w", err)
 		}
@@ -205,7 +205,7 @@ func checkSessionInspection(ctx context.Context, conn *source.Conn) error {
 func checkSessionRecognition(ctx context.Context, conn *source.Conn) error {
 	// This holds proxy.NodeAttribute with the longest host name.
 	const minimumAttributesSize = 300
-	if conn.Dialect() == source.Transload {
+	if conn.Profile().IsCluster {
 		return nil
 	}
 	row, err := conn.QueryRow(ctx, "SELECT @@global.performance_schema_session_connect_attrs_size, "+

@@ -23,7 +23,7 @@ func (c *leaderController) recordSourceIdentity(ctx context.Context, conn *sourc
 	if err != nil {
 		return err
 	}
-	event := state.SourceIdentified{Address: address, ServerUUID: uuid, IsCluster: conn.Dialect() == source.Transload}
+	event := state.SourceIdentified{Address: address, ServerUUID: uuid, IsCluster: conn.Profile().IsCluster}
 	// A commit of the record may hold the store's mutex while it waits for the stream.
 	current, err := c.store.Read()
 	if err == nil {
@@ -56,7 +56,7 @@ func (c *leaderController) identifyMonitoredServer(ctx context.Context, conn *so
 	if err != nil {
 		return "", err
 	}
-	return uuid, c.validateSourceServer(ctx, conn, current, state.SourceIdentified{Address: address, ServerUUID: uuid, IsCluster: conn.Dialect() == source.Transload}, false)
+	return uuid, c.validateSourceServer(ctx, conn, current, state.SourceIdentified{Address: address, ServerUUID: uuid, IsCluster: conn.Profile().IsCluster}, false)
 }
 
 // validateSuccessor fails unless the server of conn has taken over from the cluster previousUUID. A restored copy has that cluster's
@@ -74,7 +74,7 @@ func validateSuccessor(ctx context.Context, conn *source.Conn, server state.Sour
 
 // prepareStream is stream.Options.PrepareConnection.
 func (c *leaderController) prepareStream(ctx context.Context, conn *source.Conn, config source.Config) error {
-	if err := c.identifySource(ctx, conn, config.Address); err != nil || conn.Dialect() != source.Transload {
+	if err := c.identifySource(ctx, conn, config.Address); err != nil || !conn.Profile().IsCluster {
 		return err
 	}
 	primary, err := readPrimaryRelation(ctx, conn)

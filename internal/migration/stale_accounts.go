@@ -38,7 +38,7 @@ func (c *leaderController) monitorSourceAccounts(ctx context.Context) {
 		}
 		// A cutover copies the accounts itself, and a Transload source logs every change.
 		current, readErr := state.Read(c.machine.State())
-		if readErr != nil || current.Attempt != nil || !conn.Capabilities().HasServerOptions {
+		if readErr != nil || current.Attempt != nil || !conn.Profile().HasServerOptions {
 			conn.Close()
 			continue
 		}

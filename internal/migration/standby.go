@@ -193,7 +193,7 @@ func validatePrimary(ctx context.Context, config source.Config, applied *statema
 	switch err := cmp.Or(uuidErr, executedErr, purgedErr); {
 	case err != nil:
 		return "", err
-	case conn.Dialect() != source.Transload || uuid == gtid.FormatUUID(applied.ServerUUID):
+	case !conn.Profile().IsCluster || uuid == gtid.FormatUUID(applied.ServerUUID):
 		return "", fmt.Errorf("%s is not another Transload cluster", config)
 	case own.IsEmpty():
 		return "", errors.New("this cluster has no transaction; restore a backup of the primary, or copy it with `transload migrate start`")
@@ -249,7 +249,7 @@ func readPrimaryRelation(ctx context.Context, conn *source.Conn) (StandbyRelatio
 
 // readEventHandovers returns nil for a source that tells only the last start of each event.
 func readEventHandovers(ctx context.Context, conn *source.Conn) (map[string]events.Handover, error) {
-	if conn.Dialect() != source.Transload {
+	if !conn.Profile().IsCluster {
 		return nil, nil
 	}
 	primary, err := readPrimaryRelation(ctx, conn)

@@ -59,7 +59,7 @@ func readPrimaryGTIDSet(ctx context.Context, epoch *commit.Epoch) (executed gtid
 		return executed, 0, err
 	}
 	defer conn.Close()
-	if conn.Dialect() != source.Transload {
+	if !conn.Profile().IsCluster {
 		return executed, 0, nil
 	}
 	primary, err := readPrimaryRelation(ctx, conn)

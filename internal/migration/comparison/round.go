@@ -128,7 +128,7 @@ func listNontransactionalTables(ctx context.Context, current state.Record, scann
 		return nil, err
 	}
 	defer conn.Close()
-	if !conn.Capabilities().HasStorageEngines {
+	if !conn.Profile().HasStorageEngines {
 		return nil, nil
 	}
 	for _, check := range differing {

@@ -37,7 +37,7 @@ func GetSchemaTimeout(schema *catalog.Catalog) time.Duration {
 
 // ValidateSchema rejects a cutover if a definition differs. It omits events, which the freeze copies.
 func (c *Comparer) ValidateSchema(ctx context.Context, conn *source.Conn, current state.Record) error {
-	if !conn.Capabilities().HasReplication { // A cluster logs all DDL.
+	if !conn.Profile().HasReplication { // A cluster logs all DDL.
 		return c.rejectMismatches(ctx, current)
 	}
 	proof, err := conn.ReadDefinitionsProof(ctx)
@@ -52,7 +52,7 @@ func (c *Comparer) ValidateSchema(ctx context.Context, conn *source.Conn, curren
 
 // ValidateSchemaInFreeze repeats ValidateSchema, unless the fenced source of conn has executed no DDL since that began.
 func (c *Comparer) ValidateSchemaInFreeze(ctx context.Context, conn *source.Conn, current state.Record) error {
-	if !conn.Capabilities().HasReplication {
+	if !conn.Profile().HasReplication {
 		return nil
 	}
 	proof, err := conn.ReadDefinitionsProof(ctx)

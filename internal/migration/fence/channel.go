@@ -1,10 +1,11 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -19,17 +20,63 @@ type Channel struct {
 	Name string
 }
 
-// Execute runs statement, which is in the syntax of MySQL 8, for this channel.
+// Threads selects the threads of a channel.
+type Threads string
+
+// The values of Threads.
+const (
+	AllThreads Threads = ""
+	Receiver   Threads = " IO_THREAD"
+	Applier    Threads = " SQL_THREAD"
+)
+
+// Execute runs statement for this channel.
 func (c Channel) Execute(ctx context.Context, statement string) error {
-	return c.Conn.Execute(ctx, c.Conn.Dialect().Translate(statement)+" FOR CHANNEL "+catalog.QuoteString(c.Name))
+	return c.Conn.Execute(ctx, statement+" FOR CHANNEL "+catalog.QuoteString(c.Name))
+}
+
+// control runs verb, the source's keyword for a replica, and clauses.
+func (c Channel) control(ctx context.Context, verb, clauses string) error {
+	return c.Execute(ctx, verb+" "+c.Conn.Profile().Replication.Replica+clauses)
+}
+
+// Start has no effect on a running thread.
+func (c Channel) Start(ctx context.Context, threads Threads) error {
+	return c.control(ctx, "START", string(threads))
+}
+
+// StartApplierUntil starts an applier that stops by itself. condition follows UNTIL.
+func (c Channel) StartApplierUntil(ctx context.Context, condition string) error {
+	return c.control(ctx, "START", string(Applier)+" UNTIL "+condition)
+}
+
+// Stop has no effect on a stopped thread.
+func (c Channel) Stop(ctx context.Context, threads Threads) error {
+	return c.control(ctx, "STOP", string(threads))
+}
+
+// DiscardRelayLog stops the channel, and keeps its configuration.
+func (c Channel) DiscardRelayLog(ctx context.Context) error {
+	return cmp.Or(c.Stop(ctx, AllThreads), c.control(ctx, "RESET", ""))
 }
 
 // Remove succeeds if the channel does not exist.
 func (c Channel) Remove(ctx context.Context) error {
-	if err := IgnoreMissingChannel(c.Execute(ctx, "STOP REPLICA")); err != nil {
+	if err := IgnoreMissingChannel(c.Stop(ctx, AllThreads)); err != nil {
 		return err
 	}
-	return IgnoreMissingChannel(c.Execute(ctx, "RESET REPLICA ALL"))
+	return IgnoreMissingChannel(c.control(ctx, "RESET", " ALL"))
+}
+
+// changeOptions assigns options, in which each name that starts with SOURCE_ gets the source's prefix instead.
+func (c Channel) changeOptions(ctx context.Context, options ...string) error {
+	syntax := c.Conn.Profile().Replication
+	for index, option := range options {
+		if rest, hasPrefix := strings.CutPrefix(option, "SOURCE_"); hasPrefix {
+			options[index] = syntax.OptionPrefix + rest
+		}
+	}
+	return c.Execute(ctx, syntax.ChangeSource+" "+strings.Join(options, ", "))
 }
 
 // IgnoreMissingChannel returns nil if err says that a channel does not exist.
@@ -45,7 +92,7 @@ const NoPrimaryKeyCheck = "REQUIRE_TABLE_PRIMARY_KEY_CHECK = OFF"
 
 // DisablePrimaryKeyCheck adds NoPrimaryKeyCheck to a channel that lacks it, which stops the applier.
 func (c Channel) DisablePrimaryKeyCheck(ctx context.Context) error {
-	if c.Conn.Dialect() == source.MySQL57 {
+	if !c.Conn.Profile().HasPrimaryKeyCheckOption {
 		return nil
 	}
 	row, err := c.Conn.QueryRow(ctx, "SELECT REQUIRE_TABLE_PRIMARY_KEY_CHECK FROM performance_schema.replication_applier_configuration "+
@@ -53,10 +100,10 @@ func (c Channel) DisablePrimaryKeyCheck(ctx context.Context) error {
 	if err != nil || row[0] == "OFF" {
 		return err
 	}
-	if err := c.Execute(ctx, "STOP REPLICA"); err != nil {
+	if err := c.Stop(ctx, AllThreads); err != nil {
 		return err
 	}
-	return c.Execute(ctx, "CHANGE REPLICATION SOURCE TO "+NoPrimaryKeyCheck)
+	return c.changeOptions(ctx, NoPrimaryKeyCheck)
 }
 
 // ChannelTarget is a node and the way in which a channel connects to it.
@@ -75,16 +122,16 @@ func (c Channel) ChangeSource(ctx context.Context, target ChannelTarget, options
 	if target.AuthorityPath != "" {
 		options = append(options, "SOURCE_SSL_VERIFY_SERVER_CERT = 1", "SOURCE_SSL_CA = "+catalog.QuoteString(target.AuthorityPath))
 	}
-	// Builds of MySQL 5.7 with yaSSL lack TLS 1.2, which loopback does not need.
-	if c.Conn.Dialect() == source.MySQL57 && target.AuthorityPath == "" && sqlclient.IsLoopback(target.Address) {
+	// Loopback does not need TLS.
+	if c.Conn.Profile().MayLackModernTLS && target.AuthorityPath == "" && sqlclient.IsLoopback(target.Address) {
 		options = append(options, "SOURCE_SSL = 0")
 	} else {
 		options = append(options, "SOURCE_SSL = 1")
 	}
 	// The password comes last: an error quotes only the start of a statement.
-	return c.Execute(ctx, fmt.Sprintf("CHANGE REPLICATION SOURCE TO SOURCE_HOST = %s, SOURCE_PORT = %s, SOURCE_CONNECT_RETRY = 1, "+
-		"SOURCE_RETRY_COUNT = 86400, SOURCE_HEARTBEAT_PERIOD = 1, %s, SOURCE_USER = %s, SOURCE_PASSWORD = %s",
-		catalog.QuoteString(host), port, strings.Join(options, ", "), catalog.QuoteString(target.User), catalog.QuoteString(target.Password)))
+	return c.changeOptions(ctx, slices.Concat(
+		[]string{"SOURCE_HOST = " + catalog.QuoteString(host), "SOURCE_PORT = " + port, "SOURCE_CONNECT_RETRY = 1", "SOURCE_RETRY_COUNT = 86400", "SOURCE_HEARTBEAT_PERIOD = 1"},
+		options, []string{"SOURCE_USER = " + catalog.QuoteString(target.User), "SOURCE_PASSWORD = " + catalog.QuoteString(target.Password)})...)
 }
 
 // ChannelState is the state of a channel's receiver and applier.
@@ -144,9 +191,6 @@ const (
 	// ProbeChannel exists only while a cutover checks that the source can reach the cluster, and during ExecuteUnderFence.
 	ProbeChannel = "transload_probe"
 )
-
-// FirstVersionWithSourceKeywords has CHANGE REPLICATION SOURCE.
-const FirstVersionWithSourceKeywords = 80023
 
 // MySQL error numbers.
 const (

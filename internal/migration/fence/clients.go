@@ -107,7 +107,7 @@ func (s Session) EndClientSessions(ctx context.Context, heldLock, query string) 
 // EndDirectBlockers ends the idle or reading unproxied sessions whose row locks block a proxied statement that is older than the
 // drain timeout. They could commit no write after the fence. Only MySQL 8 shows them.
 func (s Session) EndDirectBlockers(ctx context.Context, current state.Record) error {
-	if current.Proxy == nil || s.Dialect() == source.MySQL57 || s.Dialect() == source.Transload {
+	if current.Proxy == nil || !s.Profile().ShowsRowLocks {
 		return nil
 	}
 	timeoutPicoseconds := 1000 * current.Proxy.DrainTimeout.Nanoseconds()

@@ -28,7 +28,7 @@ const trustVariable = "log_bin_trust_function_creators"
 
 // PlanDirectTriggerFence returns nil if the source gets another stored fence, or if an abort could not remove this one.
 func PlanDirectTriggerFence(ctx context.Context, conn *source.Conn, current state.Record, method state.Fence) (*state.DirectTriggerFence, error) {
-	if method.DirectTriggers != nil || method.IsExternal || method.WasSuperReadOnly || method.Schemas != nil || conn.Dialect() != source.MySQL8 {
+	if method.DirectTriggers != nil || method.IsExternal || method.WasSuperReadOnly || method.Schemas != nil || !conn.Profile().HasDynamicPrivileges {
 		return method.DirectTriggers, nil
 	}
 	access, err := conn.ReadOwnAccess(ctx)

@@ -26,7 +26,7 @@ import (
 // PlanEventSchedulerStop reports whether the cutover must stop the source's scheduler. That does not depend on the present
 // events, because one can be created until the fence. It waits for those that are running now, which would otherwise prolong the attempt.
 func PlanEventSchedulerStop(ctx context.Context, conn *source.Conn, current state.Record, method state.Fence) (bool, error) {
-	if !conn.Capabilities().HasServerOptions { // The fence of a Transload server waits for its events, and stops them.
+	if !conn.Profile().HasServerOptions { // The fence of a Transload server waits for its events, and stops them.
 		return false, nil
 	}
 	isOn, err := isEventSchedulerOn(ctx, conn)
@@ -135,7 +135,7 @@ func (s Session) setEventScheduler(ctx context.Context, current state.Record, va
 func (s Session) DrainEvents(ctx context.Context, current state.Record) error {
 	// A thread that the scheduler has just created registers itself within this time.
 	const threadStartTime = 50 * time.Millisecond
-	if err := s.StopEventScheduler(ctx, current); err != nil || current.Fence.IsExternal || !s.Capabilities().HasServerOptions {
+	if err := s.StopEventScheduler(ctx, current); err != nil || current.Fence.IsExternal || !s.Profile().HasServerOptions {
 		return err
 	}
 	rows, err := s.Query(ctx, "SELECT 1 FROM information_schema.EVENTS LIMIT 1")
@@ -260,7 +260,7 @@ func (s Session) runWithSettings(ctx context.Context, disablesBinlog bool, run f
 // SkipUnrecordedEventRuns returns the writes that keep a later cutover from running a time before the end of an abort or rollback.
 // Under super_read_only, MySQL 5.7 starts events without setting LAST_EXECUTED, and they can commit once the fence is lifted.
 func (s Session) SkipUnrecordedEventRuns(ctx context.Context, applied *statemachine.State, current state.Record) ([]logentry.RecordWrite, error) {
-	if s.Dialect() != source.MySQL57 {
+	if !s.Profile().RunsEventsUnrecorded {
 		return nil, nil
 	}
 	row, err := s.QueryRow(ctx, "SELECT UNIX_TIMESTAMP(), @@global.event_scheduler", 2)

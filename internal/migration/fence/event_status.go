@@ -27,7 +27,7 @@ const (
 
 // PlanEventFence returns nil if DisableSourceEvents can keep a restart from running each event.
 func PlanEventFence(ctx context.Context, conn *source.Conn, current state.Record, method state.Fence) (*state.SchemaFence, error) {
-	if method.IsExternal || conn.Dialect() == source.Transload {
+	if method.IsExternal || conn.Profile().IsCluster {
 		return nil, nil
 	}
 	enabled, err := listRunnableEvents(ctx, conn)
@@ -91,7 +91,7 @@ func listMigratedEvents(ctx context.Context, conn *source.Conn, current state.Re
 
 // DisableSourceEvents is idempotent. It fails for an event that stays enabled and that PlanEventFence has not seen.
 func (s Session) DisableSourceEvents(ctx context.Context, current state.Record) error {
-	if current.Fence.IsExternal || s.Dialect() == source.Transload {
+	if current.Fence.IsExternal || s.Profile().IsCluster {
 		return nil
 	}
 	states, err := listMigratedEvents(ctx, s.Conn, current)
@@ -159,10 +159,9 @@ func formatStatusAlteration(event source.EventState, status catalog.EventStatus)
 
 // listStatusStatements returns the statements that change only the status of event.
 func listStatusStatements(conn *source.Conn, event source.EventState, status catalog.EventStatus) []string {
-	const firstVersionWithReplicaClause = 80200
 	alteration := formatStatusAlteration(event, status)
-	if prefix, hasClause := strings.CutSuffix(alteration, " ON REPLICA"); hasClause && conn.VersionNumber() < firstVersionWithReplicaClause {
-		alteration = prefix + " ON SLAVE"
+	if prefix, hasClause := strings.CutSuffix(alteration, " ON REPLICA"); hasClause {
+		alteration = prefix + " ON " + conn.Profile().EventReplicaKeyword
 	}
 	// The source reads the statement in the event's character set, which it would otherwise replace.
 	if !sqlvalue.IsASCII(alteration) {

@@ -15,7 +15,7 @@ import (
 // CompleteEventFence does what DisableSourceEvents and PlanEventFence do, after a cutover that had a member of an earlier release.
 // It is idempotent, and must be repeated until it reports true.
 func (s Session) CompleteEventFence(ctx context.Context, expected state.Record) (isComplete bool, err error) {
-	if expected.Fence.IsExternal || s.Dialect() == source.Transload {
+	if expected.Fence.IsExternal || s.Profile().IsCluster {
 		return true, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, StepTimeout)
@@ -64,7 +64,7 @@ func listRestorableEvents(ctx context.Context, conn *source.Conn, access *source
 	}
 	maySetDefiner := access.HasGlobal(accounts.Super, "SET_USER_ID", "SET_ANY_DEFINER")
 	var rows [][]string
-	if conn.Dialect() == source.MySQL8 && !access.HasGlobal(0, "SYSTEM_USER") {
+	if conn.Profile().HasDynamicPrivileges && !access.HasGlobal(0, "SYSTEM_USER") {
 		if rows, err = conn.Query(ctx, "SELECT CONCAT(USER, '@', HOST) FROM mysql.global_grants WHERE PRIV = 'SYSTEM_USER'"); source.IsAccessDenied(err) {
 			maySetDefiner = false
 		} else if err != nil {

@@ -46,12 +46,12 @@ const proxiedWaitEndsCondition = "t.PROCESSLIST_ID IN " + proxiedSessionIDs + ` 
 func interruptRowLockWaits(ctx context.Context, conn *source.Conn) error {
 	query := "SELECT DISTINCT t.PROCESSLIST_ID FROM performance_schema.data_lock_waits w " +
 		"JOIN performance_schema.threads t ON t.THREAD_ID = w.REQUESTING_THREAD_ID WHERE t.PROCESSLIST_ID IS NOT NULL"
-	if conn.Dialect() == source.MySQL57 {
+	if !conn.Profile().ShowsRowLocks {
 		query = "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX WHERE trx_state = 'LOCK WAIT'"
 		defer func() { _ = poll.Sleep(ctx, TransactionCacheIdleTime) }()
 	}
 	rows, err := conn.Query(ctx, query)
-	if len(rows) > 0 && conn.Dialect() == source.MySQL8 {
+	if len(rows) > 0 && conn.Profile().ShowsRowLocks {
 		// Without the privileges for this query, the proxy is not in use.
 		if remaining, err := conn.Query(ctx, query+" AND NOT ("+proxiedWaitEndsCondition+")"); err == nil {
 			rows = remaining
@@ -86,7 +86,7 @@ func (s Session) Apply(ctx context.Context, current state.Record) error {
 		}
 	} else if err := server.setSuperReadOnly(ctx, current.Source); source.IsAccessDenied(err) {
 		return fmt.Errorf("%w; grant %s to the source account, or stop all writes yourself and use --external-fence",
-			err, s.Dialect().Translate("SYSTEM_VARIABLES_ADMIN"))
+			err, s.Profile().Privileges.SetVariables)
 	} else if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func Plan(ctx context.Context, conn *source.Conn, current state.Record, isExtern
 	if method.PersistedValue, err = readPersistedValue(ctx, conn); err == nil {
 		method.Schemas, err = planSchemaFence(ctx, conn, current)
 	}
-	if err == nil && conn.Dialect() == source.MySQL57 {
+	if err == nil && conn.Profile().HidesMetadataLocks {
 		var value string
 		value, err = readLockInstrument(ctx, conn)
 		method.EnablesLockInstrument = value == "NO" || current.HasLeftoverFence && current.Fence.EnablesLockInstrument
@@ -201,7 +201,7 @@ func (s Session) keepOperatorFence(ctx context.Context, current state.Record, sc
 // LiftWithoutEvents makes the source writable until its next restart, which would also have started its scheduler.
 func (s Session) LiftWithoutEvents(ctx context.Context, current state.Record) error {
 	// MySQL 5.7 has started such events under the fence already, which hasSchedulerStayedOff must see.
-	if s.Dialect() != source.MySQL57 {
+	if !s.Profile().RunsEventsUnrecorded {
 		if err := s.StopEventScheduler(ctx, current); err != nil {
 			return err
 		}
@@ -223,7 +223,7 @@ func (s Session) Restore(ctx context.Context, current state.Record) error {
 		}
 		err = newSourceServer(s.Conn).setSuperReadOnly(ctx, current.Source)
 	}
-	if err != nil || !s.Capabilities().HasReplication {
+	if err != nil || !s.Profile().HasReplication {
 		return err
 	}
 	if err := s.stopForeignChannels(ctx); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 )
 
@@ -35,8 +36,8 @@ func listChannels(ctx context.Context, conn *source.Conn) (channels []configured
 }
 
 // formatRemedy returns the ways to end the source's role as a replica that lose no write of its primary.
-func (c configuredChannel) formatRemedy(dialect source.Dialect) string {
-	removal := fmt.Sprintf("run %s and %s FOR CHANNEL %s on the source", dialect.Translate("STOP REPLICA"), dialect.Translate("RESET REPLICA ALL"), catalog.QuoteString(c.name))
+func (c configuredChannel) formatRemedy(syntax profile.ReplicationSyntax) string {
+	removal := fmt.Sprintf("run STOP %s and RESET %[1]s ALL FOR CHANNEL %s on the source", syntax.Replica, catalog.QuoteString(c.name))
 	if c.name == ReverseChannel {
 		return "Unless another cluster still needs it, " + removal
 	}
@@ -55,7 +56,7 @@ func rejectReplicationChannels(ctx context.Context, conn *source.Conn, isFenceEx
 	for _, channel := range channels {
 		if channel.isApplying || channel.name != ReverseChannel && (!isFenceExternal || channel.unappliedGTIDs != "") {
 			return fmt.Errorf("the source has replication channel %q, whose writes bypass super_read_only, and which a restart would start. %s",
-				channel.name, channel.formatRemedy(conn.Dialect()))
+				channel.name, channel.formatRemedy(conn.Profile().Replication))
 		}
 	}
 	return err
@@ -63,14 +64,14 @@ func rejectReplicationChannels(ctx context.Context, conn *source.Conn, isFenceEx
 
 // RejectReplica returns an error if the server has a primary, which would lack the writes that it executes.
 func RejectReplica(ctx context.Context, conn *source.Conn) error {
-	if !conn.Capabilities().HasReplication {
+	if !conn.Profile().HasReplication {
 		return nil
 	}
 	channels, err := listChannels(ctx, conn)
 	for _, channel := range channels {
 		// The members of a group get each other's writes.
 		if channel.name != ReverseChannel && !strings.HasPrefix(channel.name, "group_replication_") {
-			return fmt.Errorf("the source is a replica, and its primary would lack the proxied writes. %s", channel.formatRemedy(conn.Dialect()))
+			return fmt.Errorf("the source is a replica, and its primary would lack the proxied writes. %s", channel.formatRemedy(conn.Profile().Replication))
 		}
 	}
 	return err
@@ -81,7 +82,7 @@ func (s Session) stopForeignChannels(ctx context.Context) error {
 	channels, err := listChannels(ctx, s.Conn)
 	for _, channel := range channels {
 		if channel.isApplying && channel.name != ReverseChannel {
-			err = errors.Join(err, Channel{Conn: s.Conn, Name: channel.name}.Execute(ctx, "STOP REPLICA"))
+			err = errors.Join(err, Channel{Conn: s.Conn, Name: channel.name}.Stop(ctx, AllThreads))
 		}
 	}
 	return err

@@ -155,9 +155,8 @@ func (s Session) hasSchedulerStayedOff(ctx context.Context, current state.Record
 	if isOn, err := isEventSchedulerOn(ctx, s.Conn); err != nil || isOn {
 		return false, err
 	}
-	// MySQL 8 starts no event without setting LAST_EXECUTED.
 	start, err := s.ReadServerStart(ctx)
-	return start == current.Attempt.SourceStart || s.Dialect() == source.MySQL8, err
+	return start == current.Attempt.SourceStart || !s.Profile().RunsEventsUnrecorded, err
 }
 
 // mayHaveMissedTimes reports whether the attempt alone has kept the source from running its events. It is false after an error.

@@ -37,7 +37,7 @@ func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) er
 		return err
 	}
 	// Without this variable, which each commit resets, ALTER TABLE in an applier drops the table's CHECK constraints.
-	setVersion := fmt.Sprintf("SET /*!80014 original_server_version = %d, */ sql_log_bin = 0; ", s.VersionNumber())
+	setVersion := fmt.Sprintf("SET /*!80014 original_server_version = %d, */ sql_log_bin = 0; ", s.Profile().SQLVersion)
 	// The script first removes itself from the variable, so that no other applier runs it, however long it lasts.
 	marker := fmt.Sprintf("/* transload %x */ ", original)
 	script := fmt.Sprintf("%sSET GLOBAL %s = X'%x'; SET NAMES utf8mb4; SET gtid_next = AUTOMATIC; SET sql_log_bin = 0, sql_mode = '', time_zone = '+00:00', "+
@@ -45,20 +45,25 @@ func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) er
 	if err := s.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = X'%x'", applierInitVariable, script)); err != nil {
 		return err
 	}
-	err = s.executeOnProbeChannel(ctx, "CHANGE REPLICATION SOURCE TO SOURCE_CONNECT_RETRY = 1", s.formatSequentialStart())
+	err = s.startMaintenanceApplier(ctx)
 	failpoint.Trigger("during-maintenance")
 	return cmp.Or(err, s.endMaintenance(ctx))
 }
 
-// formatSequentialStart returns a statement that starts an applier without workers. A worker that starts locks the rows of all workers
+// startMaintenanceApplier starts an applier without workers. A worker that starts locks the rows of all workers
 // in mysql.slave_worker_info, which deadlocks with the commit order of the reverse channel. MySQL 8.4 was not seen to do that.
-func (s Session) formatSequentialStart() string {
-	const firstVersionWithParallelUntil = 80300
-	if s.VersionNumber() >= firstVersionWithParallelUntil {
-		return "START REPLICA SQL_THREAD"
+func (s Session) startMaintenanceApplier(ctx context.Context) error {
+	channel, err := s.selectMaintenanceChannel(ctx)
+	if err == nil {
+		err = channel.changeOptions(ctx, "SOURCE_CONNECT_RETRY = 1")
+	}
+	if err != nil {
+		return err
+	} else if s.Profile().HasWorkersWithUntil {
+		return channel.Start(ctx, Applier)
 	}
 	// This condition, which is never met, disables the workers.
-	return "START REPLICA SQL_THREAD UNTIL SQL_AFTER_GTIDS = '00000000-0000-0000-0000-000000000001:9223372036854775806'"
+	return channel.StartApplierUntil(ctx, "SQL_AFTER_GTIDS = '00000000-0000-0000-0000-000000000001:9223372036854775806'")
 }
 
 // endMaintenance waits for the statements of ExecuteUnderFence, also those of an earlier session, and undoes its settings.
@@ -71,7 +76,11 @@ func (s Session) endMaintenance(ctx context.Context) error {
 	if match == nil {
 		return nil
 	}
-	if err := IgnoreMissingChannel(s.executeOnProbeChannel(ctx, "STOP REPLICA", "RESET REPLICA ALL")); err != nil && !source.IsAccessDenied(err) {
+	channel, err := s.selectMaintenanceChannel(ctx)
+	if err == nil {
+		err = channel.Remove(ctx)
+	}
+	if err != nil && !source.IsAccessDenied(err) {
 		return err
 	}
 	return s.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = X'%s'", applierInitVariable, match[1]))
@@ -79,34 +88,17 @@ func (s Session) endMaintenance(ctx context.Context) error {
 
 // selectMaintenanceChannel returns ProbeChannel, unless the source keeps its replication state in files. It then supports only
 // the default channel, which serves instead if it has no source.
-func (s Session) selectMaintenanceChannel(ctx context.Context) (name string, err error) {
-	const firstVersionWithoutFileRepositories = 80300
-	if s.VersionNumber() >= firstVersionWithoutFileRepositories {
-		return ProbeChannel, nil
+func (s Session) selectMaintenanceChannel(ctx context.Context) (Channel, error) {
+	probe := Channel{Conn: s.Conn, Name: ProbeChannel}
+	if !s.Profile().HasFileRepositories {
+		return probe, nil
 	}
 	rows, err := s.Query(ctx, "SELECT 1 FROM DUAL WHERE 'FILE' IN (@@global.master_info_repository, @@global.relay_log_info_repository)")
 	if err != nil || len(rows) == 0 {
-		return ProbeChannel, err
+		return probe, err
 	}
 	if rows, err = s.Query(ctx, "SHOW SLAVE STATUS"); err != nil || len(rows) > 0 {
-		return ProbeChannel, err
+		return probe, err
 	}
-	return "", nil
-}
-
-// executeOnProbeChannel also supports the versions of MySQL 8 that have no reverse stream.
-func (s Session) executeOnProbeChannel(ctx context.Context, statements ...string) error {
-	name, err := s.selectMaintenanceChannel(ctx)
-	if err != nil {
-		return err
-	}
-	for _, statement := range statements {
-		if s.VersionNumber() < FirstVersionWithSourceKeywords {
-			statement = source.MySQL57.Translate(statement)
-		}
-		if err := (Channel{Conn: s.Conn, Name: name}).Execute(ctx, statement); err != nil {
-			return err
-		}
-	}
-	return nil
+	return Channel{Conn: s.Conn}, nil
 }

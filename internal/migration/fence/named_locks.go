@@ -92,7 +92,7 @@ func findProxiedSessions(ctx context.Context, conn *source.Conn, ownUser string)
 // If the source does not show its locks, it ends all direct sessions.
 func (s Session) EndNamedLockHolders(ctx context.Context, current state.Record) (names []string, err error) {
 	// MySQL 5.7 starts with the instrument disabled, and never shows a lock that was acquired meanwhile.
-	if s.Dialect() == source.MySQL57 {
+	if s.Profile().HidesMetadataLocks {
 		if _, err := s.setLockInstrument(ctx, current.Fence, true); err != nil {
 			return nil, err
 		}

@@ -66,7 +66,7 @@ func RetireSource(ctx context.Context, store *recordstore.Store, current state.R
 }
 
 func (s Session) setOfflineMode(ctx context.Context, current state.Record) (note string, err error) {
-	if !s.Capabilities().HasServerOptions {
+	if !s.Profile().HasServerOptions {
 		return "", errors.New("it has no offline_mode")
 	}
 	if cause := s.validateCompleteMigration(ctx, current); source.IsTransient(cause) {
@@ -78,7 +78,7 @@ func (s Session) setOfflineMode(ctx context.Context, current state.Record) (note
 		}
 		return note, cause
 	}
-	statement := "SET " + GetDurableScope(s.Conn) + " offline_mode = "
+	statement := "SET " + s.Profile().DurableScope + " offline_mode = "
 	return "The source now accepts only accounts with CONNECTION_ADMIN or SUPER. To undo that, run " + statement + "OFF there.", s.Execute(ctx, statement+"ON")
 }
 

@@ -13,7 +13,7 @@ const resetPersistedFence = "RESET PERSIST IF EXISTS super_read_only"
 
 // readPersistedValue returns "" if the source does not show its persisted variables.
 func readPersistedValue(ctx context.Context, conn *source.Conn) (state.PersistedValue, error) {
-	if conn.Dialect() != source.MySQL8 {
+	if !conn.Profile().HasPersistedVariables || conn.Profile().IsCluster {
 		return "", nil
 	}
 	row, err := conn.QueryRow(ctx, "SELECT @@global.performance_schema, "+

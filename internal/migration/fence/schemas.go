@@ -31,7 +31,7 @@ const (
 
 // planSchemaFence returns nil if super_read_only survives a restart of the source.
 func planSchemaFence(ctx context.Context, conn *source.Conn, current state.Record) (*state.SchemaFence, error) {
-	if conn.Dialect() == source.MySQL57 {
+	if !conn.Profile().HasPersistedVariables {
 		return nil, nil // checkFencePersistence covers it.
 	}
 	if isPersistent, err := conn.ReadsOptionFile(ctx); err != nil || isPersistent {
@@ -156,7 +156,7 @@ func (s Session) enableApplierRetries(ctx context.Context) (restore func() error
 // startUnblockingApplier ends the sessions for whose metadata locks an applier waits, until stop is called.
 // On a source that hides its locks, those are all direct sessions.
 func (s Session) startUnblockingApplier(ctx context.Context, current state.Record, databases []string) (stop func(), err error) {
-	if _, err := (mysqlServer{s.Conn}).listNamedLocks(ctx); err == nil && s.Dialect() != source.MySQL57 {
+	if _, err := (mysqlServer{s.Conn}).listNamedLocks(ctx); err == nil && !s.Profile().HidesMetadataLocks {
 		return s.startEndingLockHolders(ctx, current.Source, databases, "t.NAME RLIKE '^thread/sql/(slave|replica)_sql'")
 	} else if err != nil && !errors.Is(err, errNamedLocksHidden) {
 		return nil, err

@@ -26,7 +26,7 @@ type sourceServer interface {
 }
 
 func newSourceServer(conn *source.Conn) sourceServer {
-	if conn.Dialect() == source.Transload {
+	if conn.Profile().IsCluster {
 		return transloadServer{conn}
 	}
 	return mysqlServer{conn}
@@ -48,19 +48,11 @@ func (s mysqlServer) setSuperReadOnly(ctx context.Context, config source.Config)
 		return err
 	}
 	defer stop()
-	err = s.conn.Execute(ctx, "SET "+GetDurableScope(s.conn)+" super_read_only = ON")
+	err = s.conn.Execute(ctx, "SET "+s.conn.Profile().DurableScope+" super_read_only = ON")
 	if cause := denial.Load(); cause != nil && source.GetErrorNumber(err) == sqlerror.LockWaitTimeout {
 		return *cause // Each retry would stall the writes again.
 	}
 	return err
-}
-
-// GetDurableScope returns the scope of SET whose effect on the source lasts longest.
-func GetDurableScope(conn *source.Conn) string {
-	if conn.Dialect() == source.MySQL57 {
-		return "GLOBAL"
-	}
-	return "PERSIST"
 }
 
 func (s mysqlServer) completeFence(ctx context.Context, session Session, current state.Record) error {
@@ -94,7 +86,7 @@ func (s mysqlServer) syncBinlog(ctx context.Context) error {
 
 func (s mysqlServer) listUnfenceStatements(scope unfenceScope, original state.PersistedValue) []string {
 	switch {
-	case scope == untilRestart || s.conn.Dialect() == source.MySQL57 || original == state.PersistedOn:
+	case scope == untilRestart || !s.conn.Profile().HasPersistedVariables || original == state.PersistedOn:
 		return []string{"SET GLOBAL super_read_only = OFF"}
 	case original == state.PersistedOff:
 		return []string{"SET PERSIST super_read_only = OFF"}

@@ -49,13 +49,13 @@ func StartSession(ctx context.Context, store *recordstore.Store, conn *source.Co
 		// While the fence waits for a running write statement, all other writers wait too.
 		err = conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", source.DisableStatisticsCache)
 	}
-	if err == nil && conn.Dialect() == source.Transload {
+	if err == nil && conn.Profile().IsCluster {
 		err = conn.Execute(ctx, fmt.Sprintf("SET @%s = '%s'", engine.FenceOwnerVariable, gtid.FormatUUID(store.Machine.State().ServerUUID)))
 	}
 	if err == nil {
 		err = takeControlLock(ctx, store, conn, expected)
 	}
-	if err == nil && conn.Capabilities().HasReplication {
+	if err == nil && conn.Profile().HasReplication {
 		err = Session{conn, store}.endMaintenance(ctx)
 	}
 	if err != nil {
@@ -88,7 +88,7 @@ var ErrOwnCluster = fmt.Errorf("the source's address leads to this cluster; make
 
 // RejectOwnCluster detects that the source's address has moved to this cluster, which has a copy of the migration's account.
 func RejectOwnCluster(ctx context.Context, store *recordstore.Store, conn *source.Conn) error {
-	if conn.Dialect() != source.Transload {
+	if !conn.Profile().IsCluster {
 		return nil
 	}
 	uuid, err := conn.ReadVariable(ctx, "server_uuid")
@@ -101,7 +101,7 @@ func RejectOwnCluster(ctx context.Context, store *recordstore.Store, conn *sourc
 // rejectUnrelatedServer detects that a new server has got the address of the old source, if either is a cluster.
 // A restored or recovered copy of the old source shares transactions with this cluster, and is fenced like the original.
 func rejectUnrelatedServer(ctx context.Context, store *recordstore.Store, conn *source.Conn, expected state.Record) error {
-	if expected.Phase != state.PhaseCompleted || !expected.SourceIsCluster && conn.Dialect() != source.Transload {
+	if expected.Phase != state.PhaseCompleted || !expected.SourceIsCluster && !conn.Profile().IsCluster {
 		return nil
 	}
 	uuid, err := conn.ReadVariable(ctx, "server_uuid")

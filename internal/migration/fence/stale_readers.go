@@ -78,7 +78,7 @@ func (s Session) formatStaleReadersQuery(ctx context.Context, current state.Reco
 		"NOT EXISTS (SELECT 1 FROM mysql.db WHERE User = '')",
 		"NOT EXISTS (SELECT 1 FROM mysql.proxies_priv p WHERE u.User IN (p.User, p.Proxied_user))",
 	}
-	if s.Dialect() == source.MySQL8 {
+	if s.Profile().HasDynamicPrivileges {
 		conditions = append(conditions, "@@global.mandatory_roles = ''", "User NOT IN (SELECT USER FROM mysql.global_grants UNION SELECT TO_USER FROM mysql.role_edges)")
 	}
 	return strings.Join(conditions, " AND "), nil

@@ -26,9 +26,9 @@ func (s Session) storeFence(ctx context.Context, current state.Record) (note str
 		return "The source's migrated tables keep " + triggerFenceEffect, nil
 	}
 	switch {
-	case current.Fence.IsExternal || current.Fence.RequiresSchemaFence() || !s.Capabilities().HasReplication:
+	case current.Fence.IsExternal || current.Fence.RequiresSchemaFence() || !s.Profile().HasReplication:
 		return "", nil
-	case hasReadOnlyDatabases(s.Conn):
+	case s.Profile().HasReadOnlyDatabases:
 		return s.storeSchemaFence(ctx, current)
 	}
 	if current.Cleanup.SetsOfflineMode && s.validateCompleteMigration(ctx, current) == nil {
@@ -88,7 +88,7 @@ func (s Session) storeSchemaFence(ctx context.Context, current state.Record) (no
 // formatApplicationAccountsQuery returns a query of mysql.user AS u for the unlocked accounts that offline_mode keeps out.
 func (s Session) formatApplicationAccountsQuery(current state.Record) string {
 	query := "SELECT User, Host FROM mysql.user u WHERE account_locked = 'N' AND Super_priv = 'N' AND User NOT IN ('root', " + catalog.QuoteString(current.Source.User) + ")"
-	if s.Dialect() == source.MySQL8 {
+	if s.Profile().HasDynamicPrivileges {
 		query += " AND (User, Host) NOT IN (SELECT USER, HOST FROM mysql.global_grants WHERE PRIV = 'CONNECTION_ADMIN')"
 	}
 	return query

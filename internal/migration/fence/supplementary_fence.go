@@ -20,13 +20,9 @@ import (
 
 const supplementaryFenceNote = "The source's migrated databases also become read-only, so that a restart with other options accepts no write. " + schemaFenceRemedy
 
-func hasReadOnlyDatabases(conn *source.Conn) bool {
-	return conn.Dialect() == source.MySQL8 && conn.VersionNumber() >= preflight.FirstVersionWithSchemaFence
-}
-
 // ListSchemaFenceNotes describes the stored fence that a cutover with method leaves on the source.
 func ListSchemaFenceNotes(ctx context.Context, conn *source.Conn, method state.Fence) []string {
-	if method.IsExternal || method.Schemas != nil || !conn.Capabilities().HasReplication {
+	if method.IsExternal || method.Schemas != nil || !conn.Profile().HasReplication {
 		return nil
 	}
 	if method.DirectTriggers != nil {
@@ -57,7 +53,7 @@ type SupplementaryFence struct {
 // A statement that the source rejects is only logged, because the reverse stream must continue.
 func (f *SupplementaryFence) Extend(ctx context.Context, session Session, expected state.Record) error {
 	const retryDelay = 5 * time.Second
-	if f.HasRemainingWork = false; expected.Fence.IsExternal || !session.Capabilities().HasReplication || time.Now().Before(f.nextRetryTime) {
+	if f.HasRemainingWork = false; expected.Fence.IsExternal || !session.Profile().HasReplication || time.Now().Before(f.nextRetryTime) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, StepTimeout)

@@ -198,7 +198,7 @@ func formatTriggersQuery(table ddl.Name) string {
 // repairTriggerNames reports whether removal can succeed now. MySQL 5.7 deletes the file with a trigger's name before its definition,
 // and cannot drop the trigger after a crash in between. Renaming the table writes that file again.
 func (s Session) repairTriggerNames(ctx context.Context, current state.Record, removal tableAlteration, mayEndSessions bool) (isRepaired bool, err error) {
-	if !removal.isRemoval || s.Dialect() != source.MySQL57 {
+	if !removal.isRemoval || !s.Profile().MayLoseTriggerNames {
 		return false, nil
 	}
 	table := removal.table
@@ -230,12 +230,12 @@ func generateFenceName(database string) string {
 
 // usesTriggerFence reports whether the supplementary fence of the source consists of triggers.
 func usesTriggerFence(conn *source.Conn, method state.Fence) bool {
-	return !method.IsExternal && conn.Capabilities().HasReplication && !hasReadOnlyDatabases(conn)
+	return !method.IsExternal && conn.Profile().HasReplication && !conn.Profile().HasReadOnlyDatabases
 }
 
 // liftTriggerFence does not depend on the source's version, which may have been upgraded since the cutover.
 func (s Session) liftTriggerFence(ctx context.Context, current state.Record, mayEndSessions bool, timeout time.Duration) error {
-	if current.Fence.IsExternal || !s.Capabilities().HasReplication {
+	if current.Fence.IsExternal || !s.Profile().HasReplication {
 		return nil
 	}
 	databases, err := source.ListMigratedDatabases(ctx, s.Conn, current.Selection)

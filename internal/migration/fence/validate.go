@@ -27,9 +27,9 @@ func checkFencePersistence(ctx context.Context, conn *source.Conn, request Optio
 	switch {
 	case request.ExternalFence:
 		return nil, nil
-	case conn.Dialect() == source.MySQL57 && request.SourceRestartsReadOnly:
+	case !conn.Profile().HasPersistedVariables && request.SourceRestartsReadOnly:
 		return []string{optionFileFenceNote}, nil
-	case conn.Dialect() == source.MySQL57:
+	case !conn.Profile().HasPersistedVariables:
 		return nil, errFenceNotPersistent
 	}
 	if loadsPersisted, err := conn.ReadVariable(ctx, "persisted_globals_load"); err != nil || loadsPersisted == "1" {
@@ -41,7 +41,7 @@ func checkFencePersistence(ctx context.Context, conn *source.Conn, request Optio
 
 // Validate rejects a source that cannot be fenced, and returns the notes for the result.
 func Validate(ctx context.Context, conn *source.Conn, request Options) ([]string, error) {
-	if conn.Dialect() == source.Transload {
+	if conn.Profile().IsCluster {
 		return []string{"The source is a Transload server, which cannot act as a replica: there is no reverse stream, and rollback is not possible."}, nil
 	}
 	if err := rejectReplicationChannels(ctx, conn, request.ExternalFence); err != nil {
@@ -63,7 +63,7 @@ func CheckUnfencePrivileges(ctx context.Context, current state.Record) error {
 	}
 	defer conn.Close()
 	// The receiver is running, and ProbeChannel does not exist. Together they need the privileges for the removal of the reverse stream.
-	if err = (Channel{Conn: conn, Name: ReverseChannel}).Execute(ctx, "START REPLICA IO_THREAD"); !source.IsAccessDenied(err) {
+	if err = (Channel{Conn: conn, Name: ReverseChannel}).Start(ctx, Receiver); !source.IsAccessDenied(err) {
 		err = Channel{Conn: conn, Name: ProbeChannel}.Remove(ctx)
 	}
 	if err == nil && !current.Fence.IsExternal {

@@ -55,7 +55,7 @@ func (s *ServerState) ReadSettings(ctx context.Context, conn *source.Conn) (*Ser
 		return nil, err
 	}
 	server := *s
-	if server.Settings = sessionvar.ImportSettings(globals); !conn.Capabilities().HasServerOptions {
+	if server.Settings = sessionvar.ImportSettings(globals); !conn.Profile().HasServerOptions {
 		// Its other variables have no effect there either.
 		server.Settings.Unsupported, server.Settings.Unclassified = nil, nil
 		server.CutoverSettings = sessionvar.ImportPrimarySettings(globals)

@@ -93,7 +93,7 @@ type loader struct {
 	overlappingIndexIDs sync.Map
 	// retention is the source's at the start of the current attempt, or zero if it never purges.
 	retention time.Duration
-	// computesIndexedColumns is the source.Capabilities field of the current attempt's server.
+	// computesIndexedColumns is the profile.Features field of the current attempt's server.
 	computesIndexedColumns bool
 	// spooledTableIDs are the tables that a round could not copy before its timeout. spool is nil unless they are being copied.
 	spooledTableIDs map[uint32]bool
@@ -179,7 +179,7 @@ func (l *loader) runAttempt(ctx context.Context) error {
 		return err
 	}
 	defer conn.Close()
-	l.computesIndexedColumns = conn.Capabilities().ComputesIndexedColumns
+	l.computesIndexedColumns = conn.Profile().ComputesIndexedColumns
 	if currentStage == stageDump || (currentStage == stageNone && l.options.DumpPath != "") {
 		return l.loadDump(ctx, conn)
 	}

@@ -243,7 +243,7 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 				return err
 			}
 			record.EstimatedRows, record.EstimatedBytes = summary.RowCount, summary.DataBytes
-			if !table.HasTransactionalEngine() && conn.Capabilities().HasStorageEngines && base.TableByID(table.ID) == nil {
+			if !table.HasTransactionalEngine() && conn.Profile().HasStorageEngines && base.TableByID(table.ID) == nil {
 				// A crash of the source can change such a table without a binlog event. As after DDL, the cutover compares the rows.
 				table.Version++
 				record.NeedsLockedCopy = true

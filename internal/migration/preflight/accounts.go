@@ -34,7 +34,7 @@ func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
 		c.addError("SELECT", "without it on *.* the account may not see every database", c.formatGrant("SELECT", "*.*")+", or pass --databases")
 	}
 	if !access.HasGlobal(accounts.Select, "SHOW_ROUTINE") {
-		c.addError("SHOW_ROUTINE", "without it MySQL hides stored routines", c.formatGrant("SHOW_ROUTINE", "*.*"))
+		c.addError("SHOW_ROUTINE", "without it MySQL hides stored routines", c.formatGrant(c.conn.Profile().Privileges.ShowRoutines, "*.*"))
 		canReadSchema = false
 	}
 	for _, database := range c.report.Databases {
@@ -52,7 +52,7 @@ func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
 	}
 	if !access.HasGlobal(accounts.Super, "SYSTEM_VARIABLES_ADMIN") {
 		c.addWarning("SYSTEM_VARIABLES_ADMIN", "without it the cutover cannot fence the source",
-			c.formatGrant("SYSTEM_VARIABLES_ADMIN", "*.*")+", or stop all writes yourself and cut over with --external-fence")
+			c.formatGrant(c.conn.Profile().Privileges.SetVariables, "*.*")+", or stop all writes yourself and cut over with --external-fence")
 	}
 	if _, err := c.conn.CountPreparedXA(ctx); errors.Is(err, source.ErrXARecoverDenied) {
 		c.addWarning("XA_RECOVER_ADMIN", "without it the load cannot wait for prepared XA transactions, and the stream stops if one commits later",

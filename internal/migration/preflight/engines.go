@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/ddl"
 )
@@ -16,7 +15,7 @@ func (c *checker) listLockedCopyTables(ctx context.Context) ([]ddl.Name, error) 
 		return nil, err
 	}
 	access, err := c.conn.ReadOwnAccess(ctx)
-	if err != nil || (c.conn.Dialect() == source.MySQL57 && !access.HasGlobal(accounts.Super)) {
+	if err != nil || (c.conn.Profile().LogsTemporaryTableDrops && !access.HasGlobal(accounts.Super)) {
 		return nil, err
 	}
 	return slices.DeleteFunc(tables, func(table ddl.Name) bool {

@@ -9,16 +9,13 @@ import (
 	"github.com/transload/transload/internal/sql/accounts"
 )
 
-// FirstVersionWithSchemaFence has ALTER SCHEMA ... READ ONLY.
-const FirstVersionWithSchemaFence = 80022
-
 // CheckSchemaFence returns what keeps a cutover from making databases read-only with ALTER SCHEMA, or nil.
 func CheckSchemaFence(ctx context.Context, conn *source.Conn, databases []string) (*Finding, error) {
 	newFinding := func(pinReason, hint string) *Finding {
 		return &Finding{Severity: SeverityWarning, Subject: "fence", Problem: "the source reads no option file, so a restart may lift super_read_only, " +
 			"and the cutover cannot make its databases read-only " + pinReason, Hint: hint + ", or fence it yourself and cut over with --external-fence"}
 	}
-	if conn.VersionNumber() < FirstVersionWithSchemaFence {
+	if !conn.Profile().HasReadOnlyDatabases {
 		return newFinding("before MySQL 8.0.22", "start it with an option file that sets a variable"), nil
 	}
 	access, err := conn.ReadOwnAccess(ctx)
@@ -72,21 +69,21 @@ func (c *checker) checkStoredFencePrivileges(ctx context.Context) error {
 	access, err := c.conn.ReadOwnAccess(ctx)
 	if err == nil && !MayExecuteUnderFence(access) {
 		c.addWarning("stored fence", "the cutover may store no fence or an incomplete one in the source's data, so a restart with other options could make the source writable",
-			c.formatGrant("REPLICATION_SLAVE_ADMIN, RELOAD", "*.*"))
+			c.formatGrant(c.conn.Profile().Privileges.ControlReplication+", RELOAD", "*.*"))
 	}
 	return err
 }
 
 func (c *checker) checkFence(ctx context.Context) error {
-	if c.conn.Capabilities().HasReplication {
+	if c.conn.Profile().HasReplication {
 		if err := c.checkStoredFencePrivileges(ctx); err != nil {
 			return err
 		}
 	}
-	if c.conn.Dialect() == source.MySQL57 {
-		return nil // checkMySQL57 describes its fence.
+	if !c.conn.Profile().HasPersistedVariables {
+		return nil // checkDifferences describes its fence.
 	}
-	if c.conn.Dialect() == source.MySQL8 {
+	if c.conn.Profile().HasDynamicPrivileges {
 		if err := c.checkKillPrivileges(ctx); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func (c *checker) checkServerState(ctx context.Context) error {
 func (c *checker) checkOmissions(ctx context.Context, server *load.ServerState) error {
 	c.checkSettings(server)
 	c.checkAccounts(server)
-	if !c.conn.Capabilities().HasServerOptions {
+	if !c.conn.Profile().HasServerOptions {
 		return nil
 	}
 	if err := c.checkEvents(ctx); err != nil {
@@ -45,8 +45,7 @@ func (c *checker) checkOmissions(ctx context.Context, server *load.ServerState) 
 }
 
 func (c *checker) checkLibraries(ctx context.Context) error {
-	const firstVersion = 90200
-	if c.conn.VersionNumber() < firstVersion || len(c.report.Databases) == 0 {
+	if !c.conn.Profile().HasLibraries || len(c.report.Databases) == 0 {
 		return nil
 	}
 	rows, err := c.conn.Query(ctx, "SELECT LIBRARY_SCHEMA, LIBRARY_NAME FROM information_schema.LIBRARIES WHERE LIBRARY_SCHEMA IN ("+
@@ -62,7 +61,7 @@ func (c *checker) checkSettings(server *load.ServerState) {
 	for _, setting := range server.Settings.Unsupported {
 		hint := "make the application independent of it, and change it on the source"
 		if setting.Name == "time_zone" {
-			hint = "name the same zone, as in SET PERSIST time_zone = 'Europe/Berlin' (load the zone tables with mysql_tzinfo_to_sql first)"
+			hint = "name the same zone, as in " + c.conn.Profile().FormatSettingHint("time_zone = 'Europe/Berlin' (load the zone tables with mysql_tzinfo_to_sql first)")
 		}
 		c.addOmission(kindSetting, setting.Name, setting.Name, setting.Reason, hint)
 	}
@@ -109,7 +108,7 @@ var extensionQueries = []struct{ kind, query string }{
 
 func (c *checker) checkExtensions(ctx context.Context) error {
 	for _, extension := range extensionQueries {
-		if extension.kind == kindComponent && c.conn.Dialect() == source.MySQL57 {
+		if extension.kind == kindComponent && !c.conn.Profile().HasComponents {
 			continue
 		}
 		// checkAccounts reports that the mysql database is unreadable.

@@ -139,16 +139,14 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	}
 	for _, check := range []func(context.Context) error{
 		c.checkVariables, c.checkBinlogFilters, c.checkReplication, c.checkConnectionLimit, c.checkClientCapacity,
-		c.checkServerState, c.checkPrivilegesAndSchema, c.checkFence, c.checkDump, c.checkReplica, c.checkMySQL57, c.checkStatementSessions,
+		c.checkServerState, c.checkPrivilegesAndSchema, c.checkFence, c.checkDump, c.checkReplica,
+		c.checkDifferences, c.checkLockInstrument, c.checkOldTemporalColumns, c.checkStatementSessions,
 	} {
 		if err := check(ctx); err != nil {
 			return nil, err
 		}
 	}
 	c.reportUnusedExclusions()
-	for i := range c.report.Findings {
-		c.report.Findings[i].Hint = conn.Dialect().TranslateHint(c.report.Findings[i].Hint)
-	}
 	slices.SortStableFunc(c.report.Findings, func(a, b Finding) int { return strings.Compare(string(a.Severity), string(b.Severity)) })
 	return &c.report, nil
 }

@@ -12,7 +12,7 @@ import (
 // CheckRecopiedTable returns what keeps table, which has the source's definition, from being copied exactly, or "".
 func (o Options) CheckRecopiedTable(ctx context.Context, conn *source.Conn, table *catalog.Table, summary source.TableSummary) (string, error) {
 	c := &checker{options: o, conn: conn}
-	if conn.Capabilities().HasStorageEngines {
+	if conn.Profile().HasStorageEngines {
 		_, isEncrypted, err := conn.ReadStorageOptions(ctx, ddl.GetTableName(table))
 		if err != nil {
 			return "", err

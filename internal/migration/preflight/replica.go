@@ -23,8 +23,8 @@ func CheckReplica(ctx context.Context, options Options, nameCase catalog.NameCas
 	defer conn.Close()
 	options.Source = replica
 	c := &checker{options: options, conn: conn, report: Report{SourceVersion: conn.ServerVersion(), NameCase: nameCase}}
-	if conn.Dialect() == source.MySQL57 {
-		c.addError("version", "the load cannot read a MySQL 5.7 replica", "load without --load-from")
+	if !conn.Profile().SupportsLoadFromReplica {
+		c.addError("version", "the load cannot read a "+conn.Profile().Name+" replica", "load without --load-from")
 	} else if c.checkVersion() {
 		if err := c.checkReplicaSettings(ctx); err != nil {
 			return nil, fmt.Errorf("%s: %w", replicaSubject, err)
@@ -73,7 +73,7 @@ func (c *checker) checkReplicaSettings(ctx context.Context) (err error) {
 
 // checkApplier refuses the settings under which the rows of a replica are no past state of its primary.
 func (c *checker) checkApplier(ctx context.Context) error {
-	if !c.conn.Capabilities().HasReplication {
+	if !c.conn.Profile().HasReplication {
 		return nil
 	}
 	rules, err := ListSkipRules(ctx, c.conn, "TRUE")
@@ -90,7 +90,7 @@ func (c *checker) checkApplier(ctx context.Context) error {
 	name := rows[0][0]
 	workerCount, err := c.conn.ReadVariable(ctx, strings.Replace(name, "preserve_commit_order", "parallel_workers", 1))
 	if err == nil && workerCount != "0" && workerCount != "1" {
-		c.addError(name, "it is OFF, so the server commits in another order than the source", "SET PERSIST "+name+" = ON")
+		c.addError(name, "it is OFF, so the server commits in another order than the source", c.conn.Profile().FormatSettingHint(name+" = ON"))
 	}
 	return err
 }

@@ -128,7 +128,7 @@ func (c *checker) checkTable(table *catalog.Table, summary source.TableSummary) 
 	if slices.Contains(c.lockedCopyTables, ddl.GetTableName(table)) {
 		c.addWarning(subject, "its engine is "+summary.Engine+", so it is copied under a read lock and compared during the cutover; on the cluster it is transactional and durable",
 			"check that the application does not expect writes to it to survive a ROLLBACK")
-	} else if !strings.EqualFold(summary.Engine, "InnoDB") && c.conn.Capabilities().HasStorageEngines && !table.IsCopiedWithoutSnapshot() {
+	} else if !strings.EqualFold(summary.Engine, "InnoDB") && c.conn.Profile().HasStorageEngines && !table.IsCopiedWithoutSnapshot() {
 		c.addError(subject, "its engine "+summary.Engine+" has no consistent snapshots", "ALTER TABLE "+table.QualifiedName()+" ENGINE=InnoDB")
 	}
 	for _, index := range table.DeclaredIndexes {
@@ -142,7 +142,7 @@ func (c *checker) checkTable(table *catalog.Table, summary source.TableSummary) 
 		}
 	}
 	for _, column := range table.Columns {
-		if !c.conn.Capabilities().ShowsExactFloatDefaults && column.Type.Kind == catalog.KindFloat && column.Default != nil && column.Default.Value != nil &&
+		if !c.conn.Profile().ShowsExactFloatDefaults && column.Type.Kind == catalog.KindFloat && column.Default != nil && column.Default.Value != nil &&
 			rowcodec.DecodeFloat(column.Default.Value) != 0 {
 			c.addWarning(subject, "the source shows the FLOAT default of column "+catalog.QuoteIdentifier(column.Name)+" with six digits",
 				"if it has more, set it again after the cutover")
@@ -195,7 +195,7 @@ var maskedResultPattern = regexp.MustCompile(`(?i)\) RETURNS (?:enum|set)\('.*\?
 // checkResultLabels finds the functions whose result type MySQL may have printed inexactly. Only a call could show the true labels.
 func (c *checker) checkResultLabels(schema *catalog.Catalog) {
 	for _, object := range schema.AllObjects() {
-		if object.Kind == catalog.ObjectFunction && slices.Contains(c.report.Databases, object.Database) && c.conn.Capabilities().HasInexactText &&
+		if object.Kind == catalog.ObjectFunction && slices.Contains(c.report.Databases, object.Database) && c.conn.Profile().HasInexactText &&
 			maskedResultPattern.MatchString(object.SQL) {
 			c.addOmission("function", object.Database+"."+object.Name, "FUNCTION "+catalog.QuoteQualifiedName(object.Database, object.Name),
 				"a label of its result type is shown with a question mark, which is also how MySQL shows a character beyond U+FFFF", "declare it with RETURNS VARCHAR on the source")

@@ -15,43 +15,36 @@ import (
 
 // checkVersion reports whether the other checks can run.
 func (c *checker) checkVersion() bool {
-	version, minimumVersion := c.report.SourceVersion, 80017
-	if c.conn.Dialect() == source.MySQL57 {
-		minimumVersion = 50720
+	rejection := c.conn.Profile().Rejection
+	if rejection != nil {
+		c.addError("version", "the source is "+c.report.SourceVersion+rejection.Problem, rejection.Hint)
 	}
-	if strings.Contains(version, "MariaDB") {
-		c.addError("version", "the source is "+version+", and MariaDB's GTIDs and binlog are not supported", "move the data to MySQL 8.0.17 or later, and migrate from there")
-		return false
-	}
-	if c.conn.VersionNumber() < minimumVersion {
-		c.addError("version", "the source is "+version, "upgrade it to MySQL 8.0.17 or later, or to a MySQL 5.7 from 5.7.20")
-		return false
-	}
-	return true
+	return rejection == nil
 }
 
 var requiredVariables = []struct {
 	name string
 	// accepted has each form in which the required value is printed.
-	accepted          []string
-	severity          Severity
+	accepted []string
+	severity Severity
+	// A hint that starts with SET gets the scope of the source.
 	consequence, hint string
 }{
 	{"log_bin", []string{"1", "ON"}, SeverityError, "there is no change stream", "restart the source with --log-bin"},
 	{"gtid_mode", []string{"ON"}, SeverityError, "transactions have no GTID",
-		"SET PERSIST enforce_gtid_consistency = ON, then SET PERSIST gtid_mode to OFF_PERMISSIVE, ON_PERMISSIVE and ON in turn, " +
+		"SET enforce_gtid_consistency = ON, then in the same way gtid_mode to OFF_PERMISSIVE, ON_PERMISSIVE and ON in turn, " +
 			"completing each step on its replicas too; before ON, wait until Ongoing_anonymous_transaction_count is 0 and the replicas have caught up"},
 	{"binlog_format", []string{"ROW"}, SeverityError, "the stream has statements in place of rows",
-		"SET PERSIST binlog_format = ROW, and reconnect the application"},
+		"SET binlog_format = ROW, and reconnect the application"},
 	{"sync_binlog", []string{"1"}, SeverityError, "after a power loss the source may lose streamed transactions and reuse their GTIDs",
-		"SET PERSIST sync_binlog = 1"},
+		"SET sync_binlog = 1"},
 	{"innodb_flush_log_at_trx_commit", []string{"1"}, SeverityWarning,
 		"after a power loss the source may lack rows that the cluster has, and the migration must then start over",
-		"SET PERSIST innodb_flush_log_at_trx_commit = 1"},
+		"SET innodb_flush_log_at_trx_commit = 1"},
 	{"lower_case_table_names", []string{"0", "1"}, SeverityError, "the source keeps the case of table names but ignores it, which is not supported",
 		"migrate from a replica that was initialized with lower_case_table_names=1"},
 	{"show_gipk_in_create_table_and_information_schema", []string{"1", "ON"}, SeverityError, "generated primary keys are hidden",
-		"SET PERSIST show_gipk_in_create_table_and_information_schema = ON"},
+		"SET show_gipk_in_create_table_and_information_schema = ON"},
 }
 
 func (c *checker) checkVariables(ctx context.Context) error {
@@ -65,6 +58,9 @@ func (c *checker) checkVariables(ctx context.Context) error {
 			return err
 		}
 		if !slices.Contains(variable.accepted, strings.ToUpper(value)) {
+			if assignments, isSetting := strings.CutPrefix(variable.hint, "SET "); isSetting {
+				variable.hint = c.conn.Profile().FormatSettingHint(assignments)
+			}
 			c.report.Findings = append(c.report.Findings,
 				Finding{Severity: variable.severity, Subject: variable.name, Problem: "it is " + value + ", so " + variable.consequence, Hint: variable.hint})
 		}
@@ -96,7 +92,7 @@ func (c *checker) queryEither(ctx context.Context, current, older string) ([][]s
 
 func (c *checker) checkBinlogFilters(ctx context.Context) error {
 	const includedColumn, ignoredColumn = 2, 3
-	if !c.conn.Capabilities().HasReplication {
+	if !c.conn.Profile().HasReplication {
 		return nil
 	}
 	rows, err := c.queryEither(ctx, "SHOW BINARY LOG STATUS", "SHOW MASTER STATUS")
@@ -112,7 +108,7 @@ func (c *checker) checkBinlogFilters(ctx context.Context) error {
 }
 
 func (c *checker) checkReplication(ctx context.Context) error {
-	if !c.conn.Capabilities().HasReplication {
+	if !c.conn.Profile().HasReplication {
 		return nil
 	}
 	channels, err := c.queryEither(ctx, "SHOW REPLICA STATUS", "SHOW SLAVE STATUS")
@@ -128,7 +124,7 @@ func (c *checker) checkReplication(ctx context.Context) error {
 	}
 	if logsUpdates != "1" {
 		c.addError("log_replica_updates", "the source is a replica and does not log the changes that it receives",
-			"restart it with --log-replica-updates, or migrate from its primary")
+			"restart it with "+c.conn.Profile().LogReplicaUpdatesOption+", or migrate from its primary")
 	}
 	c.addWarning("replication", "the source is a replica, and a running applier bypasses the fence, so the proxy and the cutover refuse it",
 		"before the proxy and the cutover, point the migration at the primary with `transload migrate resume --source URL`")

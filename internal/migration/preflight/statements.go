@@ -69,7 +69,7 @@ func (c *checker) checkRecordedStatements(ctx context.Context, schema *catalog.C
 // With isCutover, it omits those that cannot block a cutover, and spares the source their preparation.
 func PlanRecordedStatements(ctx context.Context, conn *source.Conn, schema *catalog.Catalog, options Options, isCutover bool) (rejected []RejectedStatement, plannedCount int, err error) {
 	const maxStatementCount, maxListedSize = 2000, 300
-	if conn.Dialect() != source.MySQL8 || len(options.Databases) == 0 {
+	if !conn.Profile().HasStatementSamples || len(options.Databases) == 0 {
 		return nil, 0, nil
 	}
 	rows, err := conn.Query(ctx, fmt.Sprintf(recordedStatementsQuery, source.FormatStringList(options.Databases), maxStatementCount))

@@ -26,7 +26,7 @@ func CheckStream(ctx context.Context, config source.Config, selection source.Sel
 		}
 	}
 	checks := []func(context.Context) error{c.checkVariables, c.checkNameCase, c.checkBinlogFilters, c.checkReplication, c.checkAccount}
-	if isReplacement && conn.Capabilities().HasReplication {
+	if isReplacement && conn.Profile().HasReplication {
 		checks = append(checks, c.checkSkippedChanges)
 	}
 	for _, check := range checks {
@@ -47,7 +47,7 @@ func (c *checker) checkSkippedChanges(ctx context.Context) error {
 }
 
 func listFilters(ctx context.Context, conn *source.Conn, channelCondition string) ([][]string, error) {
-	if conn.Dialect() == source.MySQL57 {
+	if !conn.Profile().HasChannelFilters {
 		return listMySQL57Filters(ctx, conn)
 	}
 	return conn.Query(ctx, "SELECT FILTER_NAME, FILTER_RULE FROM performance_schema.replication_applier_global_filters "+

@@ -6,7 +6,6 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/fence"
-	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 )
 
@@ -17,7 +16,7 @@ func (s *Stream) endApplierBlockers(ctx context.Context, session fence.Session) 
 	defer cancel()
 	waits := "performance_schema.data_lock_waits w JOIN performance_schema.threads waiter ON waiter.THREAD_ID = w.REQUESTING_THREAD_ID " +
 		"JOIN performance_schema.threads holder ON holder.THREAD_ID = w.BLOCKING_THREAD_ID"
-	if session.Dialect() == source.MySQL57 {
+	if !session.Profile().ShowsRowLocks {
 		waits = "information_schema.INNODB_LOCK_WAITS w JOIN information_schema.INNODB_TRX r ON r.trx_id = w.requesting_trx_id " +
 			"JOIN information_schema.INNODB_TRX b ON b.trx_id = w.blocking_trx_id JOIN performance_schema.threads waiter ON waiter.PROCESSLIST_ID = r.trx_mysql_thread_id " +
 			"JOIN performance_schema.threads holder ON holder.PROCESSLIST_ID = b.trx_mysql_thread_id"
@@ -43,7 +42,7 @@ func (s *Stream) endMetadataLockBlockers(ctx context.Context, session fence.Sess
 	holders := "performance_schema.metadata_locks held ON held.OWNER_THREAD_ID = holder.THREAD_ID JOIN performance_schema.metadata_locks pending " +
 		"USING (OBJECT_TYPE, OBJECT_SCHEMA, OBJECT_NAME) JOIN performance_schema.threads waiter ON waiter.THREAD_ID = pending.OWNER_THREAD_ID " +
 		"AND pending.LOCK_STATUS = 'PENDING' AND " + isWaiting
-	if session.Dialect() == source.MySQL57 {
+	if session.Profile().HidesMetadataLocks {
 		// It does not show metadata locks by default. Only a rollback justifies ending every idle transaction.
 		if !isRollingBack {
 			return
@@ -67,7 +66,7 @@ func (s *Stream) endRowLockHolders(ctx context.Context, session fence.Session, i
 		return err
 	}
 	query := "SELECT DISTINCT PROCESSLIST_ID FROM performance_schema.data_locks JOIN performance_schema.threads USING (THREAD_ID) WHERE LOCK_TYPE = 'TABLE'"
-	if session.Dialect() == source.MySQL57 || isInstrumented != "1" {
+	if !session.Profile().ShowsRowLocks || isInstrumented != "1" {
 		if isInFreeze {
 			return nil // EndNamedLockHolders ends every session of such a source.
 		}

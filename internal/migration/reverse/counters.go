@@ -202,7 +202,7 @@ func (s *Stream) raiseCounters(ctx context.Context, session fence.Session, curre
 // endTableUsers ends the source's sessions whose metadata locks keep the counters from changing.
 func endTableUsers(ctx context.Context, session fence.Session, counters []laggingCounter) error {
 	query := "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX" // MySQL 5.7 does not show metadata locks by default.
-	if session.Dialect() != source.MySQL57 {
+	if !session.Profile().HidesMetadataLocks {
 		var names []string
 		for _, counter := range counters {
 			names = append(names, counter.table.Database+"."+counter.table.Name)

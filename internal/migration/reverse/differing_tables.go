@@ -108,7 +108,7 @@ func (r *memoryResync) saveDifferingTable(ctx context.Context, expected state.Re
 			return err
 		}
 		// The copy may fill the source's disk until it fails, and a receiver that meets a full disk pauses for a minute.
-		if err := channel.Execute(ctx, "STOP REPLICA IO_THREAD"); err != nil {
+		if err := channel.Stop(ctx, fence.Receiver); err != nil {
 			return err
 		}
 		return r.copyTable(ctx, expected, current, table.name)
@@ -120,7 +120,7 @@ func (r *memoryResync) saveDifferingTable(ctx context.Context, expected state.Re
 		return err
 	}
 	return runStep(ctx, func(ctx context.Context) error {
-		err := errors.Join(channel.Execute(ctx, "START REPLICA IO_THREAD"), s.startApplier(ctx, channel, "START REPLICA SQL_THREAD"),
+		err := errors.Join(channel.Start(ctx, fence.Receiver), s.startApplier(ctx, channel, fence.Applier),
 			r.recordImplicitTruncations(ctx, expected, nil))
 		if err != nil {
 			return err

@@ -44,11 +44,7 @@ func RejectHiddenReferences(ctx context.Context, conn *source.Conn, selection so
 	if len(selection.Databases) == 0 {
 		return nil
 	}
-	table := "INNODB_FOREIGN"
-	if conn.Dialect() == source.MySQL57 {
-		table = "INNODB_SYS_FOREIGN"
-	}
-	rows, err := conn.Query(ctx, "SELECT FOR_NAME, REF_NAME FROM information_schema."+table)
+	rows, err := conn.Query(ctx, "SELECT FOR_NAME, REF_NAME FROM "+conn.Profile().InnoDBTablePrefix+"FOREIGN")
 	if source.IsRejection(err) {
 		return nil
 	}
@@ -160,7 +156,7 @@ func (c *ChildChecker) runQuery(ctx context.Context, config source.Config, query
 	if conn, err = source.Connect(ctx, config); err != nil {
 		return nil, err
 	}
-	if conn.Dialect() == source.Transload {
+	if conn.Profile().IsCluster {
 		err = fmt.Errorf("the address %s does not lead to MySQL", config.Address)
 	} else {
 		rows, err = conn.Query(ctx, query)

@@ -11,7 +11,6 @@ import (
 )
 
 func readGrantRules(ctx context.Context, conn *source.Conn) (rules state.GrantRules, err error) {
-	const firstVersionWithConditionalRevoke = 80030
 	rows, err := conn.Query(ctx, "SHOW PRIVILEGES")
 	if err != nil && !source.IsRejection(err) {
 		return rules, err
@@ -21,7 +20,7 @@ func readGrantRules(ctx context.Context, conn *source.Conn) (rules state.GrantRu
 			rules.Privileges = append(rules.Privileges, strings.ToUpper(row[0]))
 		}
 	}
-	rules.LacksConditionalRevoke = conn.VersionNumber() < firstVersionWithConditionalRevoke
+	rules.LacksConditionalRevoke = !conn.Profile().HasConditionalRevoke
 	rules.HasPartialRevokes, err = conn.HasPartialRevokes(ctx)
 	return rules, err
 }

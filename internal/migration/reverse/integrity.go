@@ -84,9 +84,9 @@ func (s *Stream) beginApplierRestart(ctx context.Context, channel fence.Channel)
 	return err
 }
 
-// startApplier runs statement, which is a form of START REPLICA.
-func (s *Stream) startApplier(ctx context.Context, channel fence.Channel, statement string) error {
-	if err := channel.Execute(ctx, statement); err != nil {
+// startApplier starts threads, which include the applier.
+func (s *Stream) startApplier(ctx context.Context, channel fence.Channel, threads fence.Threads) error {
+	if err := channel.Start(ctx, threads); err != nil {
 		return err
 	}
 	err := s.recordApplierThread(ctx, channel, s.isRestartingApplier.Load())
@@ -101,7 +101,7 @@ func (s *Stream) stopApplier(ctx context.Context, channel fence.Channel) error {
 	if err := s.beginApplierRestart(ctx, channel); err != nil {
 		return err
 	}
-	if err := channel.Execute(ctx, "STOP REPLICA SQL_THREAD"); err != nil {
+	if err := channel.Stop(ctx, fence.Applier); err != nil {
 		return err
 	}
 	_, err := s.readReverseChannel(ctx, channel)
@@ -112,7 +112,7 @@ func (s *Stream) restartApplier(ctx context.Context, channel fence.Channel) erro
 	if err := s.stopApplier(ctx, channel); err != nil {
 		return err
 	}
-	return s.startApplier(ctx, channel, "START REPLICA SQL_THREAD")
+	return s.startApplier(ctx, channel, fence.Applier)
 }
 
 // confirmReverseStreamEnd follows the moment at which the source has the GTID of each transaction of the fenced cluster.

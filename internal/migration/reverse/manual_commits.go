@@ -42,7 +42,7 @@ type binlogScan struct{ recorded, reached state.BinlogPosition }
 // detectManualCommits returns errBinlogScanIncomplete if it has not reached the binlog's end after timeout.
 func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, timeout time.Duration) error {
 	current, err := s.store.Read()
-	if err != nil || current.Reverse == nil || !conn.Capabilities().HasReplication {
+	if err != nil || current.Reverse == nil || !conn.Profile().HasReplication {
 		return err
 	}
 	if err := s.detectPurgedGTIDs(ctx, conn, current); err != nil {
@@ -106,7 +106,7 @@ func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, tim
 
 // detectPurgedGTIDs records a new assignment to gtid_purged. MySQL 5.7 accepts none while it has a GTID.
 func (s *Stream) detectPurgedGTIDs(ctx context.Context, conn *source.Conn, current state.Record) error {
-	if conn.Dialect() == source.MySQL57 {
+	if !conn.Profile().CanExtendPurgedSet {
 		return nil
 	}
 	row, err := conn.QueryRow(ctx, "SELECT (SELECT SET_TIME FROM performance_schema.variables_info WHERE VARIABLE_NAME = 'gtid_purged')", 1)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -49,7 +50,7 @@ var applierRequirements = []struct{ variable, operator, value, consequence strin
 func checkApplierSettings(ctx context.Context, conn *source.Conn) error {
 	var violations []error
 	for _, required := range applierRequirements {
-		required.variable = conn.Dialect().Translate(required.variable)
+		required.variable = strings.Replace(required.variable, "replica_", conn.Profile().ReplicaVariablePrefix, 1)
 		row, err := conn.QueryRow(ctx, fmt.Sprintf("SELECT @@global.%s, @@global.%[1]s %s %s", required.variable, required.operator, required.value), 2)
 		switch {
 		case source.GetErrorNumber(err) == sqlerror.UnknownVariable: // The replica_ names exist from MySQL 8.0.26.
@@ -57,10 +58,10 @@ func checkApplierSettings(ctx context.Context, conn *source.Conn) error {
 			return err
 		case row[1] != "1":
 			violations = append(violations, fmt.Errorf("with %s=%s it would %s; %s", required.variable, row[0], required.consequence,
-				conn.Dialect().TranslateHint("run SET PERSIST "+required.variable+" = "+required.value+" on it")))
+				"run "+conn.Profile().FormatSettingHint(required.variable+" = "+required.value+" on it")))
 		}
 	}
-	if conn.Dialect() == source.MySQL57 {
+	if conn.Profile().NeedsLegacyReverseStream {
 		finding, err := preflight.CheckMySQL57Replication(ctx, conn)
 		if finding != nil {
 			err = errors.New(finding.Problem)
@@ -96,7 +97,7 @@ func (s *Stream) Probe(ctx context.Context, current state.Record, authorityPath 
 		return err
 	}
 	password, probe := GeneratePassword(), fence.Channel{Conn: conn, Name: fence.ProbeChannel}
-	if err := s.store.CommitAccountChange(listCreateUserStatements(ProbeUser, password, conn.Dialect())...); err != nil {
+	if err := s.store.CommitAccountChange(listCreateUserStatements(ProbeUser, password, conn.Profile())...); err != nil {
 		return err
 	}
 	defer func() {
@@ -112,7 +113,7 @@ func (s *Stream) Probe(ctx context.Context, current state.Record, authorityPath 
 		return err
 	}
 	target := fence.ChannelTarget{Address: s.config.SQLAddress, User: ProbeUser, Password: password, AuthorityPath: authorityPath}
-	if err := probe.ChangeSource(ctx, target, "SOURCE_LOG_FILE = 'absent.000001', SOURCE_LOG_POS = 4"); err != nil {
+	if err := probe.ChangeSource(ctx, target, "SOURCE_LOG_FILE = 'absent.000001'", "SOURCE_LOG_POS = 4"); err != nil {
 		return err
 	}
 	// MySQL 5.7 shows its filters only while a channel exists.
@@ -121,7 +122,7 @@ func (s *Stream) Probe(ctx context.Context, current state.Record, authorityPath 
 	} else if rules != "" {
 		return fmt.Errorf("with %s it would skip some of the cluster's writes", rules)
 	}
-	if err := probe.Execute(ctx, "START REPLICA IO_THREAD"); err != nil {
+	if err := probe.Start(ctx, fence.Receiver); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(fence.StepTimeout); ; {
@@ -129,7 +130,7 @@ func (s *Stream) Probe(ctx context.Context, current state.Record, authorityPath 
 		switch {
 		case err != nil || threads.IsRejected():
 			return err
-		case threads.ReceiverErrorNumber == errorTLSConnection && conn.VersionNumber() < firstVersionWithOpenSSL:
+		case threads.ReceiverErrorNumber == errorTLSConnection && conn.Profile().LacksModernTLS:
 			return fmt.Errorf("its TLS connection failed (%s); the cluster needs TLS 1.2, which most builds before MySQL 5.7.28 lack", threads.ReceiverError)
 		case threads.ReceiverErrorNumber == errorTLSConnection && authorityPath != "":
 			return fmt.Errorf("it cannot verify the cluster with %s (%s); %s", authorityPath, threads.ReceiverError, reverseTLSHint)

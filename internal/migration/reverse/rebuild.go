@@ -253,7 +253,7 @@ func (r *rebuilder) replaceDefinitions(ctx context.Context, expected, current st
 	if err != nil {
 		err = errors.Join(err, setIgnoredTables(ctx, channel, keys))
 	}
-	return errors.Join(err, s.startApplier(ctx, channel, "START REPLICA SQL_THREAD"), r.recordImplicitTruncations(ctx, expected, nil))
+	return errors.Join(err, s.startApplier(ctx, channel, fence.Applier), r.recordImplicitTruncations(ctx, expected, nil))
 }
 
 // MarkChangedDefinitions makes those of tables stale of which the source has another definition.

@@ -1,7 +1,6 @@
 package reverse
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -121,7 +120,7 @@ func (r *rebuilder) passRejection(ctx context.Context, expected state.Record) (n
 	}
 	s.store.Logger.Warn("the old source skips a transaction that it has rejected", "gtid", rejected.id, "objects", describeObjects(keys))
 	// MySQL parses a statement in its relay log even if it has the GTID.
-	if err := cmp.Or(channel.Execute(ctx, "STOP REPLICA"), channel.Execute(ctx, "RESET REPLICA")); err != nil {
+	if err := channel.DiscardRelayLog(ctx); err != nil {
 		return false, err
 	}
 	if statement != nil {
@@ -169,7 +168,7 @@ func setIgnoredTables(ctx context.Context, channel fence.Channel, keys []catalog
 		}
 	}
 	statement := "CHANGE REPLICATION FILTER " + ignoreTableFilter + " = (" + strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), ", ") + ")"
-	if channel.Conn.Dialect() == source.MySQL57 {
+	if !channel.Conn.Profile().HasChannelFilters {
 		return channel.Conn.Execute(ctx, statement)
 	}
 	return channel.Execute(ctx, statement)
@@ -177,7 +176,7 @@ func setIgnoredTables(ctx context.Context, channel fence.Channel, keys []catalog
 
 // ClearIgnoredTables follows EndReverseStream if objects were still stale. From MySQL 8 on, the filter has ended with its channel.
 func ClearIgnoredTables(ctx context.Context, conn *source.Conn) error {
-	if conn.Dialect() != source.MySQL57 {
+	if conn.Profile().HasChannelFilters {
 		return nil
 	}
 	return setIgnoredTables(ctx, fence.Channel{Conn: conn}, nil)

@@ -90,7 +90,6 @@ func readExternalObjects(ctx context.Context, conn *source.Conn, excludedTables 
 
 // readUnavailableWords sets ReservedWords and MissingFunctions of limits.
 func readUnavailableWords(ctx context.Context, conn *source.Conn, limits *ddl.SourceLimits) error {
-	const firstNewerVersion, firstVersionWithoutClassicHashes = 90000, 90600
 	// Only some releases reject these words as names, and not all of those mark them in information_schema.KEYWORDS.
 	for _, word := range []string{"CUBE", "EXTERNAL", "MANUAL", "PARALLEL", "QUALIFY", "SETS", "TABLESAMPLE"} {
 		if _, err := conn.Query(ctx, "SELECT 1 AS "+word); source.GetErrorNumber(err) == sqlerror.ParseError {
@@ -99,12 +98,10 @@ func readUnavailableWords(ctx context.Context, conn *source.Conn, limits *ddl.So
 			return err
 		}
 	}
-	if conn.VersionNumber() < firstNewerVersion {
+	if !conn.Profile().HasNewerReservedWords {
 		return nil
 	}
-	if conn.VersionNumber() >= firstVersionWithoutClassicHashes {
-		limits.MissingFunctions = []string{"MD5", "SHA", "SHA1"}
-	}
+	limits.MissingFunctions = conn.Profile().MissingFunctions
 	rows, err := conn.Query(ctx, "SELECT WORD FROM information_schema.KEYWORDS WHERE RESERVED")
 	limits.ReservedWords = slices.DeleteFunc(append(limits.ReservedWords, slices.Concat(rows...)...), func(word string) bool { return lexer.Token{Kind: lexer.Word, Text: word}.IsReserved() })
 	return err

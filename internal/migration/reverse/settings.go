@@ -48,7 +48,7 @@ func planSettingsForSource(ctx context.Context, conn *source.Conn, changed map[s
 		_, exists := globals[name]
 		return !exists || name == EventSchedulerVariable
 	})
-	if mode, exists := planned["sql_mode"]; exists && conn.Dialect() == source.MySQL57 {
+	if mode, exists := planned["sql_mode"]; exists && conn.Profile().HasAutoCreateUserMode {
 		planned["sql_mode"] = strings.TrimPrefix(mode+",NO_AUTO_CREATE_USER", ",") // It is always in effect on the cluster.
 	}
 	return planned, err
@@ -95,7 +95,7 @@ func rejectMigrationBlockingSettings(planned map[string]string) error {
 func CopyChangedSettings(ctx context.Context, session fence.Session, changed map[string]string) (warnings []string, err error) {
 	planned, err := planSettingsForSource(ctx, session.Conn, changed)
 	for _, name := range slices.Sorted(maps.Keys(planned)) {
-		statement := "SET " + fence.GetDurableScope(session.Conn) + " " + formatAssignment(name, planned[name])
+		statement := "SET " + session.Profile().DurableScope + " " + formatAssignment(name, planned[name])
 		if err := session.Execute(ctx, statement); source.IsRejection(err) {
 			warnings = append(warnings, fmt.Sprintf("The source lacks a setting of the cluster; run %s there (%s).", statement, state.DescribeError(err)))
 		} else if err != nil {

@@ -46,7 +46,7 @@ func markExecuted(ctx context.Context, session fence.Session, config source.Conf
 			}
 			round = round[:0]
 			remainingSeconds := time.Since(startTime).Seconds() / float64(set.Count()-remainingCount) * float64(remainingCount)
-			if session.Dialect() == source.MySQL57 || remainingSeconds <= timeoutWithoutReplicas.Seconds() {
+			if !session.Profile().CanExtendPurgedSet || remainingSeconds <= timeoutWithoutReplicas.Seconds() {
 				continue
 			}
 			if replicas, err := session.Query(ctx, "SHOW REPLICAS"); err != nil && !source.IsRejection(err) {

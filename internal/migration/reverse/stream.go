@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
@@ -30,9 +31,8 @@ import (
 const ProbeUser = "transload_probe"
 
 const (
-	firstVersionWithOpenSSL = 50728
-	errorTLSConnection      = "2026"
-	reverseStatusInterval   = 500 * time.Millisecond
+	errorTLSConnection    = "2026"
+	reverseStatusInterval = 500 * time.Millisecond
 )
 
 // Config holds the dependencies of a Stream, other than the record.
@@ -100,9 +100,9 @@ func (s *Stream) AddRollbackWaiter() (remove func()) {
 func GeneratePassword() string { return rand.Text() }
 
 // listCreateUserStatements returns the statements that create an account for a replica.
-func listCreateUserStatements(user, password string, dialect source.Dialect) []string {
+func listCreateUserStatements(user, password string, replica *profile.Profile) []string {
 	var pluginClause string
-	if dialect == source.MySQL57 {
+	if replica.NeedsLegacyReverseStream {
 		pluginClause = " WITH " + accounts.NativePlugin
 	}
 	return []string{
@@ -125,9 +125,9 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 	var options []string
 	if threads.IsConfigured {
 		// Stopping the applier too would wait a minute for the rest of a transaction that the failed node sent in part.
-		err = errors.Join(channel.Execute(ctx, "STOP REPLICA IO_THREAD"), channel.DisablePrimaryKeyCheck(ctx))
+		err = errors.Join(channel.Stop(ctx, fence.Receiver), channel.DisablePrimaryKeyCheck(ctx))
 	} else {
-		if options = []string{"SOURCE_AUTO_POSITION = 1"}; session.Dialect() != source.MySQL57 {
+		if options = []string{"SOURCE_AUTO_POSITION = 1"}; session.Profile().HasPrimaryKeyCheckOption {
 			options = append(options, fence.NoPrimaryKeyCheck)
 		}
 		err = channel.Remove(ctx)
@@ -145,7 +145,7 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 	}
 	err = s.store.CommitRecord(&current, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
 		return state.ReverseStreamConfigured{Restrictions: restrictions, IsUnlogged: logsUpdates != "1"},
-			recordstore.ChangeAccounts(transaction, applied, listCreateUserStatements(binlogserver.ReverseUser, recorded.Password, session.Dialect())...)
+			recordstore.ChangeAccounts(transaction, applied, listCreateUserStatements(binlogserver.ReverseUser, recorded.Password, session.Profile())...)
 	})
 	if err != nil {
 		return err
@@ -168,7 +168,7 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 	if _, err := s.readReverseChannel(ctx, channel); err != nil {
 		return err
 	}
-	if err := s.startApplier(ctx, channel, "START REPLICA"); err != nil {
+	if err := s.startApplier(ctx, channel, fence.AllThreads); err != nil {
 		return err
 	}
 	if err := s.clearUntilCondition(ctx, channel); err != nil {

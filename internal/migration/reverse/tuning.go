@@ -39,10 +39,6 @@ const (
 	maxReverseLag = 1000
 	// extraWorkersPeriod is the time without such a lag after which the source gets its own settings again.
 	extraWorkersPeriod = 10 * time.Minute
-	// firstVersionWithCommitOrder has commitOrderVariable. By default, earlier versions apply on one thread.
-	firstVersionWithCommitOrder = 80026
-	// firstVersionWithGTIDsInRedoLog keeps the GTIDs of transactions that its binlog has lost.
-	firstVersionWithGTIDsInRedoLog = 80017
 	// commitOrderVariable can be set only while no applier runs. It has no effect on a primary.
 	commitOrderVariable = "replica_preserve_commit_order"
 	// redoSyncVariable is 1 if the rows of a transaction are durable before its GTID is.
@@ -51,7 +47,7 @@ const (
 	// Like WorkerCountVariable, these two are tuned only on MySQL 5.7, and concern only the applier.
 	parallelTypeVariable = "slave_parallel_type"
 	workerOrderVariable  = "slave_preserve_commit_order"
-	// replicaWorkerCountVariable is WorkerCountVariable from firstVersionWithCommitOrder on. The workers share each sync of the redo log.
+	// replicaWorkerCountVariable is WorkerCountVariable on a source with commitOrderVariable. The workers share each sync of the redo log.
 	replicaWorkerCountVariable = "replica_parallel_workers"
 	raisedWorkerCount          = 32
 )
@@ -74,9 +70,9 @@ func getExtraWorkerSettings(originalValues map[string]string) map[string]string 
 
 func readTunedSettings(ctx context.Context, conn *source.Conn) (values map[string]string, err error) {
 	names := []string{binlogSyncVariable, redoSyncVariable}
-	if conn.VersionNumber() >= firstVersionWithCommitOrder {
+	if conn.Profile().HasCommitOrderVariable {
 		names = append(names, commitOrderVariable, replicaWorkerCountVariable)
-	} else if conn.Dialect() == source.MySQL57 {
+	} else if conn.Profile().NeedsLegacyReverseStream {
 		names = append(names, state.WorkerCountVariable, parallelTypeVariable, workerOrderVariable)
 	}
 	values = map[string]string{}
@@ -163,7 +159,7 @@ func applySettings(ctx context.Context, session fence.Session, values map[string
 // formatLogFlush returns a statement that makes the source's commits and their GTIDs durable.
 func formatLogFlush(conn *source.Conn) string {
 	flush := "FLUSH NO_WRITE_TO_BINLOG ENGINE LOGS"
-	if conn.VersionNumber() < firstVersionWithGTIDsInRedoLog {
+	if !conn.Profile().KeepsGTIDsInRedoLog {
 		flush += ", BINARY LOGS"
 	}
 	return flush
@@ -302,5 +298,5 @@ func (r *reverseTuner) restartApplierWith(ctx context.Context, values map[string
 	if err := r.stream.stopApplier(ctx, channel); err != nil {
 		return err
 	}
-	return errors.Join(applySettings(ctx, r.session, values), r.stream.startApplier(ctx, channel, "START REPLICA SQL_THREAD"))
+	return errors.Join(applySettings(ctx, r.session, values), r.stream.startApplier(ctx, channel, fence.Applier))
 }

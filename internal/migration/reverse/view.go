@@ -122,7 +122,7 @@ func (s *Stream) stopApplierAtView(ctx context.Context, channel fence.Channel) (
 	view := s.store.Machine.View()
 	next := view.LastClientGTID()
 	next.Number++
-	err := channel.Execute(ctx, "START REPLICA SQL_THREAD UNTIL "+untilCondition+" = "+catalog.QuoteString(next.String()))
+	err := channel.StartApplierUntil(ctx, untilCondition+" = "+catalog.QuoteString(next.String()))
 	if err == nil {
 		err = waitUntilSourceHas(ctx, channel.Conn, view.ExecutedGTIDSet())
 	}
@@ -136,7 +136,7 @@ func (s *Stream) stopApplierAtView(ctx context.Context, channel fence.Channel) (
 // clearUntilCondition restarts an applier that an interrupted stopApplierAtView has left with its condition,
 // which START REPLICA removes only from a stopped applier.
 func (s *Stream) clearUntilCondition(ctx context.Context, channel fence.Channel) error {
-	rows, err := channel.Conn.Query(ctx, channel.Conn.Dialect().Translate("SHOW REPLICA STATUS FOR CHANNEL ")+catalog.QuoteString(channel.Name))
+	rows, err := channel.Conn.Query(ctx, "SHOW "+channel.Conn.Profile().Replication.Replica+" STATUS FOR CHANNEL "+catalog.QuoteString(channel.Name))
 	if err != nil || len(rows) == 0 || !slices.Contains(rows[0], untilCondition) {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/scalar"
 )
@@ -94,10 +95,9 @@ func FormatEqualities(table *catalog.Table, columnIndexes []int, row rowcodec.Ro
 }
 
 // formatValueConditions returns conditions that together select what FormatEqualities does for each of rows.
-func formatValueConditions(table *catalog.Table, columnIndexes []int, rows []rowcodec.Row, serverVersion int) (conditions []string, err error) {
-	const firstVersionKnownToSortTuples = 80400
+func formatValueConditions(table *catalog.Table, columnIndexes []int, rows []rowcodec.Row, server *profile.Profile) (conditions []string, err error) {
 	listLength := 512 // This is far within the default range_optimizer_max_mem_size.
-	if serverVersion < firstVersionKnownToSortTuples && len(columnIndexes) > 1 {
+	if !server.SortsTupleLists && len(columnIndexes) > 1 {
 		listLength = 32 // The source may compare each entry with every tuple.
 	}
 	var tuples, equalities []string

@@ -16,7 +16,7 @@ func CountRows(ctx context.Context, snapshot *source.Snapshot, table *catalog.Ta
 	if err != nil {
 		return 0, err
 	}
-	if !IsOrdered(table) && conn.Capabilities().HasStorageEngines {
+	if !IsOrdered(table) && conn.Profile().HasStorageEngines {
 		clauses += source.IgnoreSecondaryIndexes
 	}
 	text := "COUNT(*)" + clauses

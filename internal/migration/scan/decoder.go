@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -37,15 +37,15 @@ type decoder struct {
 	isExact bool
 	// inexactColumns has the positions of those documents.
 	inexactColumns []int
-	dialect        source.Dialect
+	server         *profile.Profile
 	buffer         []byte
 	// text is the buffer of checkValue.
 	text []byte
 }
 
 // newDecoder returns a decoder of the columns at the given positions. The others stay NULL. Without samplers, only a large document is inexact.
-func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, samplers samplersByColumn, formatTypes typesFormatter) *decoder {
-	d := &decoder{table: table, columns: columns, dialect: dialect, samplers: samplers, row: make(rowcodec.Row, len(table.Columns))}
+func newDecoder(table *catalog.Table, columns []int, server *profile.Profile, samplers samplersByColumn, formatTypes typesFormatter) *decoder {
+	d := &decoder{table: table, columns: columns, server: server, samplers: samplers, row: make(rowcodec.Row, len(table.Columns))}
 	expressions := make([]string, len(columns))
 	for i, columnIndex := range columns {
 		column := &table.Columns[columnIndex]
@@ -53,13 +53,13 @@ func newDecoder(table *catalog.Table, columns []int, dialect source.Dialect, sam
 		switch kind := column.Type.Kind; {
 		case kind == catalog.KindFloat || (kind == catalog.KindDouble && (column.Type.Precision > 0 || column.Type.ZeroFill)):
 			// MySQL prints these rounded, and ZEROFILL puts zeros before the sign of a negative zero.
-			expression = dialect.FormatDoubleCast(expression)
+			expression = server.FormatDoubleCast(expression)
 		case kind.HasLabels():
 			expression, form = "CAST("+expression+" AS UNSIGNED)", formNumber
-		case kind == catalog.KindJSON && dialect == source.Transload:
+		case kind == catalog.KindJSON && server.IsCluster:
 			expression, form = "TRANSLOAD_JSON_BINARY("+expression+")", formRaw
 		case kind == catalog.KindJSON:
-			cells := d.newJSONDecoder(columnIndex).formatCells(expression, dialect, formatTypes)
+			cells := d.newJSONDecoder(columnIndex).formatCells(expression, server, formatTypes)
 			expression, form, cellCount = strings.Join(cells, ", "), formTypedJSON, len(cells)
 		case kind.IsString() && kind != catalog.KindChar && kind != catalog.KindBinary:
 			form = formRaw
@@ -75,7 +75,7 @@ func (d *decoder) newJSONDecoder(index int) jsonDecoder {
 }
 
 // newRowDecoder returns a decoder of whole rows. It does not select a virtual column without a stored value, whose expression may fail.
-func newRowDecoder(table *catalog.Table, dialect source.Dialect, samplers samplersByColumn, formatTypes typesFormatter) *decoder {
+func newRowDecoder(table *catalog.Table, server *profile.Profile, samplers samplersByColumn, formatTypes typesFormatter) *decoder {
 	var columns []int
 	row := make(rowcodec.Row, len(table.Columns))
 	for columnIndex := range table.Columns {
@@ -85,7 +85,7 @@ func newRowDecoder(table *catalog.Table, dialect source.Dialect, samplers sample
 			row[columnIndex] = rowcodec.GetImplicitDefault(&table.Columns[columnIndex])
 		}
 	}
-	d := newDecoder(table, columns, dialect, samplers, formatTypes)
+	d := newDecoder(table, columns, server, samplers, formatTypes)
 	d.row = row
 	return d
 }
@@ -114,7 +114,7 @@ func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 			d.buffer = rowcodec.AppendUint(d.buffer, &column.Type, number)
 		case formTypedJSON:
 			var isExact bool
-			if d.dialect == source.MySQL57 {
+			if d.server.HasLegacyJSON {
 				columnCells = append([][]byte{escapeControlCharacters(cell)}, columnCells[1:]...)
 			}
 			if d.buffer, isExact, err = d.newJSONDecoder(columnIndex).appendDocument(d.buffer, columnCells); !isExact {

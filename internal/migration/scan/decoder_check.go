@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -36,7 +35,7 @@ func (d *decoder) checkValue(t *catalog.Type, form cellForm, value, cell []byte)
 		d.text, err = rowcodec.AppendText(d.text[:0], t, value)
 	}
 	if err != nil || bytes.Equal(d.text, cell) || differsOnlyInPadding(t, d.text, cell) ||
-		form == formTypedJSON && d.dialect == source.MySQL57 && haveEqualTokens(d.text, escapeControlCharacters(cell)) {
+		form == formTypedJSON && d.server.HasLegacyJSON && haveEqualTokens(d.text, escapeControlCharacters(cell)) {
 		return err
 	}
 	return fmt.Errorf("the source sent %.100q, and the decoded value has the text %.100q", cell, d.text)

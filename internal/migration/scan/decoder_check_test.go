@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/types/jsonpath"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -14,7 +14,7 @@ import (
 func TestDecoderRejectsAValueWithAnotherText(t *testing.T) {
 	for _, columnType := range []catalog.Type{{Kind: catalog.KindInt}, {Kind: catalog.KindDouble}, {Kind: catalog.KindDecimal, Precision: 9}} {
 		table := &catalog.Table{Columns: []catalog.Column{{Name: "amount", Type: columnType}}}
-		d, cells := newDecoder(table, []int{0}, source.MySQL8, nil, nil), [][]byte{[]byte("7")}
+		d, cells := newDecoder(table, []int{0}, profile.ForBinlog(80400), nil, nil), [][]byte{[]byte("7")}
 		_, err := d.decode(cells)
 		require.NoError(t, err)
 		wrongValue, err := rowcodec.ParseText(nil, &columnType, []byte("8"))
@@ -23,13 +23,13 @@ func TestDecoderRejectsAValueWithAnotherText(t *testing.T) {
 	}
 	// The parser accepts this text, and drops its plus sign.
 	table := &catalog.Table{Columns: []catalog.Column{{Name: "amount", Type: catalog.Type{Kind: catalog.KindInt}}}}
-	_, err := newDecoder(table, []int{0}, source.MySQL8, nil, nil).decode([][]byte{[]byte("+7")})
+	_, err := newDecoder(table, []int{0}, profile.ForBinlog(80400), nil, nil).decode([][]byte{[]byte("+7")})
 	require.ErrorContains(t, err, "read column `amount`")
 }
 
 func TestDecoderRejectsAnotherDocumentFromMySQL57(t *testing.T) {
 	columnType := catalog.Type{Kind: catalog.KindJSON}
-	d := decoder{dialect: source.MySQL57, isExact: true}
+	d := decoder{server: profile.ForBinlog(50744), isExact: true}
 	value, err := rowcodec.ParseText(nil, &columnType, []byte(`[1.0, 9007199254740993, "a\u001f"]`))
 	require.NoError(t, err)
 	require.NoError(t, d.checkValue(&columnType, formTypedJSON, value, []byte("[1, 9007199254740993, \"a\x1f\"]")))
@@ -42,7 +42,7 @@ func TestDecoderRejectsAnotherDocumentFromMySQL57(t *testing.T) {
 func TestDecoderRejectsADocumentWithOtherTypes(t *testing.T) {
 	table := &catalog.Table{Columns: []catalog.Column{{Name: "document", Type: catalog.Type{Kind: catalog.KindJSON}}}}
 	decodeDocument := func(text, types string) ([]byte, error) {
-		row, err := newDecoder(table, []int{0}, source.MySQL8, nil, formatAllJSONTypes).decode([][]byte{[]byte(text), nil, []byte(types)})
+		row, err := newDecoder(table, []int{0}, profile.ForBinlog(80400), nil, formatAllJSONTypes).decode([][]byte{[]byte(text), nil, []byte(types)})
 		if err != nil {
 			return nil, err
 		}

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -22,7 +22,7 @@ func planTable(t *testing.T, body string) *catalog.Table {
 
 func TestDecodingDoesNotAllocate(t *testing.T) {
 	table := planTable(t, "id BIGINT PRIMARY KEY, a FLOAT, b DECIMAL(9,2), c DATETIME(3), d ENUM('x'), e CHAR(3), f TEXT, g TIMESTAMP")
-	d := newDecoder(table, []int{0, 1, 2, 3, 4, 5, 6, 7}, source.MySQL8, nil, formatAllJSONTypes)
+	d := newDecoder(table, []int{0, 1, 2, 3, 4, 5, 6, 7}, profile.ForBinlog(80400), nil, formatAllJSONTypes)
 	var cells [][]byte
 	for _, text := range []string{"-5", "1.5", "12.25", "2024-01-02 03:04:05.678", "1", "", "text", "2024-01-02 03:04:05"} {
 		cells = append(cells, []byte(text))

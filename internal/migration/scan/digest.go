@@ -82,19 +82,18 @@ func (p *RangeQuery) NewDigest() *Digest {
 	if isOrdered && len(listSettingDependentIndexes(p.Table)) > 0 {
 		return nil
 	}
-	dialect := p.snapshot.Connections[0].Dialect()
-	// MySQL 5.7 prints documents differently.
-	if dialect == source.MySQL57 && slices.ContainsFunc(p.Table.Columns, isJSON) {
+	server := p.snapshot.Connections[0].Profile()
+	if server.HasLegacyJSON && slices.ContainsFunc(p.Table.Columns, isJSON) {
 		return nil
 	}
-	if dialect == source.Transload && slices.ContainsFunc(p.Table.Columns, func(column catalog.Column) bool {
+	if server.IsCluster && slices.ContainsFunc(p.Table.Columns, func(column catalog.Column) bool {
 		return slices.Contains([]catalog.Kind{catalog.KindFloat, catalog.KindDouble, catalog.KindJSON}, column.Type.Kind)
 	}) {
 		return nil
 	}
 	p.hasDigest = true
 	return &Digest{table: p.Table, hasher: sha256.New(), columnIndexes: ListComparableColumns(p.Table), samplers: p.newSamplers(), isHashedAlone: make([]bool, len(p.Table.Columns)),
-		isOrdered: isOrdered, canJoin: isOrdered && dialect == source.MySQL8 && p.Table.Partitioning == nil, rowLimit: int64(p.rowLimit)}
+		isOrdered: isOrdered, canJoin: isOrdered && server.AggregatesInKeyOrder && p.Table.Partitioning == nil, rowLimit: int64(p.rowLimit)}
 }
 
 func (p *RangeQuery) isAlwaysHashed() bool {

@@ -57,7 +57,7 @@ const (
 func FindUnreadableIndex(conn *source.Conn, table *catalog.Table) *catalog.Index {
 	for _, v := range assignColumns(table) {
 		for _, columnIndex := range v.resolvedColumns {
-			if conn.Capabilities().ComputesIndexedColumns && !table.IsComputedOnRead(columnIndex) && findIndexWithWholeColumn(table, columnIndex) == nil {
+			if conn.Profile().ComputesIndexedColumns && !table.IsComputedOnRead(columnIndex) && findIndexWithWholeColumn(table, columnIndex) == nil {
 				return v.index
 			}
 		}
@@ -87,7 +87,7 @@ func (i InferredIndex) HasAllDependentColumns(table *catalog.Table) bool {
 
 func (p *RangeQuery) readVirtualValues(ctx context.Context, index InferredIndex, newQuery func(selectList string) source.ReadQuery, visit func(rowcodec.Row)) error {
 	return p.conns.use(ctx, p.Table, func(conn *source.Conn) error {
-		decoder := newDecoder(p.Table, index.ColumnIndexes, conn.Dialect(), nil, formatAllJSONTypes)
+		decoder := newDecoder(p.Table, index.ColumnIndexes, conn.Profile(), nil, formatAllJSONTypes)
 		// The counters of p size the next range query.
 		counter := &RangeQuery{limiter: p.limiter}
 		query := newQuery(decoder.selectList)

@@ -98,7 +98,7 @@ func (l *indexLookup) findRows(ctx context.Context, zone *time.Location, rows []
 // With an equality for each key, MySQL would scan the whole index while its statistics are stale.
 func (l *indexLookup) findCoveredRows(ctx context.Context, table *catalog.Table, batchEnds [2]rowcodec.Row, rows []rowcodec.Row, visit func(rowIndex int)) error {
 	keyCondition, keyError := formatInclusiveRange(table, batchEnds[0], batchEnds[1])
-	valueConditions, valueError := formatValueConditions(table, listIndexColumns(l.index), rows, l.conn.VersionNumber())
+	valueConditions, valueError := formatValueConditions(table, listIndexColumns(l.index), rows, l.conn.Profile())
 	if err := cmp.Or(keyError, valueError); err != nil {
 		return err
 	}
@@ -108,7 +108,7 @@ func (l *indexLookup) findCoveredRows(ctx context.Context, table *catalog.Table,
 		buffer = rowcodec.AppendRowPrefix(rowcodec.AppendPrimaryKey(buffer[:0], table, row), table, l.index, row)
 		rowIndexByEntry[string(buffer)] = rowIndex
 	}
-	decoder := newDecoder(table, l.listEntryColumns(), l.conn.Dialect(), nil, formatAllJSONTypes)
+	decoder := newDecoder(table, l.listEntryColumns(), l.conn.Profile(), nil, formatAllJSONTypes)
 	visitEntry := decoder.newCellVisitor(func(key []byte, entry rowcodec.Row) error {
 		if rowIndex, isFound := rowIndexByEntry[string(rowcodec.AppendRowPrefix(key, table, l.index, entry))]; isFound {
 			visit(rowIndex)
@@ -154,7 +154,7 @@ func (l *indexLookup) scanEntries(ctx context.Context, visit rowVisitor) error {
 	if err != nil {
 		return err
 	}
-	decoder := newDecoder(table, l.listEntryColumns(), l.conn.Dialect(), nil, formatAllJSONTypes)
+	decoder := newDecoder(table, l.listEntryColumns(), l.conn.Profile(), nil, formatAllJSONTypes)
 	return l.visitEntries(ctx, decoder.selectList, condition, decoder.newCellVisitor(visit))
 }
 

@@ -32,7 +32,7 @@ var concurrentDDLErrors = []uint16{mysql.ER_BAD_DB_ERROR, mysql.ER_NO_SUCH_TABLE
 
 // FindUncopyableIndex returns an index of table with a virtual value that RangeQuery.Read would not give its row, or nil.
 func FindUncopyableIndex(ctx context.Context, conn *source.Conn, table *catalog.Table) (*catalog.Index, error) {
-	if !conn.Capabilities().ComputesIndexedColumns {
+	if !conn.Profile().ComputesIndexedColumns {
 		return nil, nil
 	}
 	for _, sample := range listIndexSamples(table) {

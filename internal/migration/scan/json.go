@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/scalar"
 	"github.com/transload/transload/internal/types/sqlvalue"
@@ -39,18 +39,18 @@ type jsonDecoder struct {
 }
 
 // typesFormatter returns SQL for the list of a document's types, or for tooManyValuesMarker, which leaves them to readDocumentTypes.
-type typesFormatter func(column string, dialect source.Dialect) string
+type typesFormatter func(column string, server *profile.Profile) string
 
 // formatCells returns the expressions that appendDocument reads.
-func (d jsonDecoder) formatCells(column string, dialect source.Dialect, formatTypes typesFormatter) []string {
+func (d jsonDecoder) formatCells(column string, server *profile.Profile, formatTypes typesFormatter) []string {
 	storedSize := "JSON_STORAGE_SIZE(" + column + ")"
-	if dialect == source.MySQL57 {
+	if server.HasLegacyJSON {
 		storedSize = "NULL"
 	}
 	if d.usesPaths() {
 		return append([]string{column, storedSize}, d.sampler.known.formatTypes(column)...)
 	}
-	return []string{column, storedSize, formatTypes(column, dialect)}
+	return []string{column, storedSize, formatTypes(column, server)}
 }
 
 func (d jsonDecoder) usesPaths() bool { return d.sampler != nil && d.sampler.known.isUsed() }

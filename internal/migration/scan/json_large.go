@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -30,8 +31,8 @@ const (
 )
 
 // getMaximumSkippedBytes is higher for a source with readTypesByPathTable, which needs a fiftieth of the queries.
-func getMaximumSkippedBytes(dialect source.Dialect) int64 {
-	if dialect == source.MySQL8 {
+func getMaximumSkippedBytes(server *profile.Profile) int64 {
+	if server.HasJSONTable {
 		return scale.Divide[int64](16 << 30)
 	}
 	return 256 << 20
@@ -43,30 +44,30 @@ func formatValueCountBound(column string) string {
 }
 
 // formatUnorderedJSONTypes is formatSmallJSONTypes with the limits of a table that is not ordered.
-func formatUnorderedJSONTypes(column string, dialect source.Dialect) string {
+func formatUnorderedJSONTypes(column string, server *profile.Profile) string {
 	sizeFunction := "JSON_STORAGE_SIZE"
-	if dialect == source.MySQL57 {
+	if server.HasLegacyJSON {
 		sizeFunction = "LENGTH"
 	}
 	isLarge := fmt.Sprintf("%s(%s) > %d AND %s > %d", sizeFunction, column, maximumUnorderedJSONBytes, formatValueCountBound(column), maximumUnorderedValueCount)
-	return fmt.Sprintf("IF(%s, '%s', %s)", isLarge, tooManyValuesMarker, formatAllJSONTypes(column, dialect))
+	return fmt.Sprintf("IF(%s, '%s', %s)", isLarge, tooManyValuesMarker, formatAllJSONTypes(column, server))
 }
 
-func formatAllJSONTypes(column string, dialect source.Dialect) string {
-	if dialect == source.MySQL57 {
+func formatAllJSONTypes(column string, server *profile.Profile) string {
+	if server.HasLegacyJSON {
 		return formatMySQL57JSONTypes(column)
 	}
 	return formatJSONTypes(column)
 }
 
 // formatSmallJSONTypes is formatJSONTypes with tooManyValuesMarker as the result for a large document.
-func formatSmallJSONTypes(column string, dialect source.Dialect) string {
+func formatSmallJSONTypes(column string, server *profile.Profile) string {
 	isLarge := fmt.Sprintf("JSON_STORAGE_SIZE(%s) > %d", column, maximumListedJSONBytes)
-	if dialect == source.MySQL57 {
+	if server.HasLegacyJSON {
 		// Counting the values is quadratic too.
 		isLarge = fmt.Sprintf("LENGTH(%s) > %d OR %s > %d", column, 64*maximumListedMySQL57ValueCount, formatValueCountBound(column), maximumListedMySQL57ValueCount)
 	}
-	return fmt.Sprintf("IF(%s, '%s', %s)", isLarge, tooManyValuesMarker, formatAllJSONTypes(column, dialect))
+	return fmt.Sprintf("IF(%s, '%s', %s)", isLarge, tooManyValuesMarker, formatAllJSONTypes(column, server))
 }
 
 // readDocumentTypes restores the types in the document at position of row, which was parsed from its text. clauses select that row.
@@ -97,7 +98,7 @@ func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, c
 		return p.snapshot.FinishRead(ctx, conn, p.Table)
 	}
 	var joinedNodes []pathNode
-	column, canJoin := formatColumn(&p.Table.Columns[columnIndex]), conn.Dialect() == source.MySQL8 && !IsOrdered(p.Table)
+	column, canJoin := formatColumn(&p.Table.Columns[columnIndex]), conn.Profile().HasJSONTable && !IsOrdered(p.Table)
 	visitAmbiguousNodes(&root, column, "$", func(node *binaryjson.Node, document, path string) {
 		if err != nil {
 			return
@@ -124,7 +125,7 @@ func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, c
 
 // readRowAtOffset returns the row that follows offset others in a scan of from, with the types of its large documents.
 func (p *RangeQuery) readRowAtOffset(ctx context.Context, conn *source.Conn, from string, offset int64) (row rowcodec.Row, err error) {
-	clauses, decoder := fmt.Sprintf("%s LIMIT 1 OFFSET %d", from, offset), newRowDecoder(p.Table, conn.Dialect(), nil, formatSmallJSONTypes)
+	clauses, decoder := fmt.Sprintf("%s LIMIT 1 OFFSET %d", from, offset), newRowDecoder(p.Table, conn.Profile(), nil, formatSmallJSONTypes)
 	err = p.visitRows(ctx, conn, p.newQuery(decoder.selectList+clauses), func(cells [][]byte) error {
 		decoded, err := decoder.decode(cells)
 		row = decoded.Clone()

@@ -113,10 +113,10 @@ func (p *RangeQuery) visitRows(ctx context.Context, conn *source.Conn, query sou
 func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit rowVisitor) error {
 	table := p.Table
 	p.samplers = p.newSamplers()
-	decoder := newRowDecoder(table, conn.Dialect(), p.samplers, formatSmallJSONTypes)
+	decoder := newRowDecoder(table, conn.Profile(), p.samplers, formatSmallJSONTypes)
 	wholeRange, err := formatClauses(table, p.Range, false)
 	indexRanges := []string{wholeRange}
-	if conn.Capabilities().MayEndScansEarly {
+	if conn.Profile().MayEndScansEarly {
 		indexRanges, err = formatIndexRanges(table, p.Range)
 	}
 	if err != nil {

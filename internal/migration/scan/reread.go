@@ -72,7 +72,7 @@ func (p *RangeQuery) rereadRows(ctx context.Context, conn *source.Conn, batch []
 	if err != nil {
 		return err
 	}
-	decoder := newRowDecoder(p.Table, conn.Dialect(), nil, formatSmallJSONTypes)
+	decoder := newRowDecoder(p.Table, conn.Profile(), nil, formatSmallJSONTypes)
 	var key []byte
 	return p.visitRows(ctx, conn, p.newQuery(decoder.selectList+clauses), func(cells [][]byte) error {
 		row, err := decoder.decode(cells)
@@ -93,6 +93,6 @@ func ReadRowsByKey(ctx context.Context, conn *source.Conn, table *catalog.Table,
 	if err != nil {
 		return err
 	}
-	decoder := newRowDecoder(table, conn.Dialect(), nil, formatAllJSONTypes)
+	decoder := newRowDecoder(table, conn.Profile(), nil, formatAllJSONTypes)
 	return conn.VisitRows(ctx, "SELECT "+decoder.selectList+clauses, decoder.newCellVisitor(visit))
 }

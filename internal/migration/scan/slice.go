@@ -38,7 +38,7 @@ func (s tableSlice) formatClauses(table *catalog.Table, conn *source.Conn, filte
 	}
 	if s.condition != "" {
 		text, keyword = formatFromIndex(table, table.Primary)+keyword+s.condition, " AND "
-	} else if conn.Capabilities().HasStorageEngines {
+	} else if conn.Profile().HasStorageEngines {
 		text += source.IgnoreSecondaryIndexes
 	}
 	if filter == "" {
@@ -52,7 +52,7 @@ func (p *RangeQuery) canReadSlices() bool {
 	table := p.Table
 	return p.isLargeTable && !IsOrdered(table) && (!table.HasRowID() || table.Partitioning != nil) && table.HasTransactionalEngine() &&
 		p.SkippedRowCount == 0 && p.estimatedRowBytes <= maximumSlicedRowBytes && len(assignColumns(table)) == 0 &&
-		len(p.snapshot.Connections) > 1 && p.snapshot.Connections[0].Capabilities().HasStorageEngines
+		len(p.snapshot.Connections) > 1 && p.snapshot.Connections[0].Profile().HasStorageEngines
 }
 
 // planSlices returns slices that have each row once, or fewer than two if one query should read the table.

@@ -42,7 +42,7 @@ func (p *RangeQuery) findSplitBounds(ctx context.Context, conn *source.Conn, cou
 		}
 	}
 	findMiddleKey := p.bisectByEstimates
-	if !conn.Capabilities().HasRangeEstimates || !table.HasTransactionalEngine() {
+	if !conn.Profile().HasRangeEstimates || !table.HasTransactionalEngine() {
 		findMiddleKey = p.bisectAfterSkipping
 	}
 	middle, err := findMiddleKey(ctx, conn, first, last)
@@ -153,7 +153,7 @@ func (p *RangeQuery) readBound(ctx context.Context, conn *source.Conn, r Range, 
 	for _, part := range table.Primary.Parts {
 		columns = append(columns, part.Column)
 	}
-	decoder := newDecoder(table, columns, conn.Dialect(), nil, formatAllJSONTypes)
+	decoder := newDecoder(table, columns, conn.Profile(), nil, formatAllJSONTypes)
 	clauses, err := formatClauses(table, r, isFromEnd)
 	if err != nil {
 		return nil, err

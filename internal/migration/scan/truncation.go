@@ -58,7 +58,7 @@ func formatIndexRanges(table *catalog.Table, r Range) ([]string, error) {
 // isTruncated reports whether clauses, which read one index range, select more rows below the end of p.Range than were skipped and received.
 func (p *RangeQuery) isTruncated(ctx context.Context, conn *source.Conn, clauses string, skippedRowCount, rowCount int64) (isTruncated bool, err error) {
 	// A partition is scanned like a range of its own.
-	if !conn.Capabilities().MayEndScansEarly || (rowCount > maximumFirstFetchRowCount && p.Table.Partitioning == nil) {
+	if !conn.Profile().MayEndScansEarly || (rowCount > maximumFirstFetchRowCount && p.Table.Partitioning == nil) {
 		return false, nil
 	}
 	isInRange := "TRUE"

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -24,7 +25,7 @@ type ValueLookup struct {
 }
 
 // formatConditions omits the invalid dates of a partitioned table, for which MySQL may select the wrong partition.
-func (l ValueLookup) formatConditions(keyRows []rowcodec.Row, serverVersion int) ([]string, error) {
+func (l ValueLookup) formatConditions(keyRows []rowcodec.Row, server *profile.Profile) ([]string, error) {
 	columnIndexes := slices.DeleteFunc(slices.Clone(l.KeyColumns), func(columnIndex int) bool {
 		return l.Table.Partitioning != nil && slices.ContainsFunc(keyRows, func(row rowcodec.Row) bool {
 			return row[columnIndex] != nil && isInvalidDate(&l.Table.Columns[columnIndex].Type, row[columnIndex])
@@ -33,12 +34,12 @@ func (l ValueLookup) formatConditions(keyRows []rowcodec.Row, serverVersion int)
 	if len(columnIndexes) == 0 {
 		return []string{"TRUE"}, nil
 	}
-	return formatValueConditions(l.Table, columnIndexes, keyRows, serverVersion)
+	return formatValueConditions(l.Table, columnIndexes, keyRows, server)
 }
 
 // ReadRows calls visit with at least each row that equals one of keyRows in l.KeyColumns. The row is valid during that call.
 func (l ValueLookup) ReadRows(ctx context.Context, conn *source.Conn, keyRows []rowcodec.Row, visit func(rowcodec.Row) error) error {
-	conditions, err := l.formatConditions(keyRows, conn.VersionNumber())
+	conditions, err := l.formatConditions(keyRows, conn.Profile())
 	if err != nil {
 		return err
 	}
@@ -46,7 +47,7 @@ func (l ValueLookup) ReadRows(ctx context.Context, conn *source.Conn, keyRows []
 	if l.Index.MayBeAbsentOnSource || l.Index.Invisible || l.Index.IsHidden() {
 		from = " FROM " + l.Table.QualifiedName() + " AS t"
 	}
-	decoder := newDecoder(l.Table, l.SelectedColumns, conn.Dialect(), nil, formatAllJSONTypes)
+	decoder := newDecoder(l.Table, l.SelectedColumns, conn.Profile(), nil, formatAllJSONTypes)
 	for _, condition := range conditions {
 		err := conn.VisitRows(ctx, "SELECT /*+ "+source.TimeLimitHint+" */ "+decoder.selectList+from+" WHERE "+condition, func(cells [][]byte) error {
 			row, err := decoder.decode(cells)

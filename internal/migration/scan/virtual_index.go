@@ -162,8 +162,8 @@ func (p *RangeQuery) prepareLookups(conn *source.Conn, virtualIndexes []*virtual
 	table := p.Table
 	for _, v := range virtualIndexes {
 		v.rangeQuery, v.conn = p, conn
-		if v.computedColumns = table.AddVirtualInputs(v.resolvedColumns); conn.Capabilities().ComputesIndexedColumns {
-			v.settings = append([]*writerSettings{nil}, listWriterSettings(table, v.computedColumns, conn.VersionNumber())...)
+		if v.computedColumns = table.AddVirtualInputs(v.resolvedColumns); conn.Profile().ComputesIndexedColumns {
+			v.settings = append([]*writerSettings{nil}, listWriterSettings(table, v.computedColumns, conn.Profile())...)
 		}
 		if slices.ContainsFunc(v.resolvedColumns, table.DependsOnTimeZone) {
 			zone, err := p.getGlobalTimeZone()

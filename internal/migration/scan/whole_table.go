@@ -67,8 +67,8 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 		for _, largeOffset := range largeOffsets {
 			skippedBytes += float64(largeOffset) * float64(p.byteCount) / float64(p.rowCount)
 		}
-		if conn.Dialect() == source.MySQL8 && skippedBytes > float64(getMaximumSkippedBytes(source.MySQL8)) {
-			decoder := newRowDecoder(table, conn.Dialect(), nil, formatAllJSONTypes)
+		if conn.Profile().HasJSONTable && skippedBytes > float64(getMaximumSkippedBytes(conn.Profile())) {
+			decoder := newRowDecoder(table, conn.Profile(), nil, formatAllJSONTypes)
 			return scanAllRows(decoder.selectList, func(cells [][]byte) error {
 				if _, isLarge := slices.BinarySearch(largeOffsets, offset); !isLarge {
 					return nil
@@ -93,13 +93,13 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 	}
 
 	formatTypes := formatUnorderedJSONTypes
-	if p.estimatedTableBytes > getMaximumSkippedBytes(conn.Dialect()) {
+	if p.estimatedTableBytes > getMaximumSkippedBytes(conn.Profile()) {
 		formatTypes = formatAllJSONTypes
 	}
 	var samplers samplersByColumn
 	var sizeExpression string
-	if conn.Dialect() == source.MySQL8 && p.SkippedRowCount == 0 && p.estimatedTableBytes >= minimumSampledTableBytes && slices.ContainsFunc(table.Columns, isJSON) {
-		sampler := newRowDecoder(table, conn.Dialect(), p.newSamplers(), formatTypes)
+	if conn.Profile().HasJSONTable && p.SkippedRowCount == 0 && p.estimatedTableBytes >= minimumSampledTableBytes && slices.ContainsFunc(table.Columns, isJSON) {
+		sampler := newRowDecoder(table, conn.Profile(), p.newSamplers(), formatTypes)
 		err := scanTable(fmt.Sprint(sampler.selectList, from, " LIMIT ", sampleRowCount), func(cells [][]byte) error {
 			_, err := sampler.decode(cells)
 			return err
@@ -113,7 +113,7 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 			sizeExpression += " + IFNULL(JSON_STORAGE_SIZE(" + formatColumn(&table.Columns[columnIndex]) + "), 0)"
 		}
 	}
-	decoder, inexactSizes := newRowDecoder(table, conn.Dialect(), samplers, formatTypes), map[string]bool{}
+	decoder, inexactSizes := newRowDecoder(table, conn.Profile(), samplers, formatTypes), map[string]bool{}
 	selectList, cellCount := decoder.selectList, 0
 	if samplers != nil {
 		selectList += "," + sizeExpression
@@ -140,7 +140,7 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 	if len(inexactSizes) < maximumSizeCount {
 		from = p.slice.formatClauses(table, conn, sizeExpression+" IN ("+strings.Join(slices.Collect(maps.Keys(inexactSizes)), ", ")+")")
 	}
-	exactDecoder := newRowDecoder(table, conn.Dialect(), nil, formatTypes)
+	exactDecoder := newRowDecoder(table, conn.Profile(), nil, formatTypes)
 	err = scanAllRows(selectList+", "+exactDecoder.selectList, func(cells [][]byte) error {
 		// The paths have not changed, so the same rows are exact as in the first scan.
 		if _, err := decoder.decode(cells); err != nil || decoder.isExact {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/lexer"
@@ -57,8 +58,8 @@ type writerSettings struct {
 }
 
 // listWriterSettings returns the settings that may give the virtual columns at columnIndexes other values than a source.Conn does.
-func listWriterSettings(table *catalog.Table, columnIndexes []int, serverVersion int) (candidates []*writerSettings) {
-	const weekFormatCount, maxDivisionScaleIncrement, firstVersionWithAllOffsets = 8, 30, 80019
+func listWriterSettings(table *catalog.Table, columnIndexes []int, server *profile.Profile) (candidates []*writerSettings) {
+	const weekFormatCount, maxDivisionScaleIncrement = 8, 30
 	hasExpression := func(matches func(expression string) bool) bool {
 		return slices.ContainsFunc(columnIndexes, func(columnIndex int) bool { return matches(table.Columns[columnIndex].Generated.Expression) })
 	}
@@ -85,7 +86,7 @@ func listWriterSettings(table *catalog.Table, columnIndexes []int, serverVersion
 		}
 	}
 	maxOffset := maxZoneOffset
-	if serverVersion < firstVersionWithAllOffsets {
+	if !server.HasAllZoneOffsets {
 		maxOffset = 13 * time.Hour
 	}
 	for _, zone := range listWriterZones(table, columnIndexes, maxOffset) {

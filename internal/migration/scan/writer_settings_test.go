@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/transload/transload/internal/migration/profile"
 )
 
 func TestOnlyTemporalExpressionsAreComputedUnderEachDateMode(t *testing.T) {
@@ -15,7 +16,7 @@ func TestOnlyTemporalExpressionsAreComputedUnderEachDateMode(t *testing.T) {
 		"n INT AS (TO_DAYS(a)), v DECIMAL(9, 2) AS (n / 7), a TEXT": 3,
 	} {
 		table, count := planTable(t, definition), 0
-		for _, settings := range listWriterSettings(table, table.AddVirtualInputs([]int{table.FindColumn("v")}), 80400) {
+		for _, settings := range listWriterSettings(table, table.AddVirtualInputs([]int{table.FindColumn("v")}), profile.ForBinlog(80400)) {
 			if settings.changesDateModes {
 				count++
 			}

@@ -30,7 +30,7 @@ func (c *Conn) ReadAccounts(ctx context.Context) (definitions []accounts.Definit
 
 func (c *Conn) readAccounts(ctx context.Context) ([]accounts.Definition, error) {
 	attributesColumn := "User_attributes"
-	if c.Dialect() == MySQL57 {
+	if !c.profile.HasAccountAttributes {
 		attributesColumn = "NULL"
 	} else if err := c.Execute(ctx, "SET SESSION print_identified_with_as_hex = 1"); err != nil {
 		return nil, err
@@ -59,12 +59,12 @@ func (c *Conn) readAccounts(ctx context.Context) ([]accounts.Definition, error) 
 	if err := c.readAccountStatements(ctx, result, hasPartialRevokes); err != nil {
 		return nil, err
 	}
-	if c.Dialect() == MySQL57 {
+	if c.profile.PrintsBareGrantedColumns {
 		if err := c.quoteGrantedColumns(ctx, result); err != nil {
 			return nil, err
 		}
 	}
-	if c.Dialect() == Transload {
+	if c.profile.IsCluster {
 		if err := c.readImplicitExecute(ctx, result); err != nil {
 			return nil, err
 		}
@@ -162,14 +162,10 @@ func parseAccountRow(row []string) (account accounts.Definition, err error) {
 // readPasswordHistory returns the entries of each account, the newest first.
 func (c *Conn) readPasswordHistory(ctx context.Context) (map[accounts.Name][]accounts.HistoryEntry, error) {
 	history := map[accounts.Name][]accounts.HistoryEntry{}
-	query := "SELECT User, Host, Password, Password_timestamp FROM mysql.password_history"
-	switch c.Dialect() {
-	case MySQL57:
+	if c.profile.PasswordHistoryQuery == "" {
 		return history, nil
-	case MySQL8: // A cluster lists them in this order, and shows only seconds.
-		query += " ORDER BY Password_timestamp DESC"
 	}
-	rows, err := c.Query(ctx, query)
+	rows, err := c.Query(ctx, c.profile.PasswordHistoryQuery)
 	if GetErrorNumber(err) == sqlerror.NotSupportedYet { // A cluster of an earlier release lacks the table.
 		return history, nil
 	}

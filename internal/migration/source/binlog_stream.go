@@ -68,7 +68,7 @@ func requestBinlog(ctx context.Context, config Config, request binlog.DumpReques
 	// The checksum variables declare that checksums are understood. NONE affects only the first,
 	// artificial event, which precedes the format description.
 	err = conn.Execute(ctx, fmt.Sprintf("SET @master_binlog_checksum = 'NONE', @source_binlog_checksum = 'NONE', "+
-		"@master_heartbeat_period = %d, @source_heartbeat_period = %[1]d", conn.getHeartbeatPeriod().Nanoseconds()))
+		"@master_heartbeat_period = %d, @source_heartbeat_period = %[1]d", conn.profile.HeartbeatPeriod.Nanoseconds()))
 	if err == nil {
 		// A source ends the older of two streams with one server ID, and a random ID avoids those in use.
 		request.ServerID = 1<<31 | rand.Uint32()
@@ -80,15 +80,6 @@ func requestBinlog(ctx context.Context, config Config, request binlog.DumpReques
 		return nil, err
 	}
 	return &BinlogStream{conn: conn, stop: context.AfterFunc(ctx, conn.Close)}, nil
-}
-
-// getHeartbeatPeriod returns a whole second for older servers. MySQL 5.7 rounds the period down to seconds while it skips
-// the transactions of a GTID set, and with 0 sends a heartbeat for each skipped event.
-func (c *Conn) getHeartbeatPeriod() time.Duration {
-	if c.VersionNumber() < 80400 {
-		return time.Second
-	}
-	return 500 * time.Millisecond
 }
 
 // SetBeforeWait sets a function that Next calls each time that it has used up the received bytes.
@@ -111,7 +102,7 @@ func (s *BinlogStream) Next() (*binlog.Transaction, error) {
 func (s *BinlogStream) FileDigest() uint64 { return s.reader.FileDigest() }
 
 // ServerVersion returns the source's version as versioned comments write it, such as 80402.
-func (s *BinlogStream) ServerVersion() int { return s.conn.VersionNumber() }
+func (s *BinlogStream) ServerVersion() int { return s.conn.Profile().SQLVersion }
 
 // Close ends the stream. It may be called during Next.
 func (s *BinlogStream) Close() {

@@ -34,7 +34,7 @@ func ConnectBoundedSnapshot(ctx context.Context, config Config) (*BoundedSnapsho
 	}
 	context.AfterFunc(ctx, conn.Close)
 	snapshot := &BoundedSnapshot{Conn: conn, CommitsInOrder: true}
-	if err := conn.Execute(ctx, "SET SESSION transaction_isolation = 'REPEATABLE-READ'"); err != nil || !conn.Capabilities().HasStorageEngines {
+	if err := conn.Execute(ctx, "SET SESSION transaction_isolation = 'REPEATABLE-READ'"); err != nil || !conn.Profile().HasStorageEngines {
 		return snapshot, err
 	}
 	stopWatchdog, err := startWatchdog(ctx, startConnector(ctx, config, 0), []*Conn{conn})
@@ -90,7 +90,7 @@ func (s *BoundedSnapshot) waitForCommits(ctx context.Context) (gtid.Set, error) 
 
 // readGTIDState reads gtid_owned first, so that a committing transaction is in at least one of the sets.
 func (s *BoundedSnapshot) readGTIDState(ctx context.Context) (owned, executed gtid.Set, err error) {
-	if s.Conn.Capabilities().ShowsLatestGTIDSet {
+	if s.Conn.Profile().ShowsLatestGTIDSet {
 		text, err := s.Conn.ReadVariable(ctx, "gtid_owned")
 		if err != nil {
 			return owned, executed, err

@@ -34,7 +34,7 @@ func selectCompression(ctx context.Context, config Config, isFaster bool) (bool,
 		return false, err
 	}
 	defer conn.Close()
-	if !conn.Capabilities().HasProtocolCompression {
+	if !conn.Profile().HasProtocolCompression {
 		return false, nil
 	}
 	// MySQL 8.0.17 has no such variable.

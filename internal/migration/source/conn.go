@@ -21,7 +21,7 @@ import (
 	"github.com/go-mysql-org/go-mysql/mysql"
 
 	"github.com/transload/transload/internal/base/tcptimeout"
-	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
@@ -143,9 +143,7 @@ type Conn struct {
 	// rowPacket is the row that VisitRows is visiting, and cells are its parts.
 	rowPacket []byte
 	cells     [][]byte
-	// isTransload is true for the built-in upstream and for another Transload cluster.
-	isTransload   bool
-	versionNumber int
+	profile   *profile.Profile
 	// beforeLargePacket, if set, receives the size of the first part of a packet that needs largePacket.
 	beforeLargePacket func(size int) error
 	// isGuarded is set by Snapshot.startGuard.
@@ -173,13 +171,12 @@ func connect(ctx context.Context, config Config, isCompressed bool) (*Conn, erro
 		return nil, err
 	}
 	conn := &Conn{
-		config: config, usage: getUsage(config), client: raw, versionNumber: binlog.ParseServerVersion(raw.GetServerVersion()),
-		isTransload: strings.Contains(strings.ToLower(raw.GetServerVersion()), "transload"), silenceTimeout: defaultSilenceTimeout,
+		config: config, usage: getUsage(config), client: raw, profile: profile.ForServer(raw.GetServerVersion()), silenceTimeout: defaultSilenceTimeout,
 	}
 	conn.input = bufio.NewReaderSize(observedSocket{conn, raw.Conn.Conn}, readBufferSize)
 	conn.usage.sessionIDs.Store(fmt.Sprint(conn.ConnectionID()), conn)
 	setup := sessionSetup
-	if conn.isTransload {
+	if conn.profile.IsCluster {
 		setup += ", transload_read_consistency = 'linearizable'"
 	}
 	if err := conn.Execute(ctx, setup); err != nil {
@@ -199,8 +196,8 @@ func (c *Conn) Close() {
 // ServerVersion returns the version that the server announced.
 func (c *Conn) ServerVersion() string { return c.client.GetServerVersion() }
 
-// VersionNumber returns the server's version as versioned comments write it, such as 80402.
-func (c *Conn) VersionNumber() int { return c.versionNumber }
+// Profile describes the server.
+func (c *Conn) Profile() *profile.Profile { return c.profile }
 
 // ConnectionID returns the number by which KILL names this session.
 func (c *Conn) ConnectionID() uint32 { return c.client.GetConnectionID() }

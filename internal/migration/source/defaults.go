@@ -44,7 +44,7 @@ var floatDefaultPattern = regexp.MustCompile(columnNamePattern + "float(?: unsig
 
 // restoreFloatDefaults replaces the FLOAT defaults, which MySQL prints with six digits, with exact ones.
 func (c *Conn) restoreFloatDefaults(ctx context.Context, definition *Definition) error {
-	return c.restoreDefaults(ctx, definition, floatDefaultPattern, c.Dialect().FormatDoubleCast("DEFAULT(x.%s)"))
+	return c.restoreDefaults(ctx, definition, floatDefaultPattern, c.profile.FormatDoubleCast("DEFAULT(x.%s)"))
 }
 
 // restoreDefaults replaces the second group of each match of pattern with the value of expressionFormat for the column in the first.
@@ -85,7 +85,7 @@ func (c *Conn) readHiddenDefaults(ctx context.Context, definition *Definition) e
 // ProbeHiddenDefaults sets the HiddenDefaults of the tables of a MySQL 5.7 server, which only an insert reveals. A table with partitions
 // or a FULLTEXT index has no temporary copy, nor has any for an account without CREATE TEMPORARY TABLES and SUPER. It gets only readFlaggedDefaults.
 func (c *Conn) ProbeHiddenDefaults(ctx context.Context, schema *Schema) error {
-	if c.Dialect() != MySQL57 {
+	if !c.profile.HidesTimeDefaults {
 		return nil
 	}
 	conn, err := c.ConnectAgain(ctx)

@@ -34,8 +34,7 @@ func ListPartColumns(table *catalog.Table, index *catalog.Index) (names []string
 // or an account without CREATE TEMPORARY TABLES. c must not be in a transaction.
 func (c *Conn) MarkImplicitIndexes(ctx context.Context, tables []*catalog.Table) error {
 	for index, table := range tables {
-		// MySQL 5.7 would log the DROP TEMPORARY TABLE.
-		if c.Dialect() != MySQL8 || len(table.ForeignKeys) == 0 || len(ddl.ListPossiblyImplicitIndexes(table)) == 0 {
+		if !c.profile.ShowsImplicitIndexes || len(table.ForeignKeys) == 0 || len(ddl.ListPossiblyImplicitIndexes(table)) == 0 {
 			continue
 		}
 		if names, err := c.probeImplicitIndexes(ctx, table); err == nil {

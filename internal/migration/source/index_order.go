@@ -14,10 +14,7 @@ import (
 // ListIndexesInCreationOrder returns the names of the indexes of an InnoDB table. It returns none without the PROCESS privilege,
 // or if another table's name differs only in letters outside ASCII.
 func (c *Conn) ListIndexesInCreationOrder(ctx context.Context, table ddl.Name) (names []string, err error) {
-	prefix := "information_schema.INNODB_"
-	if c.Dialect() == MySQL57 {
-		prefix += "SYS_"
-	}
+	prefix := c.profile.InnoDBTablePrefix
 	pattern := regexp.MustCompile("^" + formatFileNamePattern(table.Database) + "/" + formatFileNamePattern(table.Name) + "$")
 	rows, err := c.Query(ctx, "SELECT i.NAME, t.NAME FROM "+prefix+"TABLES t JOIN "+prefix+"INDEXES i USING (TABLE_ID) WHERE t.NAME REGEXP "+
 		catalog.QuoteString(pattern.String())+" ORDER BY i.INDEX_ID")

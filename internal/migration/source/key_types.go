@@ -16,7 +16,7 @@ var uniqueFunctionalIndexPattern = regexp.MustCompile(`(?m)^  UNIQUE KEY .*[(,]\
 // ReadKeyTypes returns the types of the hidden columns of a table. The server must have functional indexes.
 func (c *Conn) ReadKeyTypes(ctx context.Context, name ddl.Name) (ddl.KeyTypes, error) {
 	query := "SHOW EXTENDED FULL COLUMNS FROM " + catalog.QuoteQualifiedName(name.Database, name.Name) + " WHERE Extra = 'VIRTUAL GENERATED'"
-	if c.Dialect() == Transload {
+	if c.profile.IsCluster {
 		query = fmt.Sprintf("SELECT COLUMN_NAME, COLUMN_TYPE, COLLATION_NAME FROM information_schema.TRANSLOAD_KEY_TYPES "+
 			"WHERE TABLE_SCHEMA = _utf8mb4 X'%x' AND TABLE_NAME = _utf8mb4 X'%x'", name.Database, name.Name)
 	}

@@ -32,7 +32,7 @@ type lockedCopy struct {
 
 // ListLockedCopyTables returns the MyISAM and MEMORY tables that isSelected, or none if they exceed MaximumLockedCopyBytes.
 func (c *Conn) ListLockedCopyTables(ctx context.Context, isSelected func(ddl.Name) bool) (tables []ddl.Name, err error) {
-	if isSelected == nil || !c.Capabilities().HasStorageEngines {
+	if isSelected == nil || !c.profile.HasStorageEngines {
 		return nil, nil
 	}
 	// Without a size, this query opens no table.
@@ -130,8 +130,7 @@ func (t stagingTable) formatCopy(to, from string) string {
 // createStagingTables locks one table at a time, because its DDL takes several milliseconds for each.
 func (l lockedCopy) createStagingTables(ctx context.Context) ([]stagingTable, error) {
 	setup := "SET SESSION max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20)"
-	if l.conn.Dialect() == MySQL57 {
-		// It would log the removal of the temporary tables.
+	if l.conn.Profile().LogsTemporaryTableDrops {
 		setup += ", sql_log_bin = 0"
 	}
 	if err := l.conn.Execute(ctx, setup); err != nil {

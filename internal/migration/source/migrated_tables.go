@@ -23,7 +23,7 @@ func ListMigratedDatabases(ctx context.Context, conn *Conn, selection Selection)
 // ReadNontransactionalEngines returns the engine of each migrated table that the source keeps outside InnoDB. The catalog
 // may name another, because the binlog omits default_storage_engine.
 func ReadNontransactionalEngines(ctx context.Context, conn *Conn, selection Selection) (map[ddl.Name]string, error) {
-	if !conn.Capabilities().HasStorageEngines {
+	if !conn.Profile().HasStorageEngines {
 		return nil, nil
 	}
 	databases, err := ListMigratedDatabases(ctx, conn, selection)

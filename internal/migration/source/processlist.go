@@ -120,7 +120,7 @@ func (s *Snapshot) YieldToDDL(ctx context.Context, conn *Conn, table *catalog.Ta
 		return err
 	}
 	go func() {
-		for delay := YieldDelay; conn.Capabilities().HasMetadataLocks && poll.Sleep(readContext, delay) == nil; delay = yieldCheckInterval {
+		for delay := YieldDelay; conn.Profile().HasMetadataLocks && poll.Sleep(readContext, delay) == nil; delay = yieldCheckInterval {
 			// A failure of the shared connection shows in ConfirmUnchanged.
 			_ = s.watcher.useControl(yieldIfAwaited)
 		}

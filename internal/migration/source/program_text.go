@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/sql/parser"
@@ -53,19 +54,19 @@ func SplitLoggedText(text string, mode lexer.Mode) []TextPart {
 }
 
 // splitShownText returns the parts of the result of SHOW CREATE for a view or stored program.
-func splitShownText(kind catalog.ObjectKind, text string, mode lexer.Mode, dialect Dialect) []TextPart {
+func splitShownText(kind catalog.ObjectKind, text string, mode lexer.Mode, server *profile.Profile) []TextPart {
 	switch {
 	case kind == catalog.ObjectView:
 		return []TextPart{{Text: text}}
 	case kind == catalog.ObjectEvent:
 		return splitText(text, mode, "DO")
-	case kind == catalog.ObjectTrigger && dialect == MySQL57:
+	case kind == catalog.ObjectTrigger && server.ShowsProgramHeadersInClientEncoding:
 		return splitText(text, mode, "TRIGGER")
 	case kind == catalog.ObjectTrigger:
 		return splitText(text, mode, "EACH")
 	}
 	parts := splitRoutineText(text, mode)
-	parts[0].IsUTF8 = parts[0].IsUTF8 && dialect != MySQL57
+	parts[0].IsUTF8 = parts[0].IsUTF8 && !server.ShowsProgramHeadersInClientEncoding
 	return parts
 }
 
@@ -154,7 +155,7 @@ func (c *Conn) restorePrintedClauses(ctx context.Context, definition *Definition
 	mode.IsShiftJIS = characterSet == "sjis" || characterSet == "cp932"
 	var restored strings.Builder
 	decode := func(text string) (string, error) { return c.ConvertToUTF8(ctx, text, characterSet) }
-	for _, part := range splitShownText(catalog.ObjectKind(definition.Kind), row[sqlColumn], mode, c.Dialect()) {
+	for _, part := range splitShownText(catalog.ObjectKind(definition.Kind), row[sqlColumn], mode, c.profile) {
 		if !part.IsUTF8 && !sqlvalue.IsASCII(part.Text) {
 			// With bytes that are not valid, the source's own conversion stays.
 			if part.Text, err = DecodeProgramText(part.Text, mode, decode); err != nil || part.Text == "" {

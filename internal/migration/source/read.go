@@ -84,7 +84,7 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 		conn.Close()
 		err = visitError
 	}
-	if err == nil && conn.Capabilities().MayEndScansEarly {
+	if err == nil && conn.Profile().MayEndScansEarly {
 		// A second row clears the end-of-range flag that the query may have left for the next user of its table handle.
 		_, err = conn.Query(ctx, "SELECT 1 FROM "+query.Table.QualifiedName()+IgnoreSecondaryIndexes+" LIMIT 2")
 	}
@@ -139,7 +139,7 @@ func (q *ReadQuery) estimateRowCost(cells [][]byte) time.Duration {
 }
 
 func (s *Snapshot) hasHealthThrottle() bool {
-	return !s.config.IgnoresHealth && s.Connections[0].Capabilities().HasActivityStatistics
+	return !s.config.IgnoresHealth && s.Connections[0].Profile().HasActivityStatistics
 }
 
 // MonitorHealth adapts the number of concurrent reads to the latency of the source's application, until ctx ends.
@@ -168,7 +168,7 @@ func (s *Snapshot) GetReadLimit() int {
 // startGuard makes the source kill conn as soon as the control connection closes. The watchdog cannot do that after this process
 // has died, since its session ends at its first reply. So a guard session waits and kills in one statement.
 func (s *Snapshot) startGuard(ctx context.Context, conn *Conn) error {
-	if !conn.Capabilities().HasMetadataLocks || conn.isGuarded {
+	if !conn.Profile().HasMetadataLocks || conn.isGuarded {
 		return nil
 	}
 	guard, err := Connect(ctx, s.config)

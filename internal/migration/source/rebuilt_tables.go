@@ -22,7 +22,7 @@ var encodedCharacterPattern = regexp.MustCompile(`\W`)
 // startAndListRebuilds calls start, which starts the snapshot's transactions, and sets incompleteTableIDs.
 func (s *Snapshot) startAndListRebuilds(ctx context.Context, start func() error) error {
 	conn := s.Connections[0]
-	if conn.Dialect() != MySQL57 {
+	if !conn.Profile().ShowsPartlyRebuiltTables {
 		return start()
 	}
 	before, err := conn.QueryRow(ctx, "SELECT GROUP_CONCAT(IF(NAME LIKE '%/#sql%', TABLE_ID, NULL)), MAX(TABLE_ID)"+innoDBTables, 2)

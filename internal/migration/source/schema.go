@@ -247,7 +247,7 @@ func (c *Conn) readDefinition(ctx context.Context, definition *Definition) error
 	if GetErrorNumber(err) == sqlerror.NoDatabaseSelected && c.Execute(ctx, "USE information_schema") == nil {
 		rows, err = c.Query(ctx, query)
 	}
-	if definition.Kind == KindDatabase && c.Dialect() == MySQL8 && IsAccessDenied(err) {
+	if definition.Kind == KindDatabase && c.profile.MayIgnoreGlobalSelect && IsAccessDenied(err) {
 		rows, err = c.readDatabaseWithGlobalSelect(ctx, definition.Name, err)
 	}
 	if err != nil {
@@ -266,7 +266,7 @@ func (c *Conn) completeDefinition(ctx context.Context, definition *Definition, r
 	if definition.SQL = row[columns.sql]; definition.SQL == "" {
 		return fmt.Errorf("the source hides the body of %s; grant SHOW_ROUTINE to the account", definition.Describe())
 	}
-	definition.ServerVersion = c.GetDefinitionVersion()
+	definition.ServerVersion = c.profile.DefinitionVersion
 	if columns.sqlMode > 0 {
 		definition.SQLMode, definition.DatabaseCollation = upgradeSQLMode(row[columns.sqlMode]), row[columns.databaseCollation]
 	}
@@ -276,7 +276,7 @@ func (c *Conn) completeDefinition(ctx context.Context, definition *Definition, r
 	if columns.collation > 0 {
 		definition.Collation = row[columns.collation]
 	}
-	if columns.collation > 0 && c.Capabilities().HasInexactText {
+	if columns.collation > 0 && c.profile.HasInexactText {
 		return c.restorePrintedClauses(ctx, definition, row[columns.collation-1], columns.sql) // That column is character_set_client.
 	}
 	if definition.Kind == KindTable {
@@ -290,7 +290,7 @@ func (c *Conn) completeDefinition(ctx context.Context, definition *Definition, r
 			return err
 		}
 	}
-	if definition.Kind == KindTable && c.Capabilities().HasInexactText {
+	if definition.Kind == KindTable && c.profile.HasInexactText {
 		if err := c.restoreLabels(ctx, definition); err != nil {
 			return err
 		}
@@ -298,7 +298,7 @@ func (c *Conn) completeDefinition(ctx context.Context, definition *Definition, r
 			return err
 		}
 	}
-	if definition.Kind == KindTable && c.Capabilities().ShowsExactFloatDefaults {
+	if definition.Kind == KindTable && c.profile.ShowsExactFloatDefaults {
 		return c.restoreFloatDefaults(ctx, definition)
 	}
 	return nil

@@ -44,7 +44,7 @@ func (c *Conn) readGTIDSet(ctx context.Context, variable string) (gtid.Set, erro
 // --no-defaults, with which MySQL ignores persisted variables and still lists them as persisted.
 // A Transload server always keeps them.
 func (c *Conn) ReadsOptionFile(ctx context.Context) (bool, error) {
-	if !c.Capabilities().HasServerOptions {
+	if !c.profile.HasServerOptions {
 		return true, nil
 	}
 	rows, err := c.Query(ctx, "SELECT 1 FROM performance_schema.variables_info "+
@@ -66,16 +66,14 @@ func (c *Conn) readGlobalVariables(ctx context.Context, filter string) (map[stri
 // tell which zone it is.
 func (c *Conn) ReadSettings(ctx context.Context) (map[string]string, error) {
 	settings, err := c.readGlobalVariables(ctx, "")
-	if err == nil && c.Capabilities().HasServerOptions {
+	if err == nil && c.profile.HasServerOptions {
 		settings["transload_character_set_client_handshake"], err = c.readClientHandshakeOption(ctx)
-		settings["transload_mysql_version"] = strconv.Itoa(c.VersionNumber())
+		settings["transload_mysql_version"] = strconv.Itoa(c.profile.SQLVersion)
 	}
 	if settings["time_zone"] == "SYSTEM" && slices.Contains(utcZoneNames, settings["system_time_zone"]) {
 		settings["time_zone"] = "+00:00"
 	}
-	if c.Dialect() == MySQL57 {
-		upgradeSettings(settings)
-	}
+	upgradeSettings(settings, c.profile)
 	return settings, err
 }
 
@@ -160,7 +158,7 @@ func (c *Conn) ListTables(ctx context.Context, databases []string) ([]TableSumma
 // listNamedTables may omit the tables that namesByDatabase lacks, unless that is nil. The source opens each listed table.
 func (c *Conn) listNamedTables(ctx context.Context, databases []string, namesByDatabase map[string][]string) ([]TableSummary, error) {
 	const maximumNameCount = 1000
-	if c.Capabilities().HasStorageEngines {
+	if c.profile.HasStorageEngines {
 		if err := c.Execute(ctx, DisableStatisticsCache); err != nil {
 			return nil, err
 		}
@@ -195,7 +193,7 @@ func (c *Conn) listNamedTables(ctx context.Context, databases []string, namesByD
 // InnoDB updates the row count at once, but the size only some seconds after a large change.
 func (c *Conn) correctStaleSize(ctx context.Context, table *TableSummary) error {
 	const rowOverheadBytes = 18
-	if !c.Capabilities().HasStorageEngines || table.DataBytes >= table.RowCount*rowOverheadBytes {
+	if !c.profile.HasStorageEngines || table.DataBytes >= table.RowCount*rowOverheadBytes {
 		return nil
 	}
 	var rowCount, byteCount int64
@@ -228,7 +226,7 @@ const OtherConnectionCount = 8
 
 // ReadConnectionLimit returns the number of connections that the account may open.
 func (c *Conn) ReadConnectionLimit(ctx context.Context) (int, error) {
-	if !c.Capabilities().HasServerOptions {
+	if !c.profile.HasServerOptions {
 		return math.MaxInt, nil
 	}
 	row, err := c.QueryRow(ctx, "SELECT LEAST(@@global.max_connections, IF(@@max_user_connections, @@max_user_connections, @@global.max_connections))", 1)

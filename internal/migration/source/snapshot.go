@@ -85,7 +85,7 @@ func (s *Snapshot) open(ctx context.Context) error {
 	// Each reader may need a guard session.
 	s.options.ConnectionCount = max(1, min(s.options.ConnectionCount, (connectionLimit-OtherConnectionCount)/2))
 	waitForBaseline := func() {}
-	if s.stopBaseline = func() {}; !s.config.IgnoresHealth && sampler.Capabilities().HasActivityStatistics {
+	if s.stopBaseline = func() {}; !s.config.IgnoresHealth && sampler.Profile().HasActivityStatistics {
 		waitForBaseline, s.stopBaseline = s.usage.startBaseline(ctx, sampler)
 	}
 	defer s.stopBaseline()
@@ -157,7 +157,7 @@ func (s *Snapshot) startReaders(ctx context.Context, connector *connector) error
 		return err
 	}
 	defer locker.Close()
-	if locker.Capabilities().HasMetadataLocks {
+	if locker.Profile().HasMetadataLocks {
 		if s.stopWatchdog, err = startWatchdog(ctx, connector, append([]*Conn{locker}, s.readers...)); err != nil {
 			return err
 		}
@@ -249,7 +249,7 @@ var ErrXARecoverDenied = errors.New("the account lacks XA_RECOVER_ADMIN")
 
 // CountPreparedXA returns the number of prepared XA transactions.
 func (c *Conn) CountPreparedXA(ctx context.Context) (int, error) {
-	if !c.Capabilities().HasXA {
+	if !c.profile.HasXA {
 		return 0, nil
 	}
 	rows, err := c.Query(ctx, "XA RECOVER")

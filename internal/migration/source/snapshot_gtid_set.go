@@ -42,7 +42,7 @@ type snapshotStarter struct {
 }
 
 func (s *snapshotStarter) start(ctx context.Context) error {
-	if !s.locker.Capabilities().HasMetadataLocks {
+	if !s.locker.Profile().HasMetadataLocks {
 		return s.startWithEqualSets(ctx)
 	}
 	err := s.startWithoutLock(ctx, lockFreeTimeout)
@@ -99,7 +99,7 @@ func (s *snapshotStarter) startUnderLock(ctx context.Context, timeout time.Durat
 // startBetweenXAStatements returns ErrNoPosition if a commit may have passed the lock. In MySQL 5.7, a prepared
 // transaction whose client has disconnected holds no metadata lock.
 func (s *snapshotStarter) startBetweenXAStatements(ctx context.Context) error {
-	if s.locker.Dialect() != MySQL57 {
+	if !s.locker.Profile().CommitsXAWithoutLocks {
 		return s.startAtFixedSet(ctx)
 	}
 	const countQuery = "SHOW GLOBAL STATUS LIKE 'Com\\_xa\\_commit'"
@@ -170,7 +170,7 @@ func (s *snapshotStarter) startBetweenCommits(ctx context.Context) error {
 	if err := s.startTransactions(ctx); err != nil {
 		return err
 	}
-	if observer.Dialect() == MySQL57 {
+	if observer.Profile().CommitsXAWithoutLocks {
 		if err := rejectXAStatement(ctx, observer); err != nil {
 			return err
 		}

@@ -96,7 +96,7 @@ func (s *Snapshot) ReadDefinitions(ctx context.Context, schema *Schema, frequent
 // It asks the source, because the binlog omits an engine that comes from default_storage_engine. A later
 // change of the engine invalidates the reads of its table.
 func (s *Snapshot) RejectNontransactionalTables(ctx context.Context, tables []*catalog.Table) error {
-	if !s.Connections[0].Capabilities().HasStorageEngines {
+	if !s.Connections[0].Profile().HasStorageEngines {
 		return nil
 	}
 	isRead, databases := map[ddl.Name]bool{}, map[string]bool{}

@@ -69,7 +69,7 @@ func startDefinitionWatcher(ctx context.Context, config Config, gtidSet gtid.Set
 	}
 	w := &definitionWatcher{
 		cancel: cancel, done: make(chan struct{}), control: control, seen: gtidSet.Clone(), nameCase: nameCase,
-		history: newDDLHistory(), serverVersion: control.VersionNumber(), buffer: transactionBuffer{limitBytes: options.ReceiveBufferBytes},
+		history: newDDLHistory(), serverVersion: control.Profile().SQLVersion, buffer: transactionBuffer{limitBytes: options.ReceiveBufferBytes},
 		unwatchedUUID: options.UnwatchedUUID,
 	}
 	w.advanced = sync.NewCond(&w.mutex)
@@ -271,7 +271,7 @@ func (s *Snapshot) ConfirmUnchanged(ctx context.Context, table *catalog.Table) e
 // for those locks does not invalidate the read.
 func (s *Snapshot) FinishRead(ctx context.Context, conn *Conn, table *catalog.Table) error {
 	readExecuted := conn.ReadExecutedGTIDSet
-	if !conn.Capabilities().ShowsLatestGTIDSet {
+	if !conn.Profile().ShowsLatestGTIDSet {
 		readExecuted = s.watcher.readExecuted
 	}
 	executed, err := readExecuted(ctx)

@@ -120,7 +120,7 @@ func (f *Follower) checkBinlogEnd(ctx context.Context, server serverProcess) err
 	case !isRecorded:
 	case current.Description == "" || recorded.Description == "":
 		cause = "the source has purged the last applied transaction"
-	case server.isMySQL57 && current.ServerStartTime != recorded.ServerStartTime:
+	case server.lacksCommitTimes && current.ServerStartTime != recorded.ServerStartTime:
 		// Two histories can end with equal transactions, because that version logs no commit time.
 		cause = "MySQL 5.7 has restarted, and may have returned from an old disk"
 	}

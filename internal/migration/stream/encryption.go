@@ -50,11 +50,11 @@ func (r *resolver) listEncryptedRenameTargets(ctx context.Context, classificatio
 
 // listEncryptedTables is source.Conn.ListEncryptedTables, but returns nothing if encryption needs no check.
 func (r *resolver) listEncryptedTables(ctx context.Context, candidates []ddl.Name) ([]ddl.Name, error) {
-	if r.options.replay != nil || r.options.StoresUnencrypted || ddl.IsMySQL57(r.serverVersion) || r.options.Progress.skipsSourceChecks() {
+	if r.options.replay != nil || r.options.StoresUnencrypted || !r.getProfile().HasDefaultEncryption || r.options.Progress.skipsSourceChecks() {
 		return nil, nil
 	}
 	conn, err := r.connectToSource(ctx)
-	if err != nil || !conn.Capabilities().HasStorageEngines {
+	if err != nil || !conn.Profile().HasStorageEngines {
 		return nil, err
 	}
 	return conn.ListEncryptedTables(ctx, candidates)

@@ -169,10 +169,10 @@ func (f *Follower) openStream(streamContext context.Context, server serverProces
 
 // serverProcess identifies the source of one connection. startTime is in Unix seconds, or 0 if it is unknown.
 type serverProcess struct {
-	uuid      string
-	startTime int64
-	isMySQL   bool
-	isMySQL57 bool
+	uuid             string
+	startTime        int64
+	isMySQL          bool
+	lacksCommitTimes bool
 	// isCluster means that the binlog is a cluster's own, to which no rule for a fault of MySQL applies.
 	isCluster bool
 	// zoneChangeTime is systemZone.ChangeTime. Only inspectServer sets it.
@@ -180,8 +180,8 @@ type serverProcess struct {
 }
 
 func readServerProcess(ctx context.Context, conn *source.Conn) (server serverProcess, err error) {
-	server.isMySQL, server.isCluster = conn.Capabilities().HasReplication, conn.Dialect() == source.Transload
-	server.isMySQL57 = conn.Dialect() == source.MySQL57
+	server.isMySQL, server.isCluster = conn.Profile().HasReplication, conn.Profile().IsCluster
+	server.lacksCommitTimes = conn.Profile().LacksCommitTimes
 	if server.uuid, err = conn.ReadVariable(ctx, "server_uuid"); err != nil || !server.isMySQL {
 		return server, err
 	}

@@ -16,7 +16,7 @@ func readMySQLAccess(ctx context.Context, config source.Config) (*source.OwnAcce
 		return nil, err
 	}
 	defer conn.Close()
-	if !conn.Capabilities().HasStorageEngines {
+	if !conn.Profile().HasStorageEngines {
 		return nil, nil
 	}
 	return conn.ReadOwnAccess(ctx)

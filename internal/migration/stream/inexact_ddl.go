@@ -28,7 +28,7 @@ func (r *resolver) rejectUnloggedOptions(ctx context.Context, classified *statem
 		return r.rejectEncryption(source.DeclaresEncryption(classified.SQL))
 	}
 	conn, err := r.connectToSource(ctx)
-	if err != nil || !conn.Capabilities().HasStorageEngines {
+	if err != nil || !conn.Profile().HasStorageEngines {
 		return err
 	}
 	engine, isEncrypted, err := conn.ReadStorageOptions(ctx, classification.Targets[len(classification.Targets)-1])
@@ -57,7 +57,7 @@ func (r *resolver) invalidateSubstitutedParents(ctx context.Context, id gtid.GTI
 			continue
 		}
 		conn, err := r.connectToSource(ctx)
-		if err != nil || !conn.Capabilities().HasStorageEngines {
+		if err != nil || !conn.Profile().HasStorageEngines {
 			return err
 		}
 		engine, _, err := conn.ReadStorageOptions(ctx, ddl.GetTableName(table))

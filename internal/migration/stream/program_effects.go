@@ -61,7 +61,7 @@ func (r *rowResolver) assessRow(row *decodedRow) error {
 	r.rowFlags = unconfirmedRowFlags{
 		// Few triggers set the variable, so one that cannot be seen leaves the first row of an event to the confirmation.
 		hasUncertainKeyChecks: !event.HasLoggedCascades() && (programs.keyCheckUse.includes(event) || hasHiddenTrigger && row.event == nil),
-		mayBeRolledBack:       !r.isMySQL57 && (hasHiddenTrigger || programs.temporaryTableUse.includes(event)),
+		mayBeRolledBack:       r.server.MayLogRolledBackRows && (hasHiddenTrigger || programs.temporaryTableUse.includes(event)),
 	}
 	return nil
 }

@@ -159,7 +159,7 @@ func (f *Follower) applyRelayLog(ctx context.Context, cause error) error {
 		"transaction_count", segments[len(segments)-1].end.Subtract(gtidSet).Count())
 	server := serverProcess{
 		uuid: first.ServerUUID, startTime: first.StartTime, zoneChangeTime: first.ZoneChangeTime,
-		isMySQL: first.IsMySQL, isMySQL57: first.IsMySQL57, isCluster: first.IsCluster,
+		isMySQL: first.IsMySQL, lacksCommitTimes: first.IsMySQL57, isCluster: first.IsCluster,
 	}
 	streamContext, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -294,7 +294,7 @@ func (f *Follower) startRelayWriter(ctx context.Context, server serverProcess, s
 	}
 	writer := &relayWriter{Follower: f, queue: &relayQueue{}, template: relaySegment{
 		Address: f.options.Source.Address, ServerUUID: server.uuid, StartTime: server.startTime, ZoneChangeTime: server.zoneChangeTime,
-		IsMySQL: server.isMySQL, IsMySQL57: server.isMySQL57, IsCluster: server.isCluster, ServerVersion: serverVersion,
+		IsMySQL: server.isMySQL, IsMySQL57: server.lacksCommitTimes, IsCluster: server.isCluster, ServerVersion: serverVersion,
 	}}
 	ctx, cancel := context.WithCancel(ctx)
 	var goroutine sync.WaitGroup

@@ -11,11 +11,11 @@ import (
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
-	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -286,7 +286,7 @@ func (r *resolver) resolveTransaction(ctx context.Context, transaction *decodedT
 
 func (r *resolver) dispatchTransaction(ctx context.Context, transaction *decodedTransaction) error {
 	r.serverVersion = cmp.Or(transaction.ServerVersion, r.serverVersion)
-	r.rows.isMySQL57, r.rows.commitTime = ddl.IsMySQL57(r.serverVersion), transaction.CommitTime
+	r.rows.server, r.rows.commitTime = r.getProfile(), transaction.CommitTime
 	if err := r.convertStatement(ctx, transaction); err != nil {
 		return err
 	}
@@ -407,3 +407,6 @@ func (r *resolver) triggerFailpoint(ctx context.Context, reader *groupReader, id
 	})
 	failpoint.Trigger(name)
 }
+
+// getProfile describes the server that logged the current transaction.
+func (r *resolver) getProfile() *profile.Profile { return profile.ForBinlog(r.serverVersion) }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/confirm"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
@@ -40,8 +41,8 @@ type rowResolver struct {
 	// lastRowIDs has the largest row ID assigned, by primary index ID.
 	lastRowIDs          map[uint32]uint64
 	tracksAutoIncrement bool
-	// isMySQL57 means that an UPDATE does not advance InnoDB's AUTO_INCREMENT counter.
-	isMySQL57 bool
+	// server has logged the current transaction.
+	server *profile.Profile
 	// autoIncrementValues has the largest value since takeCounters, by counter ID.
 	autoIncrementValues map[uint32]uint64
 	// inflatedCounters has the results of recordUpdatedID since takeInflatedCounterRecords, by counter ID.
@@ -80,7 +81,7 @@ type rowResolver struct {
 
 // newRowResolver returns a rowResolver that still needs ctx, view and a call of startGeneration.
 func newRowResolver(options Options) *rowResolver {
-	r := &rowResolver{options: &options, filter: options.Filter, tracksAutoIncrement: options.replay != nil, cascadedTables: map[uint32]bool{}}
+	r := &rowResolver{options: &options, server: profile.ForBinlog(0), filter: options.Filter, tracksAutoIncrement: options.replay != nil, cascadedTables: map[uint32]bool{}}
 	if r.filter != nil {
 		r.spool = r.filter.GetSpool()
 	}
@@ -321,7 +322,7 @@ func (r *rowResolver) resolveCopiedRow(row *decodedRow) error {
 	if after, err = keepIndexedValues(row.table, row.before, after, stored); err != nil {
 		return err
 	}
-	if !r.isMySQL57 || !row.table.HasTransactionalEngine() {
+	if !r.server.UpdateKeepsCounter || !row.table.HasTransactionalEngine() {
 		err = r.recordAutoIncrement(row.table, after)
 	} else {
 		err = r.recordUpdatedID(row.table, after)

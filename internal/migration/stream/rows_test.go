@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -20,7 +21,7 @@ func TestBatchHasOnlyTheCountersOfItsOwnRows(t *testing.T) {
 		schema, err = schema.Apply(result.Change)
 		require.NoError(t, err)
 	}
-	rows := &rowResolver{autoIncrementValues: map[uint32]uint64{}}
+	rows := &rowResolver{server: profile.ForBinlog(0), autoIncrementValues: map[uint32]uint64{}}
 	for _, table := range schema.AllTables() {
 		for _, id := range []uint64{7, 3} {
 			encoded := rowcodec.AppendRow(nil, table, rowcodec.Row{rowcodec.AppendUint(nil, &table.Columns[0].Type, id)})

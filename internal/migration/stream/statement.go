@@ -140,7 +140,7 @@ func (r *resolver) dispatchStatement(ctx context.Context, transaction *binlog.Tr
 	}
 	accountSession := accounts.Session{
 		Account: accounts.Name{User: classified.InvokerUser, Host: classified.InvokerHost}, Database: classified.Database, Mode: mode,
-		Time: classified.Time.UTC(), NameCase: r.getNameCase(), IsMySQL57: r.serverVersion < 80000,
+		Time: classified.Time.UTC(), NameCase: r.getNameCase(), IsMySQL57: r.getProfile().RevokesAllOnlyGlobally,
 	}
 	if parsed, _, err := accounts.Parse(accountSession, text); parsed != nil || err != nil {
 		return r.resolveAccountStatement(ctx, transaction, accountSession, text)
@@ -217,7 +217,7 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 			markAccountsStale(committed, transaction.GTID)
 			return r.commitUnderLock(ctx, committed)
 		}
-		if r.server.isMySQL57 && hasAmbiguousColumnList(r.epoch.State().Catalog, text) {
+		if r.getProfile().PrintsBareGrantedColumns && hasAmbiguousColumnList(r.epoch.State().Catalog, text) {
 			markAccountsStale(committed, transaction.GTID)
 			return r.commitUnderLock(ctx, committed)
 		}

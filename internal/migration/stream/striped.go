@@ -114,7 +114,7 @@ func openStripedStream(ctx context.Context, options *Options, gtidSet gtid.Set, 
 	defer conn.Close()
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
 	backlog := executed.Subtract(gtidSet)
-	if err != nil || !conn.Capabilities().HasProtocolCompression || backlog.Count() < uint64(minStripeCount*layout.length) {
+	if err != nil || !conn.Profile().HasProtocolCompression || backlog.Count() < uint64(minStripeCount*layout.length) {
 		return nil, err
 	}
 	assignments, covered := layout.assignStripes(backlog), gtidSet
@@ -124,7 +124,7 @@ func openStripedStream(ctx context.Context, options *Options, gtidSet gtid.Set, 
 	config := options.Source
 	config.Compression = cmp.Or(config.Compression, source.CompressionZstd)
 	ctx, cancel := context.WithCancel(ctx)
-	striped := &stripedStream{serverVersion: conn.VersionNumber(), cancel: cancel, requiredCount: minStripeCount * layout.length}
+	striped := &stripedStream{serverVersion: conn.Profile().SQLVersion, cancel: cancel, requiredCount: minStripeCount * layout.length}
 	for _, stripes := range assignments {
 		stream, err := source.OpenBinlogStream(ctx, config, covered.Subtract(stripes))
 		if err != nil {

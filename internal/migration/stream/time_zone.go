@@ -67,7 +67,7 @@ func (f *Follower) getTimeZone(ctx context.Context, name string) (*time.Location
 		return nil, err
 	}
 	defer conn.Close()
-	if conn.Capabilities().HasOwnTimeZones || !isValid {
+	if conn.Profile().HasOwnTimeZones || !isValid {
 		zone, err = readTimeZone(ctx, conn, name)
 	}
 	f.timeZones[name] = zone

@@ -33,7 +33,7 @@ func (r *resolver) recordDDLBesidePrepared(ctx context.Context, classified *stat
 			return err
 		}
 		// The tables of a transaction that is read again are not known.
-		isAffected := ddl.IsMySQL57(r.serverVersion)
+		isAffected := r.getProfile().CommitsXAWithoutLocks
 		if !bytes.HasPrefix(encoded, []byte(referencePrefix)) {
 			events, err := binlog.DecodeRowsEvents(encoded)
 			if err != nil {

@@ -33,7 +33,7 @@ func (c *Counters) Update(ctx context.Context, conn *source.Conn, selection sour
 		return table.FindAutoIncrementColumn() < 0 || table.IsInvalid() || !selection.IncludesDatabase(table.Database)
 	})
 	latest := Counters{byName: make(map[ddl.Name]sourceCounter, len(tables))}
-	if len(tables) >= MinProvenTableCount && conn.Capabilities().HasActivityStatistics {
+	if len(tables) >= MinProvenTableCount && conn.Profile().HasActivityStatistics {
 		if latest.proof, err = readCounterProof(ctx, conn); err != nil {
 			return 0, err
 		}
@@ -67,7 +67,7 @@ func (c *Counters) readValues(ctx context.Context, conn *source.Conn, changed, u
 		tablesPerQuery = 5000
 	}
 	// information_schema.tables shows the last used value instead of the next one for a table that is not in InnoDB's dictionary cache.
-	if conn.Dialect() == source.MySQL8 {
+	if conn.Profile().ShowsStaleCounters {
 		if err := source.OpenTables(ctx, conn, changed); err != nil {
 			return err
 		}

@@ -30,7 +30,7 @@ func readAccountsProof(ctx context.Context, conn *source.Conn) (string, error) {
 	queries := []string{processQuery, "SHOW GLOBAL VARIABLES LIKE 'partial_revokes'", formatStatementCountQuery("flush", "create_user", "alter_user", "alter_user_default_role",
 		"rename_user", "drop_user", "create_role", "drop_role", "set_password", "grant", "grant_roles", "revoke", "revoke_all", "revoke_roles")}
 	tables := []string{"user", "db", "tables_priv", "columns_priv", "procs_priv", "proxies_priv"}
-	if conn.Dialect() == source.MySQL8 {
+	if conn.Profile().HasDynamicPrivileges {
 		tables = append(tables, "global_grants", "default_roles", "role_edges", "password_history")
 	}
 	for _, table := range tables {

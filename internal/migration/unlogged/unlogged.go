@@ -35,7 +35,7 @@ func (s *Snapshot) ReadServerState(ctx context.Context, conn *source.Conn, selec
 		return err
 	}
 	var proof string
-	if conn.Capabilities().HasReplication {
+	if conn.Profile().HasReplication {
 		if s.ServerStart, err = conn.ReadServerStart(ctx); err != nil {
 			return err
 		}

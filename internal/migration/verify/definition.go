@@ -41,7 +41,7 @@ func CompareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Ta
 		return DefinitionComparison{AffectsReads: true, Differences: []string{prefix + "the table is only in the cluster"}}, nil
 	}
 	clusterSQL := ddl.FormatCreateTableIn(table, 0, time.UTC)
-	if conn.GetDefinitionVersion() == 0 && source.RemoveCounterOption(sourceSQL) == clusterSQL {
+	if conn.Profile().DefinitionVersion == 0 && source.RemoveCounterOption(sourceSQL) == clusterSQL {
 		return none, nil
 	}
 	for _, sql := range []*string{&sourceSQL, &clusterSQL} {
@@ -49,7 +49,7 @@ func CompareDefinition(ctx context.Context, conn *source.Conn, table *catalog.Ta
 			return none, err
 		}
 	}
-	onSource, err := parseDefinition(table.Database, sourceSQL, conn.GetDefinitionVersion())
+	onSource, err := parseDefinition(table.Database, sourceSQL, conn.Profile().DefinitionVersion)
 	if err != nil {
 		return DefinitionComparison{AffectsReads: true, Differences: []string{fmt.Sprintf("%sthe cluster cannot hold the source's definition: %v", prefix, err)}}, nil
 	}

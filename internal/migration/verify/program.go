@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/ddl/syntax"
@@ -161,14 +162,14 @@ func compareObject(ctx context.Context, queryConn *source.Conn, definition sourc
 // hasCollation reports whether sourceName, which is empty if it has no effect, names inCluster. It accepts any substitute for a collation that either side lacks.
 func hasCollation(sourceName string, inCluster catalog.Collation, serverVersion int) bool {
 	onSource, isSupported := catalog.LookupCollation(sourceName)
-	return !isSupported || onSource == inCluster || ddl.IsMySQL57(serverVersion) && strings.Contains(inCluster.Name(), "_0900_")
+	return !isSupported || onSource == inCluster || !profile.ForBinlog(serverVersion).HasUTF8MB4V9Collations && strings.Contains(inCluster.Name(), "_0900_")
 }
 
 // hasDefiner accepts the account that the binlog has in place of the cluster's root. A standby of release 96ea947 has stored that one,
 // and runs the object as its root too.
 func hasDefiner(program *syntax.Program, object *catalog.Object, conn *source.Conn) bool {
 	isClusterRoot := object.DefinerUser == "root" && (object.DefinerHost == "%" && program.DefinerHost == "localhost" ||
-		object.DefinerHost == "localhost" && program.DefinerHost == "%" && conn.Dialect() == source.Transload)
+		object.DefinerHost == "localhost" && program.DefinerHost == "%" && conn.Profile().IsCluster)
 	return program.DefinerUser == object.DefinerUser && (strings.EqualFold(program.DefinerHost, object.DefinerHost) || isClusterRoot)
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -50,7 +51,7 @@ func (p Policy) ValidatePlan(statement *Classified, plan *ddl.Result) error {
 	if plan.Work != nil && plan.Work.NumbersRows && plan.Work.Old.HasRowID() {
 		return sqlerror.NewUnsupported("numbering the rows of a table without a key, whose order of insertion the binlog does not show")
 	}
-	if ddl.IsMySQL57(p.ServerVersion) && plan.Work != nil && printsJSON(plan.Work) {
+	if profile.ForBinlog(p.ServerVersion).HasLegacyJSON && plan.Work != nil && printsJSON(plan.Work) {
 		return sqlerror.NewUnsupported("converting a JSON column to another type on MySQL 5.7, which prints numbers differently")
 	}
 	if statement.TimeZone == "SYSTEM" && statement.CommitTime.Unix() < p.ZoneChangeTime && len(plan.Change.PutTables) > 0 {
@@ -105,7 +106,7 @@ func (p Policy) blockMergedTables(statement *Classified) *Invalidation {
 // with the new name, but runs no action until InnoDB has loaded them again. For MySQL 5.7, see ddl.checkMySQL57RenameWithCopy.
 func (p Policy) blockDetachedChildren(statement *Classified) *Invalidation {
 	classification := statement.Classification
-	if p.IsReplay || ddl.IsMySQL57(p.ServerVersion) || classification.Action != ddl.ActionAlter ||
+	if p.IsReplay || !profile.ForBinlog(p.ServerVersion).SuspendsActionsAfterRename || classification.Action != ddl.ActionAlter ||
 		len(classification.Targets) < 2 || classification.IsExchange || classification.Targets[0] == classification.Targets[1] {
 		return nil
 	}

@@ -10,60 +10,48 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
-// mysql57Differences are what an application of MySQL 5.7 may notice after the cutover, since the cluster behaves as MySQL 8.4.
-var mysql57Differences = []struct{ subject, problem, hint string }{
-	{"collations", "definitions keep their collations, but utf8mb4 without COLLATE means utf8mb4_0900_ai_ci, not utf8mb4_general_ci, in SET NAMES, CONVERT, " +
-		"introducers and new DDL; it compares trailing spaces and some letters differently", "name the collation in the application's statements"},
-	{"GROUP BY", "it does not sort, and does not accept ASC or DESC", "add ORDER BY where the order matters"},
-	{"reserved words", "RANK, ROWS, GROUPS, SYSTEM, WINDOW and the other reserved words of MySQL 8 are not identifiers", "quote them"},
-	{"removed features", "tx_isolation, tx_read_only, the query cache and its variables, NO_AUTO_CREATE_USER, GRANT ... IDENTIFIED BY, " +
-		"PASSWORD(), ENCRYPT(), ENCODE() and DECODE() are not part of MySQL 8", "use a driver that supports MySQL 8, and replace the others"},
-	{"DDL", "new CHECK constraints are enforced, new DESC indexes are descending, and integer types have no display width", "review the application's DDL"},
-	{"expressions", "in a generated column, REGEXP matches characters, not bytes; JSON prints the DOUBLE 1 as 1.0; comparing a date with an invalid string is an error",
-		"test the application against the cluster before the cutover, because MySQL 5.7 records no statement texts for this check to plan"},
-	{"defaults", "concurrent bulk inserts get interleaved AUTO_INCREMENT values, new accounts use caching_sha2_password, " +
-		"a statement keeps up to 1024 warnings, and TLS needs version 1.2", "check that the application does not depend on the earlier defaults"},
-	{"fence", "there is no SET PERSIST, so a restart would lift the fence",
-		"just before the cutover, add super_read_only=ON to the source's option file, and pass --source-restarts-read-only"},
-	{"rollback", "while the source follows the cluster, the cluster refuses account statements and most DDL", "run `transload migrate finish` before them"},
-}
-
-func (c *checker) checkMySQL57(ctx context.Context) error {
-	if c.conn.Dialect() != source.MySQL57 {
+// checkDifferences reports what the source's profile says about its application, and the options that the source does not support.
+func (c *checker) checkDifferences(ctx context.Context) error {
+	server := c.conn.Profile()
+	for _, difference := range server.Differences {
+		c.addWarning(server.Name+": "+difference.Subject, difference.Problem, difference.Hint)
+	}
+	if c.options.DumpPath != "" && !server.SupportsDumps {
+		c.addError("dump", "a dump of "+server.Name+" cannot be loaded", "load without --dump")
+	}
+	if !server.NeedsLegacyReverseStream {
 		return nil
 	}
-	for _, difference := range mysql57Differences {
-		c.addWarning("MySQL 5.7: "+difference.subject, difference.problem, difference.hint)
-	}
-	if c.options.DumpPath != "" {
-		c.addError("dump", "a dump of MySQL 5.7 cannot be loaded", "load without --dump")
-	}
-	if finding, err := CheckMySQL57Replication(ctx, c.conn); err != nil {
-		return err
-	} else if finding != nil {
+	finding, err := CheckMySQL57Replication(ctx, c.conn)
+	if finding != nil {
 		c.report.Findings = append(c.report.Findings, *finding)
+	}
+	return err
+}
+
+func (c *checker) checkLockInstrument(ctx context.Context) error {
+	if !c.conn.Profile().HidesMetadataLocks {
+		return nil
 	}
 	// The statement changes no row.
 	if err := c.conn.Execute(ctx, "UPDATE performance_schema.setup_instruments SET ENABLED = ENABLED WHERE FALSE"); source.IsAccessDenied(err) {
-		c.addWarning("MySQL 5.7: named locks", "after the cutover, the leader cannot find the source's sessions that hold a named lock of the cluster",
+		c.addWarning(c.conn.Profile().Name+": named locks", "after the cutover, the leader cannot find the source's sessions that hold a named lock of the cluster",
 			c.formatGrant("UPDATE", "performance_schema.setup_instruments"))
 	} else if source.IsTransient(err) && !source.IsRejection(err) {
 		return err
 	}
-	return c.checkOldTemporalColumns(ctx)
+	return nil
 }
 
 // checkSessionCollations reports values that the cluster cannot repeat. In an index, the reverse stream would corrupt the source with them.
 func (c *checker) checkSessionCollations(ctx context.Context, schema *catalog.Catalog) {
-	// MySQL 8.0.21 still differs under a case-sensitive collation of another character set than utf8mb4, and 8.0.28 does not.
-	const firstVerifiedVersion = 80028
-	isMySQL57, problem := c.conn.Dialect() == source.MySQL57, "it compares strings in the collation of the session that opened the table"
-	if !isMySQL57 {
+	server, problem := c.conn.Profile(), "it compares strings in the collation of the session that opened the table"
+	if !server.ComparesInSessionCollation {
 		problem = "MySQL before 8.0.28 compares its strings in another collation than later versions"
 	}
 	tables := slices.DeleteFunc(slices.Clone(schema.AllTables()), func(table *catalog.Table) bool {
 		collation := table.GetExpressionCollation()
-		mayDiffer := isMySQL57 || c.conn.VersionNumber() < firstVerifiedVersion && collation.CharsetName() != "utf8mb4" && !strings.HasSuffix(collation.Name(), "_ci")
+		mayDiffer := server.ComparesInSessionCollation || server.MayCompareInOtherCollation && collation.CharsetName() != "utf8mb4" && !strings.HasSuffix(collation.Name(), "_ci")
 		return !mayDiffer || !slices.Contains(c.report.Databases, table.Database) || !c.options.IncludesTable(ddl.GetTableName(table))
 	})
 	columnNames := c.options.Definitions.ListColumnsComparingByDefaultCollation(ctx, schema, tables)
@@ -82,7 +70,7 @@ func (c *checker) checkVersionedVirtualColumns(ctx context.Context, schema *cata
 	tables := slices.DeleteFunc(slices.Clone(schema.AllTables()), func(table *catalog.Table) bool {
 		return !slices.Contains(c.report.Databases, table.Database) || !c.options.IncludesTable(ddl.GetTableName(table))
 	})
-	columnNames := c.options.Definitions.ListVirtualColumnsDifferingInVersion(ctx, schema, tables, c.conn.VersionNumber())
+	columnNames := c.options.Definitions.ListVirtualColumnsDifferingInVersion(ctx, schema, tables, c.conn.Profile().SQLVersion)
 	for _, table := range tables {
 		for _, columnName := range columnNames[table] {
 			c.addError("generated column "+table.Database+"."+table.Name+"."+columnName,
@@ -94,9 +82,7 @@ func (c *checker) checkVersionedVirtualColumns(ctx context.Context, schema *cata
 
 // checkLostCascades refuses a defect that the binlog does not show, so that the stream would execute a cascade that the source has skipped.
 func (c *checker) checkLostCascades(schema *catalog.Catalog) {
-	// The oldest version whose source code is known to execute a cascade within the change of the parent row.
-	const firstVerifiedVersion = 50737
-	if c.conn.Dialect() != source.MySQL57 || c.conn.VersionNumber() >= firstVerifiedVersion {
+	if !c.conn.Profile().MayLoseCascades {
 		return
 	}
 	for _, table := range schema.AllTables() {
@@ -124,6 +110,9 @@ func CheckMySQL57Replication(ctx context.Context, conn *source.Conn) (*Finding, 
 
 // checkOldTemporalColumns finds the storage format from before MySQL 5.6.4, whose rows events the stream cannot decode.
 func (c *checker) checkOldTemporalColumns(ctx context.Context) error {
+	if !c.conn.Profile().MayHaveOldTemporalColumns {
+		return nil
+	}
 	if err := c.conn.Execute(ctx, "SET SESSION show_old_temporals = ON"); err != nil || len(c.report.Databases) == 0 {
 		return err
 	}
