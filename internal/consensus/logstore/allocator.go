@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,8 +18,12 @@ const (
 	// as many, so an idle log stays small.
 	initialSegmentSize = 1 << 20
 	zeroFillChunkSize  = 64 << 10
-	// maximumRecycledCount bounds the compacted files that await reuse.
-	maximumRecycledCount = 4
+	// maximumRecycledCount bounds the compacted files that await reuse. One flush releases up to 16 segments and those that were
+	// written during it, and each one that is removed instead is later filled with zeros again. Files beyond minimumRecycledCount
+	// are kept only while the free space is freeSpaceFactor times their size, which is checked every spaceCheckInterval.
+	minimumRecycledCount, maximumRecycledCount = 4, 24
+	freeSpaceFactor                            = 8
+	spaceCheckInterval                         = time.Second
 
 	segmentSuffix  = ".log"
 	summarySuffix  = ".summary"
@@ -146,7 +151,12 @@ func (a *allocator) prepareSegments(number uint64) (err error) {
 				return fmt.Errorf("prepare segment %d: %w", number, err)
 			}
 		}
+		var spaceCheck <-chan time.Time
+		if len(a.recycledPaths) > minimumRecycledCount {
+			spaceCheck = time.After(spaceCheckInterval)
+		}
 		select {
+		case <-spaceCheck:
 		case a.prepared <- spare:
 			spare = nil
 			number++
@@ -173,6 +183,20 @@ func (a *allocator) cleanUpSegments() error {
 		if err := a.releaseSegment(a.oldestSegment); err != nil {
 			return err
 		}
+	}
+	return a.trimRecycledFiles()
+}
+
+func (a *allocator) trimRecycledFiles() error {
+	for count := len(a.recycledPaths); count > minimumRecycledCount; count-- {
+		usage, err := a.options.FS.GetDiskUsage(a.options.Directory)
+		if err == nil && int64(usage.AvailBytes) >= freeSpaceFactor*int64(count)*a.options.SegmentSize {
+			break
+		}
+		if err := a.options.FS.Remove(a.recycledPaths[count-1]); err != nil {
+			return err
+		}
+		a.recycledPaths = a.recycledPaths[:count-1]
 	}
 	return nil
 }
