@@ -17,8 +17,12 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// maximumApplySize bounds the entries of one Apply, unless it has only one.
-const maximumApplySize = 8 << 20
+const (
+	// maximumApplySize is the decompressed data at which the entries of one Apply end.
+	maximumApplySize = 8 << 20
+	// maximumApplyReadSize bounds their stored size, unless there is only one.
+	maximumApplyReadSize = maximumApplySize / 4
+)
 
 // applyEntries feeds the committed log to the state machine.
 func (r *replica) applyEntries() error {
@@ -73,7 +77,7 @@ func (n *Node) startReplay() (stop func()) {
 // applyNextEntries applies one batch of the entries through target, or returns the files that the first one lacks.
 func (n *Node) applyNextEntries(target uint64) (missingFiles []logentry.FileReference, err error) {
 	firstIndex := n.appliedIndex.Load() + 1
-	stored, err := n.log.ReadEntries(firstIndex, target+1, maximumApplySize)
+	stored, err := n.log.ReadEntries(firstIndex, target+1, maximumApplyReadSize)
 	if err != nil {
 		return nil, err
 	}
@@ -131,15 +135,20 @@ func (r *replica) waitForReplacementState(appliedIndex uint64) error {
 }
 
 // convertEntries converts stored up to the first entry that lacks a file, and
-// returns the files that this entry lacks.
+// returns the files that this entry lacks. It ends early once the decompressed data has maximumApplySize bytes.
 func convertEntries(stored []*raftpb.Entry, files *bulk.Store, isAvailable func(logentry.FileReference) bool) (entries []logentry.Entry, missingFiles []logentry.FileReference, err error) {
 	entries = make([]logentry.Entry, 0, len(stored))
+	size := 0
 	for _, entry := range stored {
 		decoded, err := decodePayload(entry.GetType(), entry.Data)
+		var data []byte
+		if err == nil {
+			data, err = decoded.decodeData()
+		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 		}
-		converted := logentry.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: decoded.data, Configuration: decoded.configuration}
+		converted := logentry.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: data, Configuration: decoded.configuration}
 		for _, file := range decoded.files {
 			converted.FilePaths = append(converted.FilePaths, files.FormatPath(file.ID))
 		}
@@ -147,6 +156,9 @@ func convertEntries(stored []*raftpb.Entry, files *bulk.Store, isAvailable func(
 			return entries, missingFiles, nil
 		}
 		entries = append(entries, converted)
+		if size += len(data); size >= maximumApplySize {
+			break
+		}
 	}
 	return entries, nil, nil
 }

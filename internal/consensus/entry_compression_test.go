@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/transload/transload/internal/consensus/logstore"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 func TestCompressedEntriesArriveUnchanged(t *testing.T) {
@@ -20,7 +22,7 @@ func TestCompressedEntriesArriveUnchanged(t *testing.T) {
 	// The second term replaces the entries of the first at the same indexes.
 	for term := uint64(1); term <= 2; term++ {
 		var entries []*raftpb.Entry
-		repeated := bytes.Repeat([]byte{byte(term)}, maximumCachedSize+1)
+		repeated := bytes.Repeat([]byte{byte(10 + term)}, maximumCachedSize+1)
 		for index, data := range [][]byte{repeated[:10], repeated[:minimumCompressedSize], incompressible, repeated} {
 			entries = append(entries, logstore.NewEntry(uint64(index+1), term, raftpb.EntryNormal, data))
 		}
@@ -44,4 +46,38 @@ func TestEntryWithLowEntropyIsCompressedAndDecompressed(t *testing.T) {
 	require.Error(t, decompressEntry(logstore.NewEntry(1, 1, codedEntryType, coded.Data[:len(coded.Data)-1])))
 	require.NoError(t, decompressEntry(coded))
 	require.True(t, proto.Equal(expected, coded))
+}
+
+func TestEntriesAreStoredCompressedAndAppliedInBoundedBatches(t *testing.T) {
+	content := bytes.Repeat([]byte("row"), maximumApplySize/6)
+	require.Greater(t, len(encodeDataEntry(content, nil, false).Data), len(content))
+	files := []logentry.FileReference{{ID: "a", Size: 5}}
+	annotation, externalBytes := annotateEntry(encodeDataEntry(content, files, true))
+	decoded, err := decodePayload(raftpb.EntryNormal, annotation)
+	require.NoError(t, err)
+	require.Equal(t, files, decoded.files)
+	require.EqualValues(t, 5, externalBytes)
+
+	stored := encodeDataEntry(content, nil, true)
+	require.Less(t, len(stored.Data), len(content)/100)
+	require.False(t, isCompressible(stored))
+	entries, _, err := convertEntries(slices.Repeat([]*raftpb.Entry{stored}, 100), nil, nil)
+	require.NoError(t, err)
+	require.Len(t, entries, 3)
+	require.True(t, bytes.Equal(content, entries[2].Data))
+
+	stored.Data = stored.Data[:len(stored.Data)-1]
+	_, _, err = convertEntries([]*raftpb.Entry{stored}, nil, nil)
+	require.Error(t, err)
+}
+
+func TestReplayOfCompressedEntriesIsBoundedByTheirContent(t *testing.T) {
+	cluster := startTestCluster(t, 1)
+	leader, term := cluster.waitForLeader(cluster.nodes...)
+	running := leader.node()
+	proposal, err := running.Propose(cluster.ctx, term, append(padValue(cluster.newValue(), 100), make([]byte, flushSegmentCount*running.config.segmentSize)...), nil)
+	require.NoError(t, err)
+	require.NoError(t, proposal.Wait(cluster.ctx))
+	require.Less(t, running.log.MeasureBytesAfter(0), running.config.segmentSize)
+	cluster.waitUntil("the state machine has flushed", func() bool { return running.machine.DurableIndex() >= proposal.index })
 }

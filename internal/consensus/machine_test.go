@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -51,8 +52,11 @@ func openListMachine(filesystem vfs.FS) (*listMachine, error) {
 	return &listMachine{filesystem: filesystem, state: state, durableIndex: state.Index}, nil
 }
 
+// padValue appends a zero byte and random ones, so that an entry takes size bytes of the log and of a link.
 func padValue(value string, size int) []byte {
-	return append([]byte(value), make([]byte, max(0, size-len(value)))...)
+	padding := make([]byte, max(0, size-len(value)))
+	_, _ = rand.NewChaCha8([32]byte{}).Read(padding[min(1, len(padding)):])
+	return append([]byte(value), padding...)
 }
 
 // blockApply blocks Apply until release is called or the test ends. A node cannot stop while Apply is blocked.

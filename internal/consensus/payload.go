@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/transload/transload/internal/base/compression"
 	"github.com/transload/transload/internal/consensus/logstore"
 	"github.com/transload/transload/internal/consensus/membership"
 	"github.com/transload/transload/internal/store/logentry"
@@ -17,11 +18,17 @@ import (
 //
 //	version u8, file count u32, per file {size u64, checksum u64, id length u8, id}, proposed data
 //
+// In compressedPayloadVersion the proposed data is replaced with its size u32 and its block of package compression.
 // A configuration entry is a ConfChange whose context is the configuration.
 const (
-	payloadFormatVersion = 1
-	payloadHeaderSize    = 5
-	fileHeaderSize       = 17
+	payloadFormatVersion     = 1
+	compressedPayloadVersion = 2
+	payloadHeaderSize        = 5
+	dataSizeFieldSize        = 4
+	fileHeaderSize           = 17
+
+	// minimumCompressedPayloadSize is half of the page that a sync writes at least.
+	minimumCompressedPayloadSize = 2 << 10
 
 	// MaximumEntrySize bounds the data of one proposal.
 	MaximumEntrySize = 64 << 20
@@ -34,17 +41,42 @@ var errMalformedPayload = errors.New("malformed entry payload")
 
 // payload is the decoded content of an entry. Its slices alias the entry.
 type payload struct {
-	data          []byte
+	// storedData is the proposed data, or its size and compressed block.
+	storedData    []byte
+	isCompressed  bool
 	files         []logentry.FileReference
 	configuration []byte
 }
 
-func encodeDataEntry(data []byte, files []logentry.FileReference) *raftpb.Entry {
+// decodeData returns the proposed data.
+func (p payload) decodeData() ([]byte, error) {
+	if p.isCompressed {
+		return compression.DecodeBlock(nil, p.storedData[min(dataSizeFieldSize, len(p.storedData)):], MaximumEntrySize)
+	}
+	return p.storedData, nil
+}
+
+// measureSavedBytes implements logstore.Options.MeasureSavedBytes.
+func measureSavedBytes(entry *raftpb.Entry) int {
+	decoded, _ := decodePayload(entry.GetType(), entry.Data) // Applying the entry reports an error.
+	if !decoded.isCompressed || len(decoded.storedData) < dataSizeFieldSize {
+		return 0
+	}
+	return max(0, int(binary.LittleEndian.Uint32(decoded.storedData))-len(decoded.storedData))
+}
+
+func encodeDataEntry(data []byte, files []logentry.FileReference, mayCompress bool) *raftpb.Entry {
 	encoded := binary.LittleEndian.AppendUint32([]byte{payloadFormatVersion}, uint32(len(files)))
 	for _, file := range files {
 		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(file.Size))
 		encoded = binary.LittleEndian.AppendUint64(encoded, file.Checksum)
 		encoded = append(append(encoded, byte(len(file.ID))), file.ID...)
+	}
+	if mayCompress && len(data) >= minimumCompressedPayloadSize {
+		if compressed := compressSmaller(binary.LittleEndian.AppendUint32(encoded, uint32(len(data))), data); compressed != nil {
+			compressed[0] = compressedPayloadVersion
+			return logstore.NewEntry(0, 0, raftpb.EntryNormal, compressed)
+		}
 	}
 	return logstore.NewEntry(0, 0, raftpb.EntryNormal, append(encoded, data...))
 }
@@ -64,12 +96,12 @@ func decodePayload(entryType raftpb.EntryType, encoded []byte) (payload, error) 
 	if len(encoded) == 0 {
 		return payload{}, nil
 	}
-	if len(encoded) < payloadHeaderSize || encoded[0] != payloadFormatVersion {
-		return payload{}, fmt.Errorf("%w: format version %d, expected %d", errMalformedPayload, encoded[0], payloadFormatVersion)
+	if len(encoded) < payloadHeaderSize || encoded[0] < payloadFormatVersion || encoded[0] > compressedPayloadVersion {
+		return payload{}, fmt.Errorf("%w: format version %d, expected %d to %d", errMalformedPayload, encoded[0], payloadFormatVersion, compressedPayloadVersion)
 	}
-	decoded := payload{data: encoded[payloadHeaderSize:]}
+	decoded := payload{storedData: encoded[payloadHeaderSize:], isCompressed: encoded[0] == compressedPayloadVersion}
 	for range binary.LittleEndian.Uint32(encoded[1:]) {
-		rest := decoded.data
+		rest := decoded.storedData
 		if len(rest) < fileHeaderSize || len(rest) < fileHeaderSize+int(rest[fileHeaderSize-1]) {
 			return payload{}, errMalformedPayload
 		}
@@ -77,7 +109,7 @@ func decodePayload(entryType raftpb.EntryType, encoded []byte) (payload, error) 
 		decoded.files = append(decoded.files, logentry.FileReference{
 			ID: string(rest[fileHeaderSize:end]), Size: int64(binary.LittleEndian.Uint64(rest)), Checksum: binary.LittleEndian.Uint64(rest[8:]),
 		})
-		decoded.data = rest[end:]
+		decoded.storedData = rest[end:]
 	}
 	return decoded, nil
 }
@@ -94,7 +126,7 @@ func annotateEntry(entry *raftpb.Entry) (data []byte, externalBytes int64) {
 	for _, file := range decoded.files {
 		externalBytes += file.Size
 	}
-	return entry.Data[:len(entry.Data)-len(decoded.data)], externalBytes
+	return entry.Data[:len(entry.Data)-len(decoded.storedData)], externalBytes
 }
 
 // listReferencedFiles returns the files of the entries in [low, high).

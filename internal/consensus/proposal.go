@@ -96,7 +96,7 @@ func (n *Node) Propose(ctx context.Context, term uint64, data []byte, files []lo
 		return nil, fmt.Errorf("%w: %d bytes and %d files; the limits are %d and %d", ErrEntryTooLarge, len(data), len(files), MaximumEntrySize, MaximumFileCount)
 	}
 	proposal := newProposal(term, len(data))
-	proposal.entry = encodeDataEntry(data, files)
+	proposal.entry = encodeDataEntry(data, files, n.GetCommonFormatVersion() >= byte(logentry.FeatureCompressedLogs))
 	if err := n.submitProposal(ctx, proposal, files); err != nil {
 		return nil, err
 	}

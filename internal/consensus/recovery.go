@@ -141,7 +141,7 @@ func applyRemainingLog(opened *store, machine StateMachine) (droppedCount uint64
 		if appliedIndex == lastIndex {
 			return 0, nil
 		}
-		stored, err := opened.log.ReadEntries(appliedIndex+1, lastIndex+1, maximumApplySize)
+		stored, err := opened.log.ReadEntries(appliedIndex+1, lastIndex+1, maximumApplyReadSize)
 		if err != nil {
 			return 0, fmt.Errorf("read the log after index %d: %w", appliedIndex, err)
 		}

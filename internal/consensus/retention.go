@@ -21,7 +21,7 @@ const (
 	minimumRetentionBytes = 2 << 30
 	// retentionSpaceDivisor bounds it by a fraction of the space that the log could grow into.
 	retentionSpaceDivisor = 4
-	// maximumRetainedCount bounds the memory of the log's index, 8 bytes an entry.
+	// maximumRetainedCount bounds the memory of the log's index, 12 bytes an entry.
 	maximumRetainedCount = 16 << 20
 	// tailSegmentCount sets the log that is kept although no member needs it.
 	tailSegmentCount = 2
@@ -58,7 +58,7 @@ func (r *replica) compactLog() error {
 	node, log := r.node, r.node.log
 	if node.isCatchingUp.Load() {
 		if leader, reachable := node.loadReport(node.views.load().leaderID); node.views.load().role == RoleLeader ||
-			(reachable && log.MeasureBytesAfter(node.appliedIndex.Load()) < proposalWindowSize && node.loadLastEntry().Index >= leader.appliedIndex) {
+			(reachable && log.MeasureContentAfter(node.appliedIndex.Load()) < proposalWindowSize && node.loadLastEntry().Index >= leader.appliedIndex) {
 			node.isCatchingUp.Store(false)
 		}
 	}
@@ -156,7 +156,7 @@ func (r *replica) findIndexWithin(size int64) uint64 {
 	log := r.node.log
 	low := log.State().CompactedIndex
 	return low + uint64(sort.Search(int(r.node.loadLastEntry().Index-low), func(offset int) bool {
-		return log.MeasureBytesAfter(low+uint64(offset)) <= size
+		return log.MeasureContentAfter(low+uint64(offset)) <= size
 	}))
 }
 
@@ -165,7 +165,7 @@ func (n *Node) LimitCheckpointSpace(limit int64) error { return n.snapshotSender
 
 // flushMachineAbove flushes the state machine if its applied entries after DurableIndex exceed byteLimit.
 func (n *Node) flushMachineAbove(byteLimit int64) error {
-	if n.log.MeasureBytesAfter(n.machine.DurableIndex())-n.log.MeasureBytesAfter(n.appliedIndex.Load()) <= byteLimit {
+	if n.log.MeasureContentAfter(n.machine.DurableIndex())-n.log.MeasureContentAfter(n.appliedIndex.Load()) <= byteLimit {
 		return nil
 	}
 	if err := n.machine.Flush(); err != nil {

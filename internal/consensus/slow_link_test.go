@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,9 +16,8 @@ import (
 
 // proposeIncompressibleValue proposes a new value with size random bytes after it. It returns a function that waits for the outcome.
 func (c *testCluster) proposeIncompressibleValue(leader *testNode, term uint64, size int) (wait func() error) {
-	value, padding := c.newValue(), make([]byte, size)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(padding)
-	proposal, err := leader.node().Propose(c.ctx, term, append(padValue(value, 100), padding...), nil)
+	value := c.newValue()
+	proposal, err := leader.node().Propose(c.ctx, term, padValue(value, 100+size), nil)
 	require.NoError(c.t, err)
 	return func() error {
 		err := proposal.Wait(c.ctx)

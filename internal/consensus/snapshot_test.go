@@ -181,7 +181,7 @@ func TestPinBeyondItsBudgetIsReleasedAndDelaysNoProposal(t *testing.T) {
 	leader, term := cluster.waitForLeader(cluster.listOthers(behind)...)
 	for range 96 {
 		proposal := newProposal(term, 32<<10)
-		proposal.entry = encodeDataEntry(make([]byte, 32<<10), nil)
+		proposal.entry = encodeDataEntry(make([]byte, 32<<10), nil, false)
 		delay, err := leader.node().proposals.tryEnqueue(proposal)
 		require.Nil(t, delay)
 		if err != nil || proposal.Wait(cluster.ctx) != nil {

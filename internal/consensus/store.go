@@ -148,7 +148,7 @@ func (s *store) openUnmarkedLog() error {
 func (s *store) openLog() (err error) {
 	s.log, err = logstore.Open(logstore.Options{
 		FS: s.settings.FS, Directory: s.formatPath(logDirectoryName), SegmentSize: s.settings.segmentSize, ObserveSync: s.settings.ObserveLogSync,
-		CacheSize: min(cmp.Or(s.settings.LogCacheBytes, maximumLogCacheSize), maximumLogCacheSize), Annotate: annotateEntry,
+		CacheSize: min(cmp.Or(s.settings.LogCacheBytes, maximumLogCacheSize), maximumLogCacheSize), Annotate: annotateEntry, MeasureSavedBytes: measureSavedBytes,
 	})
 	return err
 }

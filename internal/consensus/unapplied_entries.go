@@ -9,8 +9,12 @@ func (n *Node) VisitUnappliedEntries(visit func(data []byte) error) error {
 		}
 		for _, entry := range entries {
 			decoded, err := decodePayload(entry.GetType(), entry.Data)
+			var data []byte
 			if err == nil {
-				err = visit(decoded.data)
+				data, err = decoded.decodeData()
+			}
+			if err == nil {
+				err = visit(data)
 			}
 			if err != nil {
 				return err

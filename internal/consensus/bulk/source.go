@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/base/compression"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/transport"
 )
@@ -105,7 +106,7 @@ func (r *sourceReader) requestContent() error {
 	transport.CloseWhenDone(r.ctx, stream)
 	limited := transport.IdleLimitedStream{Stream: stream, Timeout: readTimeout}
 	response, err := transport.Exchange[json.RawMessage](limited, readRequest{Reference: r.reference, Upstream: r.source.Upstream, Offset: r.offset})
-	r.content = &codingReader{stream: limited}
+	r.content = compression.NewHuffmanReader(limited)
 	switch {
 	case err != nil, string(response) == responseResumed, string(response) == responseCoded:
 		return err

@@ -17,7 +17,11 @@ type Annotation struct {
 }
 
 // position locates an entry record in a segment.
-type position struct{ Offset, DataSize uint32 }
+type position struct {
+	Offset, DataSize uint32
+	// SavedKiBBefore is the value of run.SavedKiB before the entry was added.
+	SavedKiBBefore uint32
+}
 
 func (p position) endOffset() int64 { return int64(p.Offset) + recordHeaderSize + int64(p.DataSize) }
 
@@ -27,6 +31,8 @@ type run struct {
 	Segment, FirstIndex, Term uint64
 	Positions                 []position
 	Annotations               []Annotation
+	// SavedKiB is the sum of Options.MeasureSavedBytes, in KiB, for the entries that were added to the run.
+	SavedKiB uint32
 }
 
 func (r *run) endIndex() uint64 { return r.FirstIndex + uint64(len(r.Positions)) }
@@ -42,7 +48,11 @@ func appendRun(runs []run, next run) []run {
 	if count := len(runs); count > 0 && len(next.Positions) > 0 {
 		last := &runs[count-1]
 		if last.Segment == next.Segment && last.Term == next.Term && last.endIndex() == next.FirstIndex {
-			last.Positions = append(last.Positions, next.Positions...)
+			for _, added := range next.Positions {
+				added.SavedKiBBefore += last.SavedKiB
+				last.Positions = append(last.Positions, added)
+			}
+			last.SavedKiB += next.SavedKiB
 			last.Annotations = append(last.Annotations, next.Annotations...)
 			return runs
 		}
@@ -65,6 +75,7 @@ func (x *entryIndex) add(next run) {
 		case last.endIndex() < next.FirstIndex:
 			x.runs = nil
 		case last.endIndex() > next.FirstIndex:
+			last.SavedKiB = last.Positions[next.FirstIndex-last.FirstIndex].SavedKiBBefore
 			last.Positions = last.Positions[:next.FirstIndex-last.FirstIndex]
 			last.Annotations = last.Annotations[:last.searchAnnotations(next.FirstIndex)]
 		}
@@ -91,7 +102,7 @@ func (x *entryIndex) listRunsFrom(index uint64) []run {
 }
 
 // buildRuns describes a batch at offset of a segment. A reset is an empty run.
-func buildRuns(segment uint64, offset int64, header batchHeader, entries []*raftpb.Entry, annotate AnnotateFunc) []run {
+func buildRuns(segment uint64, offset int64, header batchHeader, entries []*raftpb.Entry, options *Options) []run {
 	var runs []run
 	if header.flags&flagReset != 0 {
 		runs = append(runs, run{Segment: segment, FirstIndex: header.state.CompactedIndex + 1})
@@ -102,10 +113,13 @@ func buildRuns(segment uint64, offset int64, header batchHeader, entries []*raft
 			runs = append(runs, run{Segment: segment, FirstIndex: entry.GetIndex(), Term: entry.GetTerm()})
 		}
 		last := &runs[len(runs)-1]
-		entryPosition := position{Offset: uint32(offset), DataSize: uint32(len(entry.Data))}
+		entryPosition := position{Offset: uint32(offset), DataSize: uint32(len(entry.Data)), SavedKiBBefore: last.SavedKiB}
+		if options.MeasureSavedBytes != nil {
+			last.SavedKiB += uint32(options.MeasureSavedBytes(entry) >> 10)
+		}
 		last.Positions = append(last.Positions, entryPosition)
 		offset = entryPosition.endOffset()
-		if data, externalBytes := annotate(entry); data != nil {
+		if data, externalBytes := options.Annotate(entry); data != nil {
 			last.Annotations = append(last.Annotations, Annotation{entry.GetIndex(), entry.GetType(), slices.Clone(data), externalBytes})
 		}
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	// CacheSize bounds the memory of the most recent entries.
 	CacheSize int64
 	Annotate  AnnotateFunc
+	// MeasureSavedBytes, if set, returns by how much the data of an entry is smaller than its content.
+	MeasureSavedBytes func(entry *raftpb.Entry) int
 	// ObserveSync, unless nil, receives the duration of each batch's sync.
 	ObserveSync func(time.Duration)
 }
@@ -159,7 +161,7 @@ func (l *Log) writeAndPublish(header batchHeader, entries []*raftpb.Entry) error
 	if cap(l.buffer) > maximumRetainedBufferSize {
 		l.buffer = nil
 	}
-	runs := buildRuns(l.active.number, offset, header, entries, l.options.Annotate)
+	runs := buildRuns(l.active.number, offset, header, entries, &l.options)
 	l.summary.addBatch(header.state, size, runs)
 	previousFirstSegment := l.state.firstSegment
 	l.publishBatch(header, entries, runs)

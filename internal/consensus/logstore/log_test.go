@@ -18,8 +18,10 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 )
 
+func measureTestSavings(entry *raftpb.Entry) int { return len(entry.Data) << 10 }
+
 func buildOptions(filesystem vfs.FS) Options {
-	return Options{FS: filesystem, Directory: "/log", SegmentSize: 16 << 10, CacheSize: 4 << 10, Annotate: func(entry *raftpb.Entry) ([]byte, int64) {
+	return Options{FS: filesystem, Directory: "/log", SegmentSize: 16 << 10, CacheSize: 4 << 10, MeasureSavedBytes: measureTestSavings, Annotate: func(entry *raftpb.Entry) ([]byte, int64) {
 		if entry.GetType() == raftpb.EntryNormal {
 			return nil, 0
 		}
@@ -58,6 +60,11 @@ func readModel(t *testing.T, log *Log) model {
 		}
 	}
 	require.Equal(t, expectedAnnotations, log.ListAnnotations(0, math.MaxUint64))
+	var expectedSavings int64
+	for _, entry := range slices.Backward(actual.entries) {
+		expectedSavings += int64(len(entry.data)) << 10
+		require.Equal(t, expectedSavings, log.MeasureContentAfter(entry.index-1)-log.MeasureBytesAfter(entry.index-1), "entry %d", entry.index)
+	}
 	return actual
 }
 

@@ -95,6 +95,17 @@ func (l *Log) MeasureBytesAfter(index uint64) int64 {
 	return total
 }
 
+// MeasureContentAfter is MeasureBytesAfter without the effect of compression. It stands for the work of applying the entries.
+func (l *Log) MeasureContentAfter(index uint64) int64 {
+	total := l.MeasureBytesAfter(index)
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	for _, current := range l.index.listRunsFrom(index + 1) {
+		total += int64(current.SavedKiB-current.Positions[max(index+1, current.FirstIndex)-current.FirstIndex].SavedKiBBefore) << 10
+	}
+	return total
+}
+
 // PeekEntries returns the entries in [low, high), as many as fit in maximumSize
 // and at least one, without reading the disk. An entry that is not cached is a
 // placeholder: its index, term, type and data size are right, and its data is

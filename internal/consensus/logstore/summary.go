@@ -95,7 +95,7 @@ func scanSegment(options Options, number uint64) (summary, []byte, error) {
 		if scanned.LastSequence != 0 && header.state.Sequence != scanned.LastSequence+1 {
 			return scanned, nil, fmt.Errorf("%w: batch %d follows batch %d in segment %d", ErrCorrupt, header.state.Sequence, scanned.LastSequence, number)
 		}
-		runs := buildRuns(number, scanned.EndOffset, header, entries, options.Annotate)
+		runs := buildRuns(number, scanned.EndOffset, header, entries, &options)
 		scanned.addBatch(header.state, alignToSector(batchHeaderSize+int(header.bodySize)), runs)
 	}
 	// A header after the invalid batch was written only after that batch was synced.

@@ -18,3 +18,7 @@ const (
 type Feature byte
 
 // Each feature is one constant. Delete it, with its conditions, when MinimumFormatVersion reaches its value.
+const (
+	// FeatureCompressedLogs: every member reads compressed Raft entries, and none returns to a release that cannot read its compressed binlog files.
+	FeatureCompressedLogs Feature = 12
+)

@@ -112,6 +112,7 @@ func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) 
 	if len(entry.Data) > 0 && entry.Data[0] >= logentry.CompressedRowsFormatVersion {
 		next.CompressesRows = true
 		next.hasFunctionsVersion3 = next.hasFunctionsVersion3 || entry.Data[0] >= functionsVersion3EntryFormatVersion
+		next.HasAppliedVersion12 = next.HasAppliedVersion12 || entry.Data[0] >= byte(logentry.FeatureCompressedLogs)
 	}
 	if entry.Configuration != nil {
 		next.Configuration = bytes.Clone(entry.Configuration)

@@ -29,6 +29,9 @@ const functionsFormatVersion = 3
 // functionsVersion3EntryFormatVersion is the first entry format whose keys may have functions version 3.
 const functionsVersion3EntryFormatVersion = 11
 
+// compressedLogsFormatVersion stores State.HasAppliedVersion12, so that release 89daf07a refuses the state.
+const compressedLogsFormatVersion = 4
+
 // The metadata keys, all below storage.FirstDataByte.
 const (
 	positionKey      = "\x01position"
@@ -62,8 +65,8 @@ func decodePosition(value []byte) (decoded position, err error) {
 	if len(value) == 0 {
 		return decoded, nil
 	}
-	if value[0] < formatVersion || value[0] > functionsFormatVersion {
-		return decoded, fmt.Errorf("stored state has format version %d, expected %d to %d", value[0], formatVersion, functionsFormatVersion)
+	if value[0] < formatVersion || value[0] > compressedLogsFormatVersion {
+		return decoded, fmt.Errorf("stored state has format version %d, expected %d to %d", value[0], formatVersion, compressedLogsFormatVersion)
 	}
 	_, err = binary.Decode(value, binary.BigEndian, &decoded)
 	return decoded, err
@@ -104,7 +107,9 @@ func (m metadataChanges) addTransaction(t *logentry.Transaction, after *State, r
 // drain writes the changes and the position of state in key order, and empties m.
 func (m metadataChanges) drain(writer storage.Writer, state *State) (err error) {
 	var version uint8 = formatVersion
-	if state.hasFunctionsVersion3 {
+	if state.HasAppliedVersion12 {
+		version = compressedLogsFormatVersion
+	} else if state.hasFunctionsVersion3 {
 		version = functionsFormatVersion
 	} else if state.CompressesRows {
 		version = compressedRowsFormatVersion
@@ -155,6 +160,7 @@ func (s *State) loadKey(key string, value []byte) (err error) {
 		stored, err = decodePosition(value)
 		s.AppliedIndex, s.AppliedTerm = stored.Index, stored.Term
 		s.CompressesRows, s.hasFunctionsVersion3 = stored.FormatVersion >= compressedRowsFormatVersion, stored.FormatVersion >= functionsFormatVersion
+		s.HasAppliedVersion12 = stored.FormatVersion >= compressedLogsFormatVersion
 		s.ClientTransactionCount, s.HashRequestCount = stored.ClientTransactionCount, stored.HashRequestCount
 	case configurationKey:
 		s.Configuration = value

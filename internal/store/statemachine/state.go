@@ -51,6 +51,8 @@ type State struct {
 	CompressesRows bool
 	// hasFunctionsVersion3 is the same for functionsVersion3EntryFormatVersion.
 	hasFunctionsVersion3 bool
+	// HasAppliedVersion12 is the same for format version 12, which no member of release 89daf07a can apply.
+	HasAppliedVersion12 bool
 	// RecordsIndex changes whenever a record may have changed. It is local to one member.
 	RecordsIndex uint64
 

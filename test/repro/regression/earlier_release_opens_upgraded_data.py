@@ -26,7 +26,7 @@ def check_scenario() -> None:
             node.query(INSERT)
         node.kill(signal.SIGTERM)
     else:
-        expect("stored state has format version 3" in node.log_path.read_text(), "the earlier release has stopped for another reason")
+        expect("has format version" in node.log_path.read_text(), "the earlier release has stopped for another reason")
     node.command[0] = TRANSLOAD
     cluster.start()
     rows = node.query("SELECT * FROM d.names")

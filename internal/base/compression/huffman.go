@@ -1,7 +1,6 @@
-package bulk
+package compression
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -22,6 +21,12 @@ const (
 	codingBytesPerSecond = 400 << 20
 )
 
+// NewHuffmanWriter returns a writer of a coded stream.
+func NewHuffmanWriter(stream io.Writer) io.Writer { return &codingWriter{stream: stream} }
+
+// NewHuffmanReader reverses NewHuffmanWriter.
+func NewHuffmanReader(stream io.Reader) io.Reader { return &codingReader{stream: stream} }
+
 type codingWriter struct {
 	stream  io.Writer
 	scratch huff0.Scratch
@@ -31,8 +36,8 @@ type codingWriter struct {
 	writeDuration time.Duration
 }
 
-// appendBlock leaves original uncoded if scratch is nil.
-func appendBlock(buffer, original []byte, scratch *huff0.Scratch) []byte {
+// appendCodedBlock leaves original uncoded if scratch is nil.
+func appendCodedBlock(buffer, original []byte, scratch *huff0.Scratch) []byte {
 	payload := original
 	if scratch != nil {
 		scratch.Reuse = huff0.ReusePolicyNone
@@ -44,37 +49,13 @@ func appendBlock(buffer, original []byte, scratch *huff0.Scratch) []byte {
 	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(payload))), payload...)
 }
 
-// Coder codes and decodes whole messages. A result is valid until the next call.
-type Coder struct {
-	scratch huff0.Scratch
-	reader  codingReader
-	result  bytes.Buffer
-}
-
-// Encode returns the coded stream of content.
-func (c *Coder) Encode(content []byte) []byte {
-	c.result.Reset()
-	for original := range slices.Chunk(content, maximumBlockSize) {
-		c.result.Write(appendBlock(c.result.AvailableBuffer(), original, &c.scratch))
-	}
-	return c.result.Bytes()
-}
-
-// Decode reverses Encode.
-func (c *Coder) Decode(coded []byte) ([]byte, error) {
-	c.result.Reset()
-	c.reader.stream, c.reader.unread = bytes.NewReader(coded), nil
-	_, err := c.result.ReadFrom(&c.reader)
-	return c.result.Bytes(), err
-}
-
 func (w *codingWriter) Write(content []byte) (int, error) {
 	for original := range slices.Chunk(content, maximumBlockSize) {
 		var scratch *huff0.Scratch
 		if w.writeDuration.Seconds()*codingBytesPerSecond >= float64(w.writtenSize) {
 			scratch = &w.scratch
 		}
-		w.block = appendBlock(w.block[:0], original, scratch)
+		w.block = appendCodedBlock(w.block[:0], original, scratch)
 		startTime := time.Now()
 		if _, err := w.stream.Write(w.block); err != nil {
 			return 0, err

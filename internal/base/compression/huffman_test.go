@@ -1,4 +1,4 @@
-package bulk
+package compression
 
 import (
 	"bytes"
@@ -16,7 +16,7 @@ func TestCodedStreamRestoresItsContent(t *testing.T) {
 	var expected []byte
 	writer := &codingWriter{stream: &stream, writeDuration: time.Hour}
 	for _, symbolCount := range []int{16, 256, 1, 2, 40} {
-		for _, size := range []int{1, 11, 300, maximumBlockSize, chunkSize + 5} {
+		for _, size := range []int{1, 11, 300, maximumBlockSize, 1<<20 + 5} {
 			content := make([]byte, size)
 			for i := range content {
 				content[i] = byte(random.IntN(symbolCount))
