@@ -31,6 +31,8 @@ func TestInProcess(t *testing.T) {
 		{"CascadesReachCopiedRows", testCascadesReachCopiedRows},
 		{"RandomSchemaChanges", testRandomSchemaChanges},
 		{"TableSwapIsNotCopiedUnderTheOldName", testTableSwapIsNotCopiedUnderTheOldName},
+		{"LoadReadsAheadOfTheBinlog", testLoadReadsAheadOfTheBinlog},
+		{"VerifyReadsAheadOfTheBinlog", testVerifyReadsAheadOfTheBinlog},
 		{"ThrottleIsAdjustable", testThrottleIsAdjustable},
 		{"SnapshotsMatchTheirSet", testSnapshotsMatchTheirSet},
 		{"RenewedSnapshotsMatchTheirSet", testRenewedSnapshotsMatchTheirSet},

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/storage"
@@ -33,7 +34,9 @@ type chunk struct {
 	// covered is the key range whose rows are all stored once the chunk and its predecessors are, or nil.
 	covered *scan.Range
 	// prefix, if set in place of covered, lets the rows stay when the load is interrupted.
-	prefix    *prefixRecord
+	prefix *prefixRecord
+	// ddlCheck must succeed before the chunk commits. It is nil for the rows of a dump.
+	ddlCheck  *source.DDLCheck
 	startTime time.Time
 	// isSorted means that the rows arrive in key order and go to sortedRows. Otherwise they are sorted like index entries.
 	isSorted   bool

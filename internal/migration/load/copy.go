@@ -30,13 +30,14 @@ func (l *loader) copyJobs(ctx context.Context, r *round, jobs []*scan.Job, maxim
 	if err := snapshot.RejectNontransactionalTables(ctx, listTargetTables(jobs)); err != nil {
 		return err
 	}
+	r.queue.retainWatcher(snapshot)
 	c := &copier{loader: l, round: r, openChunks: map[string]*chunk{}}
 	startTime := time.Now()
 	readError := scan.Run(ctx, snapshot, jobs, scan.Options{
 		Limiter: l.options.Throttle, MaximumAge: maximumAge, RangeQueryBytes: l.options.RangeQueryBytes, StalledRunCount: l.stalls.stalledRoundCount,
 		WorkerCount: l.options.ConnectionCount, Evaluator: l.options.Evaluator,
 		ShouldEndEarly: func() bool {
-			return time.Since(startTime) >= maximumAge/earlyEndDivisor && snapshot.IsReceiveBufferNearlyFull()
+			return r.queue.getRejection() != nil || (time.Since(startTime) >= maximumAge/earlyEndDivisor && snapshot.IsReceiveBufferNearlyFull())
 		},
 	}, c.copyRangeQuery)
 	var addError error
@@ -71,7 +72,7 @@ func (c *copier) copyRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery
 		if current.getFillRatio() < 1 {
 			return current.addRow(key, row)
 		}
-		if err := c.snapshot.ConfirmUnchanged(ctx, table); err != nil {
+		if err := c.coverPastReads(ctx, current); err != nil {
 			return err
 		}
 		full := current
@@ -87,7 +88,8 @@ func (c *copier) copyRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery
 		return err
 	}
 	c.options.ReadCounts.addChunk(current)
-	current.covered.Upper = rangeQuery.Range.Upper
+	// The check also covers the earlier range queries of the chunk.
+	current.covered.Upper, current.ddlCheck = rangeQuery.Range.Upper, rangeQuery.TakeDDLCheck()
 	_, upperKey := rangeQuery.Range.EncodeKeys(table)
 	if string(upperKey) == string(rangeEndKey) || current.getFillRatio() >= 0.5 || time.Since(current.startTime) >= c.getCommitInterval()/2 {
 		return c.queue.add(ctx, current)
@@ -97,6 +99,12 @@ func (c *copier) copyRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery
 	defer c.mutex.Unlock()
 	c.openChunks[string(upperKey)] = current
 	return nil
+}
+
+// coverPastReads gives a check for DDL to target, which is full before its range query has ended.
+func (c *copier) coverPastReads(ctx context.Context, target *chunk) error {
+	target.ddlCheck = c.snapshot.NewDDLCheck(target.table)
+	return target.ddlCheck.CoverPastReads(ctx)
 }
 
 // split ends the range of c before row, and returns the chunk that continues it.

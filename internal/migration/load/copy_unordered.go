@@ -62,7 +62,7 @@ func (c *copier) copyUnorderedRangeQuery(ctx context.Context, rangeQuery *scan.R
 		// A prefix must have no gap, so the chunks enter the queue in order.
 		waitForPrevious := addPreviousChunk
 		addChunk := sync.OnceValue(func() error {
-			return c.addBufferedChunk(ctx, next, full, func() error { return cmp.Or(c.snapshot.ConfirmUnchanged(ctx, table), waitForPrevious()) })
+			return c.addBufferedChunk(ctx, next, full, func() error { return cmp.Or(c.coverPastReads(ctx, next), waitForPrevious()) })
 		})
 		addPreviousChunk = addChunk
 		// The scan has reserved the memory for a large row only during this call.
@@ -75,7 +75,7 @@ func (c *copier) copyUnorderedRangeQuery(ctx context.Context, rangeQuery *scan.R
 	if err := cmp.Or(pending.Wait(), readError); err != nil {
 		return err
 	}
-	if isResumed {
+	if last.ddlCheck = rangeQuery.TakeDDLCheck(); isResumed {
 		last.prefix = &prefixRecord{ConfirmedRowID: prefix.ConfirmedRowID, HasLastRow: true}
 	} else {
 		last.covered = &scan.Range{}

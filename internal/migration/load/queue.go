@@ -66,11 +66,18 @@ type chunkQueue struct {
 	chunks      []*chunk
 	memoryBytes int64
 	hasEnded    bool
+	// releaseWatcher may be nil.
+	releaseWatcher func()
+	// rejection is the first failure of a chunk's check for DDL.
+	rejection error
+
+	// rejectedTableIDs have a chunk that was not committed. Only commitAll uses them.
+	rejectedTableIDs map[uint32]bool
 }
 
 // newChunkQueue returns an empty queue, which the caller must discard.
 func (l *loader) newChunkQueue(ctx context.Context, gtidSet *gtid.Set) *chunkQueue {
-	queue := &chunkQueue{loader: l, ctx: ctx, gtidSet: gtidSet, changed: make(chan struct{}, 1)}
+	queue := &chunkQueue{loader: l, ctx: ctx, gtidSet: gtidSet, changed: make(chan struct{}, 1), rejectedTableIDs: map[uint32]bool{}}
 	queue.replications.SetLimit(maximumReplicationCount)
 	return queue
 }
@@ -127,9 +134,12 @@ func (q *chunkQueue) takeChunks() (chunks []*chunk, release func()) {
 func (q *chunkQueue) discard() {
 	_, release := q.takeChunks()
 	release()
+	if q.releaseWatcher != nil {
+		q.releaseWatcher()
+	}
 }
 
-// commitAll returns nil once the queue has ended and all of its chunks are applied.
+// commitAll returns nil once the queue has ended and each of its chunks is applied or rejected. See selectConfirmedChunks.
 func (q *chunkQueue) commitAll(ctx context.Context) error {
 	for timeout := time.After(q.loader.getCommitInterval()); ; {
 		q.mutex.Lock()
@@ -137,11 +147,12 @@ func (q *chunkQueue) commitAll(ctx context.Context) error {
 		q.mutex.Unlock()
 		switch {
 		case isEmpty && hasEnded:
+			q.discard()
 			return nil
 		case !isEmpty && (isFull || hasEnded || timeout == nil):
 			timeout = time.After(q.loader.getCommitInterval())
 			chunks, release := q.takeChunks()
-			err := q.loader.commitGroups(ctx, chunks, q.gtidSet)
+			err := q.loader.commitGroups(ctx, q.selectConfirmedChunks(ctx, chunks), q.gtidSet)
 			if release(); err != nil {
 				return err
 			}

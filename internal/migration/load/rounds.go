@@ -2,6 +2,7 @@ package load
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -107,9 +108,10 @@ func (l *loader) readRounds(ctx context.Context, snapshot *source.Snapshot, jobs
 // replaceSnapshot ends the snapshot of previous, and returns the transactions after it. The next snapshot is nil if
 // the stream has invalidated a table.
 func (l *loader) replaceSnapshot(ctx context.Context, previous *round) (next *source.Snapshot, received *source.ReceivedTransactions, err error) {
+	received = previous.snapshot.TakeReceived()
 	select {
 	case <-previous.reached:
-		if !needsDefinitions(l.epoch.State()) {
+		if !needsDefinitions(l.epoch.State()) && previous.snapshot.ShouldRenew(ctx) {
 			if received, err = previous.snapshot.Renew(ctx); err == nil {
 				next, err = l.acceptSnapshot(ctx, previous.snapshot)
 				return next, received, err
@@ -117,7 +119,6 @@ func (l *loader) replaceSnapshot(ctx context.Context, previous *round) (next *so
 			l.options.Logger.Debug("load snapshot not renewed", "cause", err)
 		}
 	default:
-		received = previous.snapshot.TakeReceived()
 	}
 	previous.snapshot.Close()
 	if err := previous.waitUntilReached(ctx); err != nil {
@@ -153,7 +154,7 @@ func (l *loader) writeRound(ctx context.Context, r *round) error {
 	if err := l.publishCompleteTables(ctx, r.gtidSet); err != nil {
 		return err
 	}
-	return l.stalls.observeTables(l.epoch.State())
+	return cmp.Or(l.stalls.observeTables(l.epoch.State()), r.queue.getRejection())
 }
 
 // hasChangedTables reports whether after has another definition of one of tables, or other copied ranges than before.

@@ -125,7 +125,10 @@ func (l *loader) readBesideStream(ctx context.Context, snapshot *source.Snapshot
 	})
 	group.Go(func() error {
 		defer close(committed)
-		return current.queue.commitAll(ctx)
+		if err := current.queue.commitAll(ctx); err != nil {
+			return err
+		}
+		return current.queue.getRejection()
 	})
 	group.Go(func() (err error) {
 		for err == nil {

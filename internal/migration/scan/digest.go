@@ -261,7 +261,7 @@ func (p *RangeQuery) MatchDigest(ctx context.Context, expected *Digest, upper Bo
 		} else if err != nil {
 			return err
 		}
-		return p.snapshot.FinishRead(ctx, conn, p.Table)
+		return p.ddlCheck.FinishRead(ctx, conn)
 	})
 	if err != nil || actual.isInvalid || actual.rowCount != expected.rowCount || actual.combined != expected.getCombinedHash() {
 		return false, err

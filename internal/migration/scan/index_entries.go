@@ -103,6 +103,6 @@ func (p *RangeQuery) readVirtualValues(ctx context.Context, index InferredIndex,
 		if err != nil {
 			return p.translateMissingIndex(index.Index, err)
 		}
-		return p.snapshot.FinishRead(ctx, conn, p.Table)
+		return p.ddlCheck.FinishRead(ctx, conn)
 	})
 }

@@ -95,7 +95,7 @@ func (p *RangeQuery) readDocumentTypes(ctx context.Context, conn *source.Conn, c
 		if nodes, arguments = nodes[:0], arguments[:0]; err != nil {
 			return err
 		}
-		return p.snapshot.FinishRead(ctx, conn, p.Table)
+		return p.ddlCheck.FinishRead(ctx, conn)
 	}
 	var joinedNodes []pathNode
 	column, canJoin := formatColumn(&p.Table.Columns[columnIndex]), conn.Profile().HasJSONTable && !IsOrdered(p.Table)

@@ -61,5 +61,5 @@ func (p *RangeQuery) readTypesOfPaths(ctx context.Context, conn *source.Conn, do
 	if typeCount != len(nodes) {
 		return errTruncatedScan
 	}
-	return p.snapshot.FinishRead(ctx, conn, p.Table)
+	return p.ddlCheck.FinishRead(ctx, conn)
 }

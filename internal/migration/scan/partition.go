@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -22,7 +24,7 @@ func (p *RangeQuery) CanReadPartitions(ctx context.Context, names []string) (boo
 		for _, slice := range listed {
 			sourceNames = append(sourceNames, slice.partition)
 		}
-		return p.snapshot.FinishRead(ctx, conn, p.Table)
+		return p.ddlCheck.FinishRead(ctx, conn)
 	})
 	slices.Sort(sourceNames)
 	return err == nil && slices.Equal(slices.Compact(sourceNames), slices.Sorted(slices.Values(names))), err
@@ -35,14 +37,25 @@ func (p *RangeQuery) ReadPartitions(ctx context.Context, names []string, visit f
 	for index, name := range names {
 		planned[index].partition = name
 	}
-	return p.readEachSlice(ctx, planned, func(ctx context.Context, index int, query *RangeQuery) error {
-		err := query.readOnOneConnection(ctx, func(_ []byte, row rowcodec.Row) error {
-			visit(index, row)
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.Go(func() error {
+		return p.readEachSlice(ctx, planned, func(readContext context.Context, index int, query *RangeQuery) error {
+			query.ddlCheck = p.snapshot.NewDDLCheck(p.Table)
+			if err := query.readOnOneConnection(readContext, func(_ []byte, row rowcodec.Row) error {
+				visit(index, row)
+				return nil
+			}); err != nil {
+				return err
+			}
+			checks.Go(func() error {
+				err := query.ddlCheck.Wait(ctx)
+				if err == nil {
+					finish(index)
+				}
+				return err
+			})
 			return nil
 		})
-		if err == nil {
-			finish(index)
-		}
-		return err
 	})
+	return checks.Wait()
 }

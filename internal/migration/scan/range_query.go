@@ -30,8 +30,12 @@ type RangeQuery struct {
 
 	snapshot *source.Snapshot
 	conns    *connPool
-	limiter  *rate.Limiter
-	rowLimit int
+	// ddlCheck covers the reads so far. It is nil after TakeDDLCheck.
+	ddlCheck *source.DDLCheck
+	// onConfirmed may be nil.
+	onConfirmed func()
+	limiter     *rate.Limiter
+	rowLimit    int
 	// evaluator may be nil.
 	evaluator         schemachange.Evaluator
 	getGlobalTimeZone func() (*time.Location, error)
@@ -68,7 +72,7 @@ type rowVisitor func(key []byte, row rowcodec.Row) error
 // Read passes the rows of the range query to visit. Rows of an ordered table are checked to
 // ascend within Range, so a source that orders keys differently causes an error, not a gap.
 //
-// The rows are those of the snapshot only if Read returns nil.
+// The rows are those of the snapshot only if Read returns nil and the check for DDL succeeds; see OnConfirmed and TakeDDLCheck.
 func (p *RangeQuery) Read(ctx context.Context, visit rowVisitor) error {
 	planned, err := p.planSlices(ctx)
 	if err != nil {
@@ -90,7 +94,7 @@ func (p *RangeQuery) readOnOneConnection(ctx context.Context, visit rowVisitor) 
 		if err := p.readWithIndexedValues(ctx, conn, readRows, visit); err != nil {
 			return err
 		}
-		return p.snapshot.FinishRead(ctx, conn, p.Table)
+		return p.ddlCheck.FinishRead(ctx, conn)
 	})
 }
 

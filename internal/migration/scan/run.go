@@ -59,6 +59,8 @@ type scheduler struct {
 	workerCount           int
 	getGlobalTimeZone     func() (*time.Location, error)
 	memory, outlierMemory rowMemory
+	// unconfirmed has the processed range queries whose check for DDL is pending.
+	unconfirmed chan pendingCheck
 	// stopContext ends when no more range queries are to start, except those of started atomic jobs.
 	stopContext context.Context
 	stop        context.CancelFunc
@@ -75,7 +77,7 @@ type scheduler struct {
 
 // Run calls process concurrently with range queries that together cover the jobs;
 // earlier jobs have priority. process must call RangeQuery.Read once, unless RangeQuery.MatchDigest succeeds. Run returns nil when all
-// range queries are processed or the snapshot has reached MaximumAge.
+// range queries are processed or the snapshot has reached MaximumAge, and their checks for DDL have succeeded.
 //
 // If DDL after the snapshot invalidates a read, Run lets the running range queries and atomic jobs end, and
 // returns an error that source.IsCausedByDDL.
@@ -99,17 +101,30 @@ func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Op
 		go snapshot.MonitorHealth(monitorContext, s.changed.Broadcast)
 	}
 
-	changeErrors := make([]error, s.workerCount)
-	for i := range s.workerCount {
+	changeErrors := make([]error, s.workerCount+1)
+	start := func(index int, run func() error) {
 		group.Go(func() error {
-			err := s.runWorker(ctx, process)
+			err := run()
 			if source.IsCausedByDDL(err) {
-				changeErrors[i] = err
+				changeErrors[index] = err
 				return nil
 			}
 			return err
 		})
 	}
+	s.unconfirmed = make(chan pendingCheck, maximumPendingCheckCount)
+	var workers sync.WaitGroup
+	for i := range s.workerCount {
+		workers.Add(1)
+		start(i, func() error {
+			defer workers.Done()
+			return s.runWorker(ctx, process)
+		})
+	}
+	start(s.workerCount, func() error { return s.confirmRangeQueries(ctx) })
+	workers.Wait()
+	stopMonitor()
+	close(s.unconfirmed)
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -139,7 +154,7 @@ func (s *scheduler) runWorker(ctx context.Context, process func(context.Context,
 		if rangeQuery == nil {
 			break
 		}
-		rangeQuery.snapshot, rangeQuery.conns = s.snapshot, s.conns
+		rangeQuery.snapshot, rangeQuery.conns, rangeQuery.ddlCheck = s.snapshot, s.conns, s.snapshot.NewDDLCheck(rangeQuery.Table)
 		rangeQuery.evaluator, rangeQuery.getGlobalTimeZone = s.options.Evaluator, s.getGlobalTimeZone
 		rangeQuery.outlier = outlierReservation{memory: s.outlierMemory, meanRowBytes: rangeQuery.estimatedRowBytes}
 		err := s.splitRangeQuery(ctx, target, rangeQuery, idleCount)
@@ -151,6 +166,7 @@ func (s *scheduler) runWorker(ctx context.Context, process func(context.Context,
 			return err
 		}
 		s.finishRangeQuery(job, target, rangeQuery)
+		s.queueCheck(ctx, rangeQuery)
 		if s.options.ShouldEndEarly != nil && s.options.ShouldEndEarly() {
 			s.expire()
 		}

@@ -70,7 +70,7 @@ func (p *RangeQuery) planSlices(ctx context.Context) (planned []tableSlice, err 
 		if err != nil {
 			return err
 		}
-		return p.snapshot.FinishRead(ctx, conn, table)
+		return p.ddlCheck.FinishRead(ctx, conn)
 	})
 	return planned, err
 }

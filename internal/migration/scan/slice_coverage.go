@@ -32,7 +32,7 @@ func (p *RangeQuery) confirmCoverage(ctx context.Context, planned []tableSlice) 
 				return err
 			}
 		}
-		return p.snapshot.FinishRead(ctx, conn, p.Table)
+		return p.ddlCheck.FinishRead(ctx, conn)
 	})
 	return isCovered, err
 }

@@ -46,7 +46,8 @@ type ddlHistory struct {
 	newTables map[ddl.Name]bool
 	// renamedDatabases had a table or column renamed, which also changes foreign keys and triggers that refer to it.
 	renamedDatabases map[string]bool
-	hasUnknownChange bool
+	// unknownChanges are the statements that could not be classified, and so may have changed anything.
+	unknownChanges gtid.Set
 }
 
 // alterStatement changes one table in place.
@@ -67,7 +68,7 @@ func newDDLHistory() *ddlHistory {
 func (h *ddlHistory) addStatement(id gtid.GTID, session ddl.Session, sql string) {
 	classification, err := ddl.Classify(session, sql)
 	if err != nil {
-		h.hasUnknownChange = true
+		h.unknownChanges.Add(id)
 		return
 	}
 	action, object := classification.Action, classification.Object
@@ -142,7 +143,7 @@ func (h *ddlHistory) setCatalog(definitions *catalog.Catalog) {
 // hasChangedTable reports whether a statement of executed may have changed what a read of table returns.
 func (h *ddlHistory) hasChangedTable(table *catalog.Table, executed gtid.Set) bool {
 	name := ddl.Name{Database: table.Database, Name: table.Name}
-	isExecuted := func(changes *gtid.Set) bool { return changes != nil && !changes.Subtract(executed).Equal(*changes) }
+	isExecuted := func(changes *gtid.Set) bool { return changes != nil && changes.Intersects(executed) }
 	return isExecuted(h.changedTables[name]) || isExecuted(h.changedTables[ddl.Name{Database: table.Database}]) ||
 		slices.ContainsFunc(h.deferredAlters, func(statement alterStatement) bool { return statement.table == name })
 }

@@ -24,6 +24,16 @@ type ReceivedTransactions struct {
 	gtidSet       gtid.Set
 	serverVersion int
 	transactions  []*binlog.Transaction
+	// watcher, if set, has the transactions until collect is called.
+	watcher *definitionWatcher
+}
+
+// collect ends the buffering of r.watcher, and takes what that has received.
+func (r *ReceivedTransactions) collect() {
+	if r != nil && r.watcher != nil {
+		r.watcher.useBuffer(func(buffer *transactionBuffer) { r.transactions, *buffer = buffer.transactions, transactionBuffer{} })
+		r.watcher = nil
+	}
 }
 
 // EstimateTransactionMemory returns a number of bytes.
@@ -33,7 +43,7 @@ func EstimateTransactionMemory(transaction *binlog.Transaction) int {
 
 // Next is BinlogStream.Next.
 func (r *ReceivedTransactions) Next() (*binlog.Transaction, error) {
-	if len(r.transactions) == 0 {
+	if r.collect(); len(r.transactions) == 0 {
 		return nil, ErrEndOfReceived
 	}
 	next := r.transactions[0]
@@ -43,7 +53,7 @@ func (r *ReceivedTransactions) Next() (*binlog.Transaction, error) {
 
 // RestrictTo drops the first transaction that set lacks, and all later ones. r may be nil.
 func (r *ReceivedTransactions) RestrictTo(set gtid.Set) *ReceivedTransactions {
-	if r != nil {
+	if r.collect(); r != nil {
 		r.transactions = r.transactions[:countPrefixWithin(r.transactions, set)]
 	}
 	return r
@@ -72,7 +82,7 @@ type TransactionCache struct {
 
 // Store replaces the content with received, which may be nil.
 func (c *TransactionCache) Store(received *ReceivedTransactions) {
-	if c != nil {
+	if received.collect(); c != nil {
 		c.received.Store(received)
 	}
 }
@@ -122,11 +132,10 @@ func (b *transactionBuffer) movePrefix(set gtid.Set, earlier *transactionBuffer)
 	return !slices.ContainsFunc(b.transactions, func(later *binlog.Transaction) bool { return set.Contains(later.GTID) })
 }
 
-// TakeReceived returns the transactions that s has received after its set. It must not be followed by Renew.
+// TakeReceived returns the transactions after the set of s. A retained watcher adds to them until they are restricted or stored.
+// Renew invalidates the result.
 func (s *Snapshot) TakeReceived() *ReceivedTransactions {
-	var taken transactionBuffer
-	s.watcher.useBuffer(func(buffer *transactionBuffer) { taken = buffer.takeAll() })
-	return &ReceivedTransactions{s.GTIDSet, s.watcher.serverVersion, taken.transactions}
+	return &ReceivedTransactions{gtidSet: s.GTIDSet, serverVersion: s.watcher.serverVersion, watcher: s.watcher}
 }
 
 // IsReceiveBufferNearlyFull reports whether s still has all transactions after its set, and will soon have to drop some.

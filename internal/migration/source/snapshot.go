@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,10 +48,11 @@ type Snapshot struct {
 	options SnapshotOptions
 	usage   *usage
 	// readers are Connections and their compressed connections.
-	readers      []*Conn
-	watcher      *definitionWatcher
-	stopWatchdog func()
-	unsubscribe  func()
+	readers        []*Conn
+	watcher        *definitionWatcher
+	releaseWatcher func()
+	stopWatchdog   func()
+	unsubscribe    func()
 	// stopBaseline must be called before writers are delayed.
 	stopBaseline func()
 	lockedCopy   lockedCopy
@@ -114,7 +116,9 @@ func (s *Snapshot) open(ctx context.Context) error {
 		return err
 	}
 	isCompressed = isCompressed && (!hasCompressedConnections || linkRate < watcherCompressionThreshold)
-	s.watcher, err = startDefinitionWatcher(ctx, s.config, s.GTIDSet, isCompressed, s.options, subscription)
+	if s.watcher, err = startDefinitionWatcher(ctx, s.config, s.GTIDSet, isCompressed, s.options, subscription); err == nil {
+		s.releaseWatcher = s.watcher.retain()
+	}
 	return err
 }
 
@@ -174,6 +178,23 @@ func (s *Snapshot) executeOnReaders(ctx context.Context, statements ...string) e
 	return runConcurrently(len(s.readers), func(i int) error { return s.readers[i].Execute(ctx, statements...) })
 }
 
+// maximumRenewalDelay is about the time that a new snapshot takes longer than a renewal.
+const maximumRenewalDelay = 500 * time.Millisecond
+
+// ShouldRenew reports whether Renew would be quick. It would wait for a watcher that is behind the source, whereas
+// the watcher of a new snapshot receives the later binlog meanwhile, on a connection of its own.
+func (s *Snapshot) ShouldRenew(ctx context.Context) bool {
+	if !s.isRenewable() {
+		return false
+	}
+	executed, err := s.watcher.readExecuted(ctx)
+	ctx, cancel := context.WithTimeout(ctx, maximumRenewalDelay)
+	defer cancel()
+	return err == nil && s.watcher.confirmNoStatement(ctx, executed) == nil
+}
+
+func (s *Snapshot) isRenewable() bool { return s.stopWatchdog != nil && s.lockedCopy.conn == nil }
+
 // Renew moves s, on which no read may be running, to the source's current set, without locked copies. That takes a fraction of the
 // time of OpenSnapshot. It returns the transactions after the previous set, after an error too. An error leaves s fit only for Close.
 // Renew fails once DDL has run, since the watcher's history then belongs to the previous set.
@@ -188,11 +209,11 @@ func (s *Snapshot) Renew(ctx context.Context) (*ReceivedTransactions, error) {
 			err = fmt.Errorf("the snapshot's set %s is no prefix of the binlog: %w", s.GTIDSet, ErrRetry)
 		}
 	})
-	return &ReceivedTransactions{previousSet, s.watcher.serverVersion, earlier.transactions}, err
+	return &ReceivedTransactions{gtidSet: previousSet, serverVersion: s.watcher.serverVersion, transactions: earlier.transactions}, err
 }
 
 func (s *Snapshot) restartReaders(ctx context.Context) error {
-	if s.stopWatchdog == nil || s.lockedCopy.conn != nil {
+	if !s.isRenewable() {
 		return fmt.Errorf("only a snapshot of InnoDB tables can be renewed: %w", ErrRetry)
 	}
 	connector := startConnector(ctx, s.config, auxiliarySessionCount)
@@ -234,7 +255,8 @@ func (s *Snapshot) Close() {
 		s.unsubscribe()
 	}
 	if s.watcher != nil {
-		s.watcher.close()
+		s.watcher.control.Close()
+		s.releaseWatcher()
 	}
 }
 

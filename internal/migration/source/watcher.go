@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
@@ -22,7 +23,10 @@ var ErrDefinitionChanged = fmt.Errorf("DDL ran on the source after the snapshot;
 // silently returns the other table's rows. Locking the tables for the life of the snapshot would
 // stall the application behind any waiting DDL. So readers take no lasting lock, and ask afterward.
 type definitionWatcher struct {
+	config Config
 	cancel context.CancelFunc
+	// referenceCount counts the snapshot and the calls of retain. The watcher ends when it reaches zero.
+	referenceCount atomic.Int64
 	// leaveFeed makes the watcher continue on a binlog connection of its own, unless it has one.
 	leaveFeed     context.CancelFunc
 	done          chan struct{}
@@ -68,7 +72,7 @@ func startDefinitionWatcher(ctx context.Context, config Config, gtidSet gtid.Set
 		return nil, err
 	}
 	w := &definitionWatcher{
-		cancel: cancel, done: make(chan struct{}), control: control, seen: gtidSet.Clone(), nameCase: nameCase,
+		config: config, cancel: cancel, done: make(chan struct{}), control: control, seen: gtidSet.Clone(), nameCase: nameCase,
 		history: newDDLHistory(), serverVersion: control.Profile().SQLVersion, buffer: transactionBuffer{limitBytes: options.ReceiveBufferBytes},
 		unwatchedUUID: options.UnwatchedUUID,
 	}
@@ -136,10 +140,15 @@ func (w *definitionWatcher) followStream(stream *BinlogStream) error {
 	}
 }
 
-func (w *definitionWatcher) close() {
-	w.cancel()
-	w.control.Close()
-	<-w.done
+// retain keeps w running until release is called, which may be repeated.
+func (w *definitionWatcher) retain() (release func()) {
+	w.referenceCount.Add(1)
+	return sync.OnceFunc(func() {
+		if w.referenceCount.Add(-1) == 0 {
+			w.cancel()
+			<-w.done
+		}
+	})
 }
 
 func (w *definitionWatcher) setError(err error) {
@@ -198,15 +207,60 @@ const purgeCheckDelay = 3 * time.Second
 
 // rejectPurged returns an error if w lacks a purged transaction of executed. One that was added to gtid_purged never arrives.
 func (w *definitionWatcher) rejectPurged(ctx context.Context, executed gtid.Set) error {
-	return w.useControl(func(control *Conn) error {
-		purged, err := control.ReadPurgedGTIDSet(ctx)
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		if missing := purged.Intersect(executed).Subtract(w.seen); !missing.IsEmpty() {
-			return fmt.Errorf("watch for DDL: the source has purged %s: %w", missing, ErrRetry)
-		}
+	var purged gtid.Set
+	readPurged := func(conn *Conn) (err error) {
+		purged, err = conn.ReadPurgedGTIDSet(ctx)
 		return err
-	})
+	}
+	// The control connection ends with the snapshot.
+	if w.useControl(readPurged) != nil {
+		conn, err := Connect(ctx, w.config)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		if err := readPurged(conn); err != nil {
+			return err
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if missing := purged.Intersect(executed).Subtract(w.seen); !missing.IsEmpty() {
+		return fmt.Errorf("watch for DDL: the source has purged %s: %w", missing, ErrRetry)
+	}
+	return nil
+}
+
+// checkReceived is check without the wait, so nil proves nothing. It also reports a watcher that has failed before executed.
+func (w *definitionWatcher) checkReceived(executed gtid.Set, subject string, isChanged func(*ddlHistory) bool) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err != nil && !w.seen.ContainsSet(w.selectLogged(executed)) {
+		return w.getFailure()
+	}
+	return w.checkHistory(executed, subject, isChanged)
+}
+
+// selectLogged returns the transactions of executed that the source's binlog has.
+func (w *definitionWatcher) selectLogged(executed gtid.Set) gtid.Set {
+	return executed.Subtract(executed.FilterByUUID(w.unwatchedUUID))
+}
+
+// getFailure needs w.mutex.
+func (w *definitionWatcher) getFailure() error {
+	if GetErrorNumber(w.err) == sqlerror.BinlogReadFailed {
+		// A new snapshot has a new position. The stream that applies rows reports a lasting cause.
+		return fmt.Errorf("watch for DDL: %s: %w", w.err.Error(), ErrRetry)
+	}
+	return w.err
+}
+
+// checkHistory needs w.mutex.
+func (w *definitionWatcher) checkHistory(executed gtid.Set, subject string, isChanged func(*ddlHistory) bool) error {
+	if w.history.unknownChanges.Intersects(executed) || isChanged(w.history) {
+		return fmt.Errorf("%s: %w", subject, ErrDefinitionChanged)
+	}
+	return nil
 }
 
 // check waits until the history has the DDL of executed, and then returns ErrDefinitionChanged if isChanged.
@@ -226,24 +280,16 @@ func (w *definitionWatcher) check(ctx context.Context, executed gtid.Set, subjec
 	})()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for logged := executed.Subtract(executed.FilterByUUID(w.unwatchedUUID)); !w.seen.ContainsSet(logged); {
-		w.awaited = w.awaited.Union(logged)
+	logged := w.selectLogged(executed)
+	for w.awaited = w.awaited.Union(logged); !w.seen.ContainsSet(logged); w.advanced.Wait() {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		if GetErrorNumber(w.err) == sqlerror.BinlogReadFailed {
-			// A new snapshot has a new position. The stream that applies rows reports a lasting cause.
-			return fmt.Errorf("watch for DDL: %s: %w", w.err.Error(), ErrRetry)
-		}
 		if w.err != nil {
-			return w.err
+			return w.getFailure()
 		}
-		w.advanced.Wait()
 	}
-	if w.history.hasUnknownChange || isChanged(w.history) {
-		return fmt.Errorf("%s: %w", subject, ErrDefinitionChanged)
-	}
-	return nil
+	return w.checkHistory(executed, subject, isChanged)
 }
 
 // SetCatalog supplies the definitions that the tables have at the snapshot. From then on, DDL that keeps a
@@ -255,40 +301,4 @@ func (s *Snapshot) SetCatalog(definitions *catalog.Catalog) {
 	if s.watcher.history.definitions == nil {
 		s.watcher.history.setCatalog(definitions)
 	}
-}
-
-// ConfirmUnchanged returns nil only if everything read from table before the call belongs to the
-// snapshot. It may be called concurrently.
-func (s *Snapshot) ConfirmUnchanged(ctx context.Context, table *catalog.Table) error {
-	executed, err := s.watcher.readExecuted(ctx)
-	if err != nil {
-		return err
-	}
-	return s.confirmUnchangedAt(ctx, table, executed)
-}
-
-// FinishRead is ConfirmUnchanged for a read on conn, whose metadata locks it releases. DDL that waited
-// for those locks does not invalidate the read.
-func (s *Snapshot) FinishRead(ctx context.Context, conn *Conn, table *catalog.Table) error {
-	readExecuted := conn.ReadExecutedGTIDSet
-	if !conn.Profile().ShowsLatestGTIDSet {
-		readExecuted = s.watcher.readExecuted
-	}
-	executed, err := readExecuted(ctx)
-	if err != nil {
-		return err
-	}
-	if err := conn.ReleaseMetadataLocks(ctx); err != nil {
-		return err
-	}
-	return s.confirmUnchangedAt(ctx, table, executed)
-}
-
-func (s *Snapshot) confirmUnchangedAt(ctx context.Context, table *catalog.Table, executed gtid.Set) error {
-	if err := s.rejectIncompleteTable(ctx, table); err != nil {
-		return err
-	}
-	return s.watcher.check(ctx, executed, "table "+table.QualifiedName(), func(history *ddlHistory) bool {
-		return history.hasChangedTable(table, executed)
-	})
 }

@@ -37,7 +37,7 @@ func (c *tableComparison) beginSnapshot(reader *statemachine.View, table *catalo
 	}
 }
 
-// compareRangeQuery discards its findings if confirmUnchanged fails after the reads.
+// compareRangeQuery discards its findings if confirmUnchanged, or the check for DDL on the source, fails after the reads.
 func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery, evaluator schemachange.Evaluator, confirmUnchanged func(*catalog.Table) error) error {
 	comparison := rangeQueryComparison{
 		reader: c.reader, table: c.table, evaluator: evaluator,
@@ -50,6 +50,13 @@ func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *sca
 	if err := cmp.Or(confirmUnchanged(c.table), readError); err != nil {
 		return err
 	}
+	found, keys := comparison.findings, rangeQuery.Range
+	rangeQuery.OnConfirmed(func() { c.addFindings(keys, &found) })
+	return nil
+}
+
+// addFindings marks keys as compared.
+func (c *tableComparison) addFindings(keys scan.Range, comparison *findings) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, difference := range comparison.Result.Differences {
@@ -63,9 +70,8 @@ func (c *tableComparison) compareRangeQuery(ctx context.Context, rangeQuery *sca
 	c.Result.ClusterRows += comparison.Result.ClusterRows
 	c.ByteCount += comparison.ByteCount
 	c.TransferredRowCount += comparison.TransferredRowCount
-	c.compared = c.compared.Add(c.table, rangeQuery.Range)
+	c.compared = c.compared.Add(c.table, keys)
 	c.Segments = []scan.RangeSet{c.compared}
-	return nil
 }
 
 // savePrefix ignores a table with partitions, since the source inserts rows into each of them.

@@ -2,6 +2,7 @@
 package proxy
 
 import (
+	"bytes"
 	"cmp"
 	"net"
 	"sync"
@@ -29,6 +30,8 @@ type Condition struct {
 	ChunkSize int
 	// MaxReadSize, unless zero, blocks a connection at a longer read, as a path does that loses large packets.
 	MaxReadSize int
+	// BlocksMarked is Blocked for the connections that SetMarker selects.
+	BlocksMarked bool
 }
 
 // Proxy forwards connections to one target.
@@ -37,10 +40,12 @@ type Proxy struct {
 	target     string
 	byteCounts [2]atomic.Int64
 
-	mutex       sync.Mutex
-	changed     *sync.Cond
-	conditions  [2]Condition
-	connections map[net.Conn]struct{}
+	mutex      sync.Mutex
+	changed    *sync.Cond
+	conditions [2]Condition
+	marker     []byte
+	// connections is true for the marked ones.
+	connections map[net.Conn]bool
 }
 
 // Start listens on a free loopback port and forwards to target.
@@ -49,7 +54,7 @@ func Start(target string) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	proxy := &Proxy{listener: listener, target: target, connections: map[net.Conn]struct{}{}}
+	proxy := &Proxy{listener: listener, target: target, connections: map[net.Conn]bool{}}
 	proxy.changed = sync.NewCond(&proxy.mutex)
 	go func() {
 		for {
@@ -77,6 +82,13 @@ func (p *Proxy) SetCondition(direction Direction, condition Condition) {
 	p.changed.Broadcast()
 }
 
+// SetMarker marks each connection on which a later read contains marker.
+func (p *Proxy) SetMarker(marker string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.marker = []byte(marker)
+}
+
 // DropConnections closes the current connections and discards the bytes that they hold back.
 func (p *Proxy) DropConnections() {
 	p.mutex.Lock()
@@ -102,7 +114,7 @@ func (p *Proxy) serve(client net.Conn) {
 	}
 	defer server.Close()
 	p.mutex.Lock()
-	p.connections[client], p.connections[server] = struct{}{}, struct{}{}
+	p.connections[client], p.connections[server] = false, false
 	p.mutex.Unlock()
 
 	finished := make(chan struct{}, 2)
@@ -123,7 +135,7 @@ func (p *Proxy) forward(from, to net.Conn, direction Direction) {
 	for {
 		length, readError := from.Read(buffer[:cmp.Or(condition.ChunkSize, len(buffer))])
 		// The end of the stream is held back too: a partitioned peer does not learn that the other side closed.
-		condition = p.waitUntilUnblocked(from, direction, length)
+		condition = p.waitUntilUnblocked(from, to, direction, buffer[:length])
 		time.Sleep(condition.Delay)
 		p.byteCounts[direction].Add(int64(length))
 		if _, err := to.Write(buffer[:length]); err != nil || readError != nil {
@@ -132,12 +144,17 @@ func (p *Proxy) forward(from, to net.Conn, direction Direction) {
 	}
 }
 
-func (p *Proxy) waitUntilUnblocked(connection net.Conn, direction Direction, length int) Condition {
+func (p *Proxy) waitUntilUnblocked(from, to net.Conn, direction Direction, content []byte) Condition {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if _, isOpen := p.connections[from]; isOpen && p.marker != nil && bytes.Contains(content, p.marker) {
+		p.connections[from], p.connections[to] = true, true
+	}
 	for {
 		condition := p.conditions[direction]
-		if _, isOpen := p.connections[connection]; !isOpen || !condition.Blocked && length <= cmp.Or(condition.MaxReadSize, length) {
+		isMarked, isOpen := p.connections[from]
+		isBlocked := condition.Blocked || (condition.BlocksMarked && isMarked) || len(content) > cmp.Or(condition.MaxReadSize, len(content))
+		if !isOpen || !isBlocked {
 			return condition
 		}
 		p.changed.Wait()
