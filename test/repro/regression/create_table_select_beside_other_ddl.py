@@ -9,7 +9,7 @@ from harness import TRANSLOAD, Cluster, expect, run_scenario
 
 def scenario() -> None:
     # With this memory budget, a transaction of more than 4 MiB is committed as files.
-    cluster = Cluster(flags=["--memory=256MiB"], binary=os.environ["TRANSLOAD_637B8E9"])
+    cluster = Cluster(flags=["--memory=256MiB"], binary=os.environ["TRANSLOAD_89DAF07A"])
     node = cluster.nodes[0]
     node.query("CREATE DATABASE d", "CREATE TABLE d.t (n INT, instant TIMESTAMP NULL, day DATE AS (DATE(instant)) STORED)", "INSERT INTO d.t (n) VALUES (1), (2)")
 

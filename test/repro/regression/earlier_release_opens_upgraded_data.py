@@ -1,4 +1,4 @@
-"""Release 96ea947 opens a cleanly stopped directory of this release, and admits a duplicate key that no later check finds (UPG-3, UPG-4).
+"""Release 89daf07a refuses a cleanly stopped directory of this release, whose data it would misread (UPG-3, UPG-4).
 
 Control: the node restarts with this release.
 """
@@ -18,7 +18,7 @@ def check_scenario() -> None:
     [node] = cluster.nodes
     node.query("CREATE DATABASE d", "CREATE TABLE d.names (s VARCHAR(9) PRIMARY KEY) COLLATE utf8mb4_unicode_ci", INSERT)
     node.kill(signal.SIGTERM)
-    node.command[0] = TRANSLOAD if IS_CONTROL else os.environ["TRANSLOAD_96EA947"]
+    node.command[0] = TRANSLOAD if IS_CONTROL else os.environ["TRANSLOAD_89DAF07A"]
     node.start()
     wait_until(lambda: not node.is_running() or node.query("SHOW DATABASES"), "the start or its refusal")
     if node.is_running():

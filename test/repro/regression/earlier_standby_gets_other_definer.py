@@ -5,20 +5,11 @@ The changelog says "Upgrade the primary first". After the standby's upgrade, `st
 
 Control: the objects are created after both clusters are upgraded.
 """
-import os
-import signal
-
-from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario
+from fixtures import unpack_standby, upgrade_cluster
+from harness import IS_CONTROL, Cluster, expect, run_scenario
 
 
-def upgrade_cluster(cluster: Cluster) -> None:
-    cluster.nodes[0].kill(signal.SIGTERM)
-    cluster.binary = cluster.nodes[0].command[0] = TRANSLOAD
-    cluster.start()
-
-
-def check_scenario() -> None:
-    primary, standby = (Cluster(1, binary=os.environ["TRANSLOAD_96EA947"]) for _ in range(2))
+def create_objects(primary: Cluster, standby: Cluster, _: object) -> None:
     primary.nodes[0].query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)")
     standby.follow(primary.nodes[0])
     upgrade_cluster(primary)
@@ -26,8 +17,12 @@ def check_scenario() -> None:
         upgrade_cluster(standby)
     primary.nodes[0].query("CREATE VIEW d.v AS SELECT id FROM d.t", "CREATE FUNCTION d.f() RETURNS INT DETERMINISTIC RETURN 1")
     standby.run("migrate", "wait")
-    if not IS_CONTROL:
-        upgrade_cluster(standby)
+
+
+def check_scenario() -> None:
+    primary, standby = unpack_standby("standby-definer", "96ea947", create_objects)
+    primary.start()
+    standby.start()
     if standby.run("migrate", "verify", check=False).returncode:
         standby.run("migrate", "recopy", "--tables", "d.v")  # This is the printed remedy.
         standby.run("migrate", "wait", check=False)

@@ -2,14 +2,11 @@
 
 --control creates the view with this release.
 """
-import os
-import signal
-
-from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario
+from fixtures import CURRENT_RELEASE, open_cluster
+from harness import IS_CONTROL, Cluster, expect, run_scenario
 
 
-def scenario() -> None:
-    cluster = Cluster(1, binary=TRANSLOAD if IS_CONTROL else os.environ["TRANSLOAD_637B8E9"])
+def create_views(cluster: Cluster) -> None:
     node = cluster.nodes[0]
     node.query("CREATE DATABASE d", "USE d", "CREATE TABLE parents SELECT 1 AS id", "CREATE TABLE children SELECT 1 AS parent_id",
                "CREATE VIEW v AS SELECT id FROM parents WHERE EXISTS (SELECT 1 FROM children WHERE parent_id = id)",
@@ -17,9 +14,10 @@ def scenario() -> None:
                "CREATE VIEW on_swapped AS SELECT id FROM parents NATURAL JOIN swapped",
                "CREATE VIEW expanded AS SELECT * FROM (SELECT CHAR_LENGTH('😀') FROM parents) AS derived",
                "CREATE VIEW on_replaced AS SELECT id + 0 FROM parents JOIN replaced ON parent_id = id")
-    node.kill(signal.SIGTERM)
-    node.command[0] = TRANSLOAD
-    cluster.start()
+
+
+def scenario() -> None:
+    node = open_cluster("unqualified-views", CURRENT_RELEASE if IS_CONTROL else "637b8e9", create_views).nodes[0]
     for view, statements in {
         "v": ["ALTER TABLE children ADD id INT"],
         "expanded": [],  # This release gives the derived column another name.

@@ -2,18 +2,18 @@
 
 STANDBY-2. Control: no trial import.
 """
-import os
-import signal
+from pathlib import Path
 
 import pymysql
 
-from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario
+from fixtures import SOURCE_PORT, SQL_PORT, load_data, reserve_ports, start_writer, store_data, unpack_fixture
+from harness import IS_CONTROL, expect, run_scenario
 
 TABLE_DEFINITION = "CREATE TABLE shop.customers (id INT PRIMARY KEY)"
 
 
-def check_scenario() -> None:
-    east, west, follower = (Cluster(1, binary=os.environ["TRANSLOAD_96EA947"]) for _ in range(3))
+def promote_standby(binary: str, directory: Path) -> None:
+    east, west, follower = start_writer(binary, SOURCE_PORT), start_writer(binary, SQL_PORT), start_writer(binary)
     east.nodes[0].query("CREATE DATABASE shop", TABLE_DEFINITION, "INSERT INTO shop.customers VALUES (1), (2)")
     if not IS_CONTROL:
         west.nodes[0].query("CREATE DATABASE IF NOT EXISTS shop", "DROP TABLE IF EXISTS shop.customers", TABLE_DEFINITION, "DROP DATABASE shop")
@@ -22,10 +22,14 @@ def check_scenario() -> None:
     west.run("migrate", "cutover")
     west.run("migrate", "finish")
     west.nodes[0].query("CREATE DATABASE later", "CREATE TABLE later.t (id INT PRIMARY KEY)")
-    for cluster in west, follower:
-        cluster.nodes[0].kill(signal.SIGTERM)
-        cluster.binary = cluster.nodes[0].command[0] = TRANSLOAD
-        cluster.start()
+    for name, cluster in ("follower", follower), ("west", west), ("east", east):
+        store_data(cluster, directory / name)
+
+
+def check_scenario() -> None:
+    reserve_ports()
+    directory = unpack_fixture("promoted-standby", "96ea947", promote_standby)
+    _, west, follower = load_data(directory / "east", SOURCE_PORT), load_data(directory / "west", SQL_PORT), load_data(directory / "follower")
     follower.run("migrate", "resume", "--source", west.nodes[0].url)
     result = follower.run("migrate", "wait", check=False)
     try:

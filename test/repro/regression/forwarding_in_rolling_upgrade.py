@@ -1,4 +1,4 @@
-"""UPG-2: this release and 637b8e9 forward to each other: large values, an idle transaction, and the end of a session."""
+"""UPG-2: this release and 89daf07a forward to each other: large values, an idle transaction, and the end of a session."""
 import os
 import signal
 import time
@@ -6,12 +6,12 @@ import time
 from harness import TRANSLOAD, Cluster, expect, query, run_scenario, wait_until
 
 VALUE = "a" * 10_000_000
-# This exceeds the silence after which 637b8e9 closes a link.
+# This exceeds the silence after which a node closes the connection to a peer.
 IDLE_SECONDS = 7
 
 
 def scenario() -> None:
-    cluster = Cluster(3, ["--memory=2GiB"], binary=os.environ["TRANSLOAD_637B8E9"])
+    cluster = Cluster(3, ["--memory=2GiB"], binary=os.environ["TRANSLOAD_89DAF07A"])
     upgraded, previous, _ = cluster.nodes
     previous.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, payload LONGTEXT)")
     upgraded.kill(signal.SIGTERM)

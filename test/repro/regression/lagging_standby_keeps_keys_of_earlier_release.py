@@ -2,23 +2,17 @@
 
 Control: the standby has the row before it is upgraded.
 """
-import os
+import shutil
 import signal
 import subprocess
 
 import pymysql
 
-from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, Server, Violation, expect, run_scenario, wait_until
+from fixtures import unpack_standby
+from harness import DIRECTORY, IS_CONTROL, Cluster, Server, Violation, expect, run_scenario, wait_until
 
-EARLIER_BINARY = os.environ["TRANSLOAD_96EA947"]
 INSERT = """INSERT INTO d.t (id, j) VALUES ({}, '{{"a": "{}"}}')"""
 SELECT = "SELECT id, CAST(v AS CHAR) FROM d.t ORDER BY id"
-
-
-def upgrade_cluster(cluster: Cluster) -> None:
-    cluster.nodes[0].kill(signal.SIGTERM)
-    cluster.nodes[0].command[0] = cluster.binary = TRANSLOAD
-    cluster.start()
 
 
 def wait_for_log_message(node: Server, message: str) -> None:
@@ -28,14 +22,15 @@ def wait_for_log_message(node: Server, message: str) -> None:
         raise Violation(error) from None
 
 
-def check_scenario() -> None:
-    primary, standby = Cluster(1, binary=EARLIER_BINARY), Cluster(1, binary=EARLIER_BINARY, start=False)
+def delay_standby(primary: Cluster, standby: Cluster, _: object) -> None:
     east, west = primary.nodes[0], standby.nodes[0]
     east.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, j JSON, v DATETIME AS (JSON_VALUE(j, '$.a' RETURNING DATETIME)), UNIQUE (v))",
                INSERT.format(1, "2019-01-01 10:00:00"))
     primary.run("backup", "--output", str(DIRECTORY / "backup"))
-    subprocess.run([EARLIER_BINARY, "restore", "--data-dir", west.data_directory, "--input", DIRECTORY / "backup", "--read-only"], check=True, capture_output=True)
-    west.command = [EARLIER_BINARY, "node", f"--data-dir={west.data_directory}", f"--listen={west.address}"]
+    west.kill()
+    shutil.rmtree(west.data_directory)
+    subprocess.run([standby.binary, "restore", "--data-dir", west.data_directory, "--input", DIRECTORY / "backup", "--read-only"], check=True, capture_output=True)
+    west.command = [standby.binary, "node", f"--data-dir={west.data_directory}", f"--listen={west.address}"]
     standby.start()
     standby.run("standby", "start", "--source", east.url)
     standby.run("migrate", "wait")
@@ -45,9 +40,14 @@ def check_scenario() -> None:
     east.query(INSERT.format(2, "2020-01-01T10:00:00"))
     if IS_CONTROL:
         standby.run("migrate", "wait")
-    upgrade_cluster(primary)  # The changelog's order: the primary first.
+
+
+def check_scenario() -> None:
+    primary, standby = unpack_standby("lagging-standby", "96ea947", delay_standby)
+    east, west = primary.nodes[0], standby.nodes[0]
+    primary.start()  # The changelog's order: the primary first.
     wait_for_log_message(east, "rebuilt the indexes")
-    upgrade_cluster(standby)
+    standby.start()
     wait_for_log_message(west, "some keys hold values of an earlier release")
     standby.run("migrate", "wait")
     expected = east.query(SELECT)

@@ -7,7 +7,8 @@ import os
 import struct
 import subprocess
 
-from harness import DIRECTORY, IS_CONTROL, PASSWORD, TRANSLOAD, Cluster, Server, expect, run_scenario, wait_until
+from fixtures import open_backup
+from harness import DIRECTORY, IS_CONTROL, PASSWORD, TRANSLOAD, Server, expect, run_scenario, wait_until
 
 GTID_EVENT_TYPE = 33
 SETUP = ["CREATE DATABASE d", "USE d", "CREATE TABLE m (n INT) ENGINE=MyISAM", "CREATE TABLE t (n INT, KEY (n))", "INSERT INTO t VALUES (1), (2), (1)"]
@@ -36,14 +37,11 @@ def copy_binlog(node: Server, name: str) -> str:
 
 def check_case(index: int, name: str, statements: list[str]) -> str:
     """Returns a description of the violation, or an empty string."""
-    cluster = Cluster(1, binary=os.environ["TRANSLOAD_637B8E9"])
+    cluster, backup_path = open_backup("binlog-" + name.replace("_", "-"), "637b8e9", SETUP, ["USE d", *statements])
     node = cluster.nodes[0]
-    node.query(*SETUP)
-    cluster.run("backup", "--output", str(DIRECTORY / name))
-    node.query("USE d", *statements)
     restored = Server("restored", "root")
     flags = [f"--data-dir={restored.data_directory}", f"--listen={restored.address}", "--memory=512MiB"]
-    result = subprocess.run([TRANSLOAD, "restore", *flags, "--input", DIRECTORY / name, "--replay-from", copy_binlog(node, name) if index < 2 else node.url],
+    result = subprocess.run([TRANSLOAD, "restore", *flags, "--input", backup_path, "--replay-from", copy_binlog(node, name) if index < 2 else node.url],
                             capture_output=True, text=True, timeout=60)
     if result.returncode:
         return "" if "earlier release" in result.stderr and not IS_CONTROL else f"{name}: {result.stderr[-400:]}"

@@ -5,12 +5,12 @@
 UPG-1, ARCH-1, ARCH-5, BACKUP-4.
 Control: the statements precede the backup.
 """
-import os
-import re
+import functools
 import subprocess
-import time
+from pathlib import Path
 
-from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, WITNESS_DIRECTORY, Cluster, Server, expect, run_scenario, wait_until
+from fixtures import start_writer, unpack_fixture
+from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, WITNESS_DIRECTORY, Server, expect, run_scenario, wait_until
 
 SETUP = ["CREATE DATABASE d", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, n INT, day DATE) COLLATE utf8mb4_bin", "INSERT INTO t VALUES (1, 1, '2024-03-05')",
          "CREATE TABLE u (name VARCHAR(9) PRIMARY KEY, n INT) COLLATE utf8mb4_unicode_ci", "INSERT INTO u VALUES ('a\uffff', 1)"]
@@ -20,25 +20,24 @@ STATEMENTS = ["ALTER TABLE t ADD is_march INT AS (MONTHNAME(day) LIKE 'mar%') ST
 EARLIER_STATEMENTS = ["ALTER TABLE t ADD connection BIGINT DEFAULT (CONNECTION_ID())"]
 
 
-def wait_until_archived(cluster: Cluster) -> None:
-    start_time = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(time.time() + 1))
-    wait_until(lambda: any(value > start_time for value in re.findall(r"Restores to:\s+(\d\S+)", cluster.run("archive", "status", check=False).stdout)), "the archive")
+def read_state(node: Server) -> str:
+    return ascii([node.query(text) for text in ("TABLE d.t", "TABLE d.u", "TABLE d.v", "SHOW CREATE TABLE d.v")])
 
 
-def read_state(node: Server) -> list[list[tuple]]:
-    return [node.query(text) for text in ("TABLE d.t", "TABLE d.u", "TABLE d.v", "SHOW CREATE TABLE d.v")]
-
-
-def check_release(name: str, binary: str, statements: list[str]) -> None:
-    cluster, location = Cluster(1, binary=binary), str(DIRECTORY / name)
+def write_archive(statements: list[str], binary: str, directory: Path) -> None:
+    cluster, location = start_writer(binary), str(directory / "archive")
     node = cluster.nodes[0]
     node.query(*SETUP, *(statements if IS_CONTROL else []))
     cluster.run("archive", "enable", "--to", location, "--ship-interval=200ms")
-    wait_until_archived(cluster)
+    cluster.wait_until_archived()
     node.query("USE d", *([] if IS_CONTROL else statements))
-    expected = read_state(node)
-    wait_until_archived(cluster)
+    (directory / "state.txt").write_text(read_state(node))
+    cluster.wait_until_archived()
     node.kill()
+
+
+def check_archive(directory: Path) -> None:
+    name, location, expected = directory.name, directory / "archive", (directory / "state.txt").read_text()
     restored = Server("restored", "root")
     flags = [f"--data-dir={restored.data_directory}", f"--witness-dir={WITNESS_DIRECTORY}/{restored.port}"]
     result = subprocess.run([TRANSLOAD, "restore", *flags, "--input", location], capture_output=True, text=True, timeout=60)
@@ -50,8 +49,10 @@ def check_release(name: str, binary: str, statements: list[str]) -> None:
 
 
 def check_scenario() -> None:
-    check_release("96ea947", os.environ["TRANSLOAD_96EA947"], STATEMENTS + EARLIER_STATEMENTS)
-    check_release("current", TRANSLOAD, STATEMENTS)
+    check_archive(unpack_fixture("archived-ddl", "96ea947", functools.partial(write_archive, STATEMENTS + EARLIER_STATEMENTS)))
+    (DIRECTORY / "current").mkdir()
+    write_archive(STATEMENTS, TRANSLOAD, DIRECTORY / "current")
+    check_archive(DIRECTORY / "current")
 
 
 run_scenario(check_scenario)

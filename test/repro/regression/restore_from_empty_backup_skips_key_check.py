@@ -2,17 +2,18 @@
 
 Control: one unrelated table exists before `archive enable`.
 """
-import os
 import subprocess
+from pathlib import Path
 
 import pymysql
 
-from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, Server, expect, run_scenario, wait_until
+from fixtures import start_writer, unpack_fixture
+from harness import IS_CONTROL, TRANSLOAD, Server, expect, run_scenario, wait_until
 
 
-def check_scenario() -> None:
-    cluster = Cluster(1, binary=os.environ["TRANSLOAD_96EA947"])
-    node, archive_path = cluster.nodes[0], DIRECTORY / "archive"
+def write_archive(binary: str, directory: Path) -> None:
+    cluster = start_writer(binary)
+    node, archive_path = cluster.nodes[0], directory / "archive"
     node.query("CREATE DATABASE d")
     if IS_CONTROL:
         node.query("CREATE TABLE d.other (id INT PRIMARY KEY)")
@@ -22,6 +23,10 @@ def check_scenario() -> None:
                "INSERT INTO d.t (id, n) VALUES (1, 10)")
     cluster.wait_until_archived()
     node.kill()
+
+
+def check_scenario() -> None:
+    archive_path = unpack_fixture("archive-with-empty-backup", "96ea947", write_archive) / "archive"
     restored = Server("restored", "root")
     subprocess.run([TRANSLOAD, "restore", "--data-dir", restored.data_directory, "--input", archive_path], check=True, capture_output=True)
     restored.command = [TRANSLOAD, "node", f"--data-dir={restored.data_directory}", f"--listen={restored.address}"]

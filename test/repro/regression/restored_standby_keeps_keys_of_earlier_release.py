@@ -2,30 +2,23 @@
 
 Control: the backup has the row.
 """
-import os
-import signal
 import subprocess
 import time
 
-from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, Violation, expect, run_scenario, wait_until
+from fixtures import open_backup
+from harness import IS_CONTROL, TRANSLOAD, Cluster, Violation, expect, run_scenario, wait_until
 
+SETUP = ["CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, j JSON, v DATETIME AS (JSON_VALUE(j, '$.a' RETURNING DATETIME)), UNIQUE (v))"]
 INSERT = """INSERT INTO d.t (id, j) VALUES (1, '{"a": "2020-01-01T10:00:00"}')"""
 SELECT = "SELECT id, CAST(v AS CHAR) FROM d.t"
 
 
 def check_scenario() -> None:
-    primary, standby = Cluster(1, binary=os.environ["TRANSLOAD_96EA947"]), Cluster(1, start=False)
+    primary, backup_path = open_backup("json-value-after-backup", "96ea947", SETUP + [INSERT] if IS_CONTROL else SETUP, [] if IS_CONTROL else [INSERT])
+    standby = Cluster(1, start=False)
     east, west = primary.nodes[0], standby.nodes[0]
-    east.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, j JSON, v DATETIME AS (JSON_VALUE(j, '$.a' RETURNING DATETIME)), UNIQUE (v))",
-               *[INSERT] if IS_CONTROL else [])
-    primary.run("backup", "--output", str(DIRECTORY / "backup"))
-    if not IS_CONTROL:
-        east.query(INSERT)
-    east.kill(signal.SIGTERM)
-    east.command[0] = primary.binary = TRANSLOAD
-    primary.start()
     wait_until(lambda: "rebuilt the indexes" in east.log_path.read_text(), "the primary's rebuild")
-    subprocess.run([TRANSLOAD, "restore", "--data-dir", west.data_directory, "--input", DIRECTORY / "backup", "--read-only"], check=True, capture_output=True)
+    subprocess.run([TRANSLOAD, "restore", "--data-dir", west.data_directory, "--input", backup_path, "--read-only"], check=True, capture_output=True)
     west.command = [TRANSLOAD, "node", f"--data-dir={west.data_directory}", f"--listen={west.address}"]
     standby.start()
     time.sleep(2)  # A premature check would end in this time.

@@ -1,37 +1,19 @@
 """P7, P1: a directory that stayed on the previous machine at a move under 443ddc7 elects no leader after the upgrade.
 
-A witness is valid only until a reboot, so this has no fixture. It removes from the directories of 637b8e9 what 443ddc7 did not store.
+A witness is valid only until a reboot, so this has no fixture. It removes from the directories of 89daf07a what 443ddc7 did not store.
 """
-import json
 import os
 import shutil
 import signal
-from pathlib import Path
 
+from fixtures import remove_identity_fields
 from harness import DIRECTORY, TRANSLOAD, WITNESS_DIRECTORY, Cluster, expect, run_scenario, wait_until
 
 READ = "SELECT id FROM d.t ORDER BY id"
 
 
-def compute_crc32c(content: bytes) -> int:
-    checksum = 0xFFFFFFFF
-    for byte in content:
-        checksum ^= byte
-        for _ in range(8):
-            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
-    return checksum ^ 0xFFFFFFFF
-
-
-def remove_incarnations(identity_path: Path) -> None:
-    stored = identity_path.read_bytes()
-    identity = {name: value for name, value in json.loads(stored[8:]).items() if "incarnation" not in name}
-    content = stored[4:8] + json.dumps(identity).encode()
-    identity_path.write_bytes(compute_crc32c(content).to_bytes(4, "little") + content)
-    identity_path.with_name("incarnations").unlink(missing_ok=True)
-
-
 def scenario() -> None:
-    cluster = Cluster(binary=os.environ["TRANSLOAD_637B8E9"])
+    cluster = Cluster(binary=os.environ["TRANSLOAD_89DAF07A"])
     holder, moved, lagging = cluster.nodes
     wait_until(lambda: holder.query("CREATE DATABASE IF NOT EXISTS d", "CREATE TABLE IF NOT EXISTS d.t (id INT PRIMARY KEY)", "REPLACE INTO d.t VALUES (1)", READ), "a write")
     moved.kill(signal.SIGTERM)
@@ -42,7 +24,8 @@ def scenario() -> None:
         node.kill(signal.SIGTERM)
         node.command[0] = TRANSLOAD
     for directory in DIRECTORY / "new-machine", *(node.data_directory for node in cluster.nodes):
-        remove_incarnations(directory / "raft/identity")
+        remove_identity_fields(directory, "incarnation")
+        (directory / "raft/incarnations").unlink(missing_ok=True)
     cluster.start()
 
     # Each write needs the link between moved and the other running node.

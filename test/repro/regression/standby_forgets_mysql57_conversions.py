@@ -2,27 +2,25 @@
 
 Control: release 96ea947 makes the cutover, and stores the version as a setting.
 """
-import os
-import signal
 import subprocess
 
-from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, MySQL, expect, run_scenario, wait_until
+from fixtures import open_cluster, start_source
+from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario, wait_until
 
 SELECTS = "SELECT GREATEST(n, '9') FROM d.t WHERE id = 1", "SELECT n FROM d.t GROUP BY n LIMIT 1", "SELECT @@transload_mysql_version"
 
 
-def check_scenario() -> None:
-    source = MySQL(prefix_variable="MYSQL57_PREFIX")
+def take_over(primary: Cluster) -> None:
+    source = start_source(prefix_variable="MYSQL57_PREFIX")
     source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, n INT)", "INSERT INTO d.t VALUES (1, 10), (2, 1)")
-    primary = Cluster(1, binary=os.environ["TRANSLOAD_96EA947" if IS_CONTROL else "TRANSLOAD_637B8E9"])
-    standby = Cluster(1, start=False)
-    east, west = primary.nodes[0], standby.nodes[0]
     primary.follow(source)
     primary.run("migrate", "cutover", "--no-reverse-stream", "--source-restarts-read-only")
     primary.run("migrate", "finish")
-    east.kill(signal.SIGTERM)
-    east.command[0] = primary.binary = TRANSLOAD
-    primary.start()
+
+
+def check_scenario() -> None:
+    primary, standby = open_cluster("mysql57-conversions", "96ea947" if IS_CONTROL else "637b8e9", take_over), Cluster(1, start=False)
+    east, west = primary.nodes[0], standby.nodes[0]
     expected = [east.query(select)[0][0] for select in SELECTS]
     primary.run("backup", "--output", str(DIRECTORY / "backup"))
     subprocess.run([TRANSLOAD, "restore", "--data-dir", west.data_directory, "--input", DIRECTORY / "backup", "--read-only"], check=True, capture_output=True)

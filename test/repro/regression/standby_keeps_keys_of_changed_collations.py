@@ -2,24 +2,24 @@
 
 Control: the current release writes the rows.
 """
-import os
-import signal
-
-from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario, wait_until
+from fixtures import CURRENT_RELEASE, unpack_standby
+from harness import IS_CONTROL, Cluster, expect, run_scenario, wait_until
 
 ORDERED_READ = "SELECT id FROM d.t FORCE INDEX (name) WHERE name > 'az' ORDER BY name, id"
 
 
-def check_scenario() -> None:
-    primary, standby = (Cluster(1, binary=TRANSLOAD if IS_CONTROL else os.environ["TRANSLOAD_96EA947"]) for _ in range(2))
-    writer, reader = primary.nodes[0], standby.nodes[0]
+def follow_primary(primary: Cluster, standby: Cluster, _: object) -> None:
+    writer = primary.nodes[0]
     writer.query("CREATE DATABASE d COLLATE utf8mb4_unicode_ci", "USE d", "CREATE TABLE t (id INT PRIMARY KEY, name VARCHAR(9), KEY (name))",
                  "INSERT INTO t VALUES (1, 'a\uffff'), (2, 'a\uffff'), (3, 'ab')", "CREATE TABLE p (name VARCHAR(9) PRIMARY KEY)", "INSERT INTO p VALUES ('a\uffff')")
     standby.follow(writer)
-    for cluster in standby, primary:
-        cluster.nodes[0].kill(signal.SIGTERM)
-        cluster.binary = cluster.nodes[0].command[0] = TRANSLOAD
-        cluster.start()
+
+
+def check_scenario() -> None:
+    primary, standby = unpack_standby("standby-collation-keys", CURRENT_RELEASE if IS_CONTROL else "96ea947", follow_primary)
+    writer, reader = primary.nodes[0], standby.nodes[0]
+    standby.start()
+    primary.start()
     for name, node in ("primary", writer), ("standby", reader):
         try:
             wait_until(lambda: node.query(ORDERED_READ) == [(1,), (2,)] and node.query("SELECT 1 FROM d.p WHERE name = 'a\uffff'"), "the rebuild", 30)

@@ -5,25 +5,24 @@ The copy of the accounts loses it.
 
 STANDBY-2, UPG-1. Control: the definer has EXECUTE.
 """
-import os
-import signal
-
 import pymysql
 
-from harness import IS_CONTROL, TRANSLOAD, Cluster, Violation, run_scenario
+from fixtures import open_cluster
+from harness import IS_CONTROL, Cluster, Violation, run_scenario
 
 
-def check_scenario() -> None:
-    primary, standby = Cluster(1, binary=os.environ["TRANSLOAD_96EA947"]), Cluster(1)
+def create_routine(primary: Cluster) -> None:
     node = primary.nodes[0]
     node.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)", "CREATE USER deployer IDENTIFIED BY 'secret'",
                "GRANT CREATE ROUTINE, INSERT ON d.* TO deployer", "CREATE USER app IDENTIFIED BY 'secret'", "GRANT EXECUTE ON d.* TO app")
     node.query("CREATE DEFINER = deployer PROCEDURE d.add_row(number INT) INSERT INTO d.t VALUES (number)")
     if IS_CONTROL:
         node.query("GRANT EXECUTE ON d.* TO deployer")
-    node.kill(signal.SIGTERM)
-    node.command[0] = primary.binary = TRANSLOAD
-    primary.start()
+
+
+def check_scenario() -> None:
+    primary, standby = open_cluster("definer-without-execute", "96ea947", create_routine), Cluster(1)
+    node = primary.nodes[0]
     node.query("CALL d.add_row(1)", user="app", password="secret")
     standby.follow(node)
     standby.run("standby", "switchover", "--primary", primary.addresses, "--reverse-source", standby.nodes[0].url)

@@ -1,19 +1,21 @@
-"""P7, P1: a move with --trust-disk loses no write to the directory on a machine that still has release 637b8e9.
+"""P7, P1: a move with --trust-disk of a directory that release 637b8e9 used last loses no write to the copy on the previous machine.
 
 That release lets no witness expire, so the moved node takes no part until the operator declares the earlier copy deleted.
+The script removes from the moved directory what that release did not store.
 """
 import contextlib
 import os
 import shutil
 import signal
 
-from harness import DIRECTORY, TRANSLOAD, WITNESS_DIRECTORY, Cluster, expect, run_scenario, wait_until
+from fixtures import remove_identity_fields
+from harness import DIRECTORY, WITNESS_DIRECTORY, Cluster, expect, run_scenario, wait_until
 
 READ = "SELECT id FROM d.t ORDER BY id"
 
 
 def check_scenario() -> None:
-    cluster = Cluster(binary=os.environ["TRANSLOAD_637B8E9"])
+    cluster = Cluster()
     leader, (moved, lagging) = cluster.get_leader(), cluster.get_followers()
     expected = leader.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY)", "INSERT INTO d.t VALUES (1)", READ)
 
@@ -21,7 +23,7 @@ def check_scenario() -> None:
         lagging.kill()
         moved.kill(signal.SIGTERM)
         shutil.copytree(moved.data_directory, DIRECTORY / machine)
-        moved.command[0] = TRANSLOAD
+        remove_identity_fields(DIRECTORY / machine, "expiring")
         flags = (f"--data-dir={DIRECTORY / machine}", f"--witness-dir={WITNESS_DIRECTORY / machine}", "--trust-disk", *flags)
         moved.start(*flags)
         # An aged witness skips the delay of --trust-disk.
@@ -36,7 +38,6 @@ def check_scenario() -> None:
         expected = wait_until(lambda: leader.query("REPLACE INTO d.t VALUES (2)", READ), "a write", 5)
     moved.kill()
     leader.kill()
-    moved.command[0] = cluster.binary
     moved.start()
     lagging.start()
     actual = wait_until(lambda: lagging.query(READ), "an election")

@@ -2,20 +2,19 @@
 
 Control: the text has no time zone offset.
 """
-import os
-
 import pymysql
-from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario
+from fixtures import open_cluster
+from harness import IS_CONTROL, Cluster, expect, run_scenario
 
 
-def check_scenario() -> None:
-    cluster = Cluster(1, binary=os.environ["TRANSLOAD_96EA947"])
+def create_table(cluster: Cluster) -> None:
     node = cluster.nodes[0]
     node.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, n INT, j JSON, at DATETIME AS (JSON_VALUE(j, '$' RETURNING DATETIME)))",
                f"INSERT INTO d.t (id, j) VALUES (1, JSON_QUOTE('2020-01-01 10:00:00{'' if IS_CONTROL else '+02:00'}'))", "SELECT * FROM d.t")
-    node.kill()
-    cluster.binary = node.command[0] = TRANSLOAD
-    cluster.start()
+
+
+def check_scenario() -> None:
+    node = open_cluster("json-value-offset", "96ea947", create_table).nodes[0]
     errors = []
     for statement in "SELECT * FROM d.t", "UPDATE d.t SET n = 1", "DELETE FROM d.t":
         try:

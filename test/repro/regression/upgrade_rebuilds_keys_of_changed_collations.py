@@ -2,12 +2,10 @@
 
 A check that only that release accepts keeps working. Control: the current release writes the rows.
 """
-import os
-import signal
-
 import pymysql
 
-from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario, wait_until
+from fixtures import CURRENT_RELEASE, open_cluster
+from harness import IS_CONTROL, expect, run_scenario, wait_until
 
 SETUP = [
     "CREATE DATABASE d COLLATE utf8mb4_unicode_ci", "USE d",
@@ -28,13 +26,7 @@ EXPECTED_ROWS = {
 
 
 def check_scenario() -> None:
-    cluster = Cluster(binary=TRANSLOAD if IS_CONTROL else os.environ["TRANSLOAD_96EA947"])
-    cluster.get_leader().query(*SETUP)
-    cluster.binary = TRANSLOAD
-    for node in cluster.nodes:
-        node.kill(signal.SIGTERM)
-        node.command[0] = TRANSLOAD
-        cluster.start()
+    cluster = open_cluster("collation-keys", CURRENT_RELEASE if IS_CONTROL else "96ea947", lambda writer: writer.nodes[0].query(*SETUP))
 
     def get_rows() -> dict:
         return {statement: cluster.nodes[0].query(statement, database="d") for statement in EXPECTED_ROWS}

@@ -4,11 +4,9 @@ The changes are the 64th member of a SET, U+FFFF in a comparison, a backslash co
 
 Control: this release writes the rows.
 """
-import os
-import signal
-
 import pymysql
-from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario, wait_until
+from fixtures import CURRENT_RELEASE, open_cluster
+from harness import IS_CONTROL, Cluster, expect, run_scenario, wait_until
 
 SET_TYPE = "SET(" + ",".join(f"'m{number}'" for number in range(1, 65)) + ")"
 # Each case has a column type, a value, an expression, its type and table options.
@@ -21,15 +19,15 @@ CASES = [
 ]
 
 
-def check_scenario() -> None:
-    cluster = Cluster(1, flags=["--single-machine"], binary=TRANSLOAD if IS_CONTROL else os.environ["TRANSLOAD_96EA947"])
-    node, failures = cluster.nodes[0], []
+def create_tables(cluster: Cluster) -> None:
+    node = cluster.nodes[0]
     node.query("CREATE DATABASE d", f"CREATE TABLE d.flags (x {SET_TYPE}, KEY ((SIGN(x))))", "INSERT INTO d.flags VALUES ('m64')")
     for index, (column_type, value, expression, result_type, options) in enumerate(CASES):
         node.query(f"CREATE TABLE d.t{index} (x {column_type}, v {result_type} AS ({expression}), UNIQUE (v)) {options}", f"INSERT INTO d.t{index} (x) VALUES ({value})")
-    node.kill(signal.SIGTERM)
-    node.command[0] = TRANSLOAD
-    cluster.start()
+
+
+def check_scenario() -> None:
+    node, failures = open_cluster("conversion-keys", CURRENT_RELEASE if IS_CONTROL else "96ea947", create_tables).nodes[0], []
     if not IS_CONTROL:
         try:
             wait_until(lambda: node.log_path.read_text().count("rebuilt the indexes") > len(CASES), "the rebuild of each table", 30)

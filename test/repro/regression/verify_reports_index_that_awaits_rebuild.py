@@ -2,22 +2,21 @@
 
 Control: no key changes with the upgrade.
 """
-import os
-
 import pymysql
-from harness import IS_CONTROL, TRANSLOAD, Cluster, MySQL, expect, run_scenario
+from fixtures import open_migration
+from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario
 
 
-def check_scenario() -> None:
-    source, cluster = MySQL(), Cluster(1, binary=os.environ["TRANSLOAD_96EA947"])
-    node = cluster.nodes[0]
+def verify_table(cluster: Cluster, source: MySQL) -> None:
     source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, j JSON, KEY k ((JSON_VALUE(j, '$' RETURNING DECIMAL(6,2)))))",
                  f"INSERT INTO d.t VALUES (1, '{'1.23' if IS_CONTROL else '1.234'}')", "CREATE USER app", "GRANT SELECT ON d.* TO app")
     cluster.follow(source)
     cluster.run("migrate", "verify")
-    node.kill()
-    cluster.binary = node.command[0] = TRANSLOAD
-    cluster.start()
+
+
+def check_scenario() -> None:
+    cluster, _ = open_migration("verified-json-index", "96ea947", verify_table)
+    node = cluster.nodes[0]
     result = cluster.run("migrate", "verify", check=False)
     try:
         with pymysql.connect(host="127.0.0.1", port=node.port, user="app") as connection:

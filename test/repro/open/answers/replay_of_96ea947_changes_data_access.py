@@ -2,22 +2,20 @@
 
 BACKUP-4. Control: the function is declared NO SQL, so the binlog adds nothing.
 """
-import os
 import subprocess
 
-from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, Server, expect, run_scenario, wait_until
+from fixtures import open_backup
+from harness import IS_CONTROL, TRANSLOAD, Server, expect, run_scenario, wait_until
 
 QUERY = "SELECT SQL_DATA_ACCESS FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = 'd'"
 
 
 def check_scenario() -> None:
-    cluster, restored = Cluster(1, binary=os.environ["TRANSLOAD_96EA947"]), Server("restored", "root")
-    node = cluster.nodes[0]
-    node.query("CREATE DATABASE d")
-    cluster.run("backup", "--output", str(DIRECTORY / "backup"))
-    node.query(f"CREATE FUNCTION d.get_one() RETURNS INT {'NO SQL' if IS_CONTROL else ''} RETURN 1")
+    cluster, backup_path = open_backup("function-data-access", "96ea947", ["CREATE DATABASE d"],
+                                       [f"CREATE FUNCTION d.get_one() RETURNS INT {'NO SQL' if IS_CONTROL else ''} RETURN 1"])
+    node, restored = cluster.nodes[0], Server("restored", "root")
     flags = [f"--data-dir={restored.data_directory}", f"--listen={restored.address}", "--memory=512MiB"]
-    subprocess.run([TRANSLOAD, "restore", *flags, "--input", DIRECTORY / "backup", "--replay-from", node.url], capture_output=True, check=True)
+    subprocess.run([TRANSLOAD, "restore", *flags, "--input", backup_path, "--replay-from", node.url], capture_output=True, check=True)
     restored.command = [TRANSLOAD, "node", *flags]
     restored.start()
     expected, actual = (wait_until(lambda: server.query(QUERY), "the function") for server in (node, restored))

@@ -2,20 +2,17 @@
 
 Control: the current release writes both rows.
 """
-import os
-import signal
+from fixtures import CURRENT_RELEASE, open_cluster
+from harness import IS_CONTROL, Cluster, expect, run_scenario, wait_until
 
-from harness import IS_CONTROL, TRANSLOAD, Cluster, expect, run_scenario, wait_until
+
+def create_table(cluster: Cluster) -> None:
+    cluster.nodes[0].query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, n INT, is_lower INT AS (HEX(n) = 'a') STORED) COLLATE utf8mb4_bin",
+                           "INSERT INTO d.t (id, n) VALUES (1, 10)")
 
 
 def check_scenario() -> None:
-    cluster = Cluster(1, binary=TRANSLOAD if IS_CONTROL else os.environ["TRANSLOAD_96EA947"])
-    node = cluster.nodes[0]
-    node.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, n INT, is_lower INT AS (HEX(n) = 'a') STORED) COLLATE utf8mb4_bin",
-               "INSERT INTO d.t (id, n) VALUES (1, 10)")
-    node.kill(signal.SIGTERM)
-    cluster.binary = node.command[0] = TRANSLOAD
-    cluster.start()
+    node = open_cluster("stored-value", CURRENT_RELEASE if IS_CONTROL else "96ea947", create_table).nodes[0]
     node.query("INSERT INTO d.t (id, n) VALUES (2, 10)")
     try:
         wait_until(lambda: len(node.query("SELECT DISTINCT is_lower FROM d.t")) == 1, "a rewrite", 4)

@@ -3,21 +3,26 @@
 That release logs no such setting, so the backup, the binlog and the running cluster are the same as without the change.
 BACKUP-4. Control: the setting stays.
 """
-import os
 import subprocess
+from pathlib import Path
 
-from harness import DIRECTORY, IS_CONTROL, TRANSLOAD, Cluster, Server, expect, run_scenario, wait_until
+from fixtures import load_data, unpack_node
+from harness import IS_CONTROL, TRANSLOAD, Cluster, Server, expect, run_scenario, wait_until
+
+
+def store_quotient(cluster: Cluster, directory: Path) -> None:
+    node = cluster.nodes[0]
+    node.query("CREATE DATABASE d", "CREATE TABLE d.t (n INT PRIMARY KEY)", "INSERT INTO d.t VALUES (1)")
+    cluster.run("backup", "--output", str(directory / "backup"))
+    node.query(f"SET GLOBAL div_precision_increment = {4 if IS_CONTROL else 12}")
+    node.query("ALTER TABLE d.t ADD third DECIMAL(30, 20) AS (n / 3) STORED", "SET GLOBAL div_precision_increment = 4")
 
 
 def check_scenario() -> None:
-    cluster, restored = Cluster(1, binary=os.environ["TRANSLOAD_637B8E9"]), Server("restored", "root")
-    node = cluster.nodes[0]
-    node.query("CREATE DATABASE d", "CREATE TABLE d.t (n INT PRIMARY KEY)", "INSERT INTO d.t VALUES (1)")
-    cluster.run("backup", "--output", str(DIRECTORY / "backup"))
-    node.query(f"SET GLOBAL div_precision_increment = {4 if IS_CONTROL else 12}")
-    node.query("ALTER TABLE d.t ADD third DECIMAL(30, 20) AS (n / 3) STORED", "SET GLOBAL div_precision_increment = 4")
+    directory = unpack_node("reverted-setting", "637b8e9", store_quotient)
+    node, restored = load_data(directory / "data").nodes[0], Server("restored", "root")
     flags = [f"--data-dir={restored.data_directory}", f"--listen={restored.address}", "--memory=512MiB"]
-    if subprocess.run([TRANSLOAD, "restore", *flags, "--input", DIRECTORY / "backup", "--replay-from", node.url], capture_output=True, check=IS_CONTROL).returncode:
+    if subprocess.run([TRANSLOAD, "restore", *flags, "--input", directory / "backup", "--replay-from", node.url], capture_output=True, check=IS_CONTROL).returncode:
         return
     restored.command = [TRANSLOAD, "node", *flags]
     restored.start()

@@ -2,28 +2,22 @@
 
 BACKUP-4. Control: the account and the routine precede the backup.
 """
-import os
-import signal
 import subprocess
 
 import pymysql
 
-from harness import DIRECTORY, IS_CONTROL, PASSWORD, TRANSLOAD, Cluster, Violation, run_scenario
+from fixtures import open_backup
+from harness import IS_CONTROL, PASSWORD, TRANSLOAD, Cluster, Violation, run_scenario
 
 STATEMENTS = [f"CREATE USER deployer IDENTIFIED BY '{PASSWORD}'", "GRANT CREATE ROUTINE ON d.* TO deployer", "CREATE DEFINER = deployer PROCEDURE d.p() SELECT 1"]
 
 
 def check_scenario() -> None:
-    cluster, restored = Cluster(1, binary=os.environ["TRANSLOAD_96EA947"]), Cluster(1, start=False)
-    node = cluster.nodes[0]
-    node.query("CREATE DATABASE d", *(STATEMENTS if IS_CONTROL else []))
-    cluster.run("backup", "--output", str(DIRECTORY / "backup"))
-    node.query(*([] if IS_CONTROL else STATEMENTS), "CALL d.p()")
-    node.kill(signal.SIGTERM)
-    cluster.binary = node.command[0] = TRANSLOAD
-    cluster.start()
+    cluster, backup_path = open_backup("replayed-definer", "96ea947", ["CREATE DATABASE d", *(STATEMENTS if IS_CONTROL else [])],
+                                       [*([] if IS_CONTROL else STATEMENTS), "CALL d.p()"])
+    node, restored = cluster.nodes[0], Cluster(1, start=False)
     node.query("CALL d.p()")
-    subprocess.run([TRANSLOAD, "restore", *restored.nodes[0].command[2:], "--input", DIRECTORY / "backup", "--replay-from", node.url], check=True, capture_output=True)
+    subprocess.run([TRANSLOAD, "restore", *restored.nodes[0].command[2:], "--input", backup_path, "--replay-from", node.url], check=True, capture_output=True)
     restored.start()
     try:
         restored.nodes[0].query("CALL d.p()")

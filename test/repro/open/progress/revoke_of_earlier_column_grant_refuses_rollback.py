@@ -3,22 +3,22 @@
 Control: both have the same spelling.
 """
 # Depends on timing.
-import os
-import signal
 
-from harness import IS_CONTROL, PASSWORD, TRANSLOAD, Cluster, MySQL, expect, run_scenario
+from fixtures import open_migration
+from harness import IS_CONTROL, PASSWORD, Cluster, MySQL, expect, run_scenario, wait_until
 
 
-def check_scenario() -> None:
-    source, cluster = MySQL(), Cluster(1, binary=os.environ["TRANSLOAD_96EA947"])
-    node = cluster.nodes[0]
+def grant_columns(cluster: Cluster, source: MySQL) -> None:
     source.query("CREATE DATABASE d", "CREATE TABLE d.t (id INT PRIMARY KEY, Email TEXT)", f"CREATE USER app IDENTIFIED BY '{PASSWORD}'")
     cluster.follow(source)
     cluster.run("migrate", "cutover")
-    node.query("GRANT SELECT (id, Email) ON d.t TO app")
-    node.kill(signal.SIGTERM)
-    cluster.binary = node.command[0] = TRANSLOAD
-    cluster.start()
+    cluster.nodes[0].query("GRANT SELECT (id, Email) ON d.t TO app")
+    wait_until(lambda: "Email" in str(source.query("SHOW GRANTS FOR app")), "the reverse stream")
+
+
+def check_scenario() -> None:
+    cluster, _ = open_migration("column-grant", "96ea947", grant_columns)
+    node = cluster.nodes[0]
     node.query(f"REVOKE SELECT ({'Email' if IS_CONTROL else 'email'}) ON d.t FROM app")
     result = cluster.run("migrate", "rollback", check=False)
     expect(result.returncode == 0, result.stderr)
