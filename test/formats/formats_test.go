@@ -47,6 +47,9 @@ var dataQueries = []string{
 	"SELECT * FROM shop.names",
 	"SHOW CREATE TABLE shop.items",
 	"SHOW GRANTS FOR reader",
+	"SHOW GRANTS FOR auditor@'10.%'",
+	"SHOW GRANTS FOR reporting",
+	"SHOW CREATE USER auditor@'10.%'",
 	"SELECT * FROM flushed.computed",
 	"SELECT id FROM flushed.computed FORCE INDEX (by_doubled) WHERE doubled = 14",
 	"SELECT TABLE_NAME, COLUMN_NAME FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = 'flushed'",
@@ -56,6 +59,7 @@ var dataQueries = []string{
 // allQueries are those of a new fixture. Each fixture keeps its own with their answers.
 var allQueries = append([]string{
 	identityQuery,
+	"SHOW GRANTS FOR packer",
 	"SELECT * FROM shop.scores",
 	"SELECT * FROM shop.archive",
 	"SELECT * FROM shop.hits, shop.logins",
@@ -150,6 +154,9 @@ func writeFixture(t *testing.T, path string) {
 	pool := clustertest.Connect(t, server.Endpoint, "shop")
 	clustertest.Execute(t, pool, "ALTER TABLE items ADD COLUMN stock INT NOT NULL DEFAULT 3", "INSERT INTO items (name, price) VALUES ('bolt', 0.1)",
 		"INSERT INTO items (name, image) VALUES ('compressed', REPEAT('pixel', 400))")
+	clustertest.Execute(t, pool, "CREATE ROLE reporting", "GRANT SELECT (id, name), UPDATE (stock) ON shop.items TO reporting",
+		"CREATE USER auditor@'10.%' IDENTIFIED BY 'auditor-password' DEFAULT ROLE reporting REQUIRE SSL WITH MAX_USER_CONNECTIONS 3 ACCOUNT LOCK",
+		"GRANT PROCESS, BACKUP_ADMIN ON *.* TO auditor@'10.%'", "GRANT INSERT ON shop.notes TO auditor@'10.%' WITH GRANT OPTION")
 	createManyTables(t, pool, "flushed")
 	clustertest.RunCLI(t, "backup", "--cluster", server.Address, "--output", filepath.Join(directory, "backup"))
 	// Applying a file flushes the state, so the fixture gets a copy from before the remaining entries.
@@ -175,6 +182,7 @@ func writeFixture(t *testing.T, path string) {
 		"CREATE TABLE shop.logins (instant TIMESTAMP NULL, day DATE AS (DATE(instant)) STORED)",
 		"CREATE TRIGGER shop.add_login AFTER INSERT ON shop.hits FOR EACH ROW INSERT INTO shop.logins (instant) VALUES ('2027-01-08')",
 		"INSERT INTO shop.hits VALUES (2)")
+	clustertest.Execute(t, pool, "CREATE USER packer IDENTIFIED BY 'packer-password'", "GRANT SELECT, DELETE ON shop.parcels TO packer")
 	// These writes cancel out, so the answers of the backup stay valid.
 	clustertest.Execute(t, pool, "INSERT INTO notes VALUES ('logged')", "DELETE FROM notes WHERE line = 'logged'")
 

@@ -2,6 +2,8 @@
 
 A missing fixture is written if TRANSLOAD_<RELEASE> has the path of that release's binary. Fixtures are never rewritten.
 With --control, that binary writes the data anew, and nothing is stored.
+
+A node waits while another one answers at its stored peer address. So write a fixture with a FIRST_PORT above 16383, which no test reserves.
 """
 
 import fcntl
@@ -120,9 +122,12 @@ def unpack_node(name: str, release: str, prepare: Callable[[Cluster, Path], obje
     return unpack_fixture(name, release, write_node)
 
 
-def open_cluster(name: str, release: str, prepare: Callable[[Cluster], object]) -> Cluster:
-    """Starts the current binary on the data of a single node of release, after prepare."""
-    return load_data(unpack_node(name, release, lambda writer, _: prepare(writer)) / "data")
+def open_cluster(name: str, release: str, prepare: Callable[[Cluster], object], has_fixed_ports: bool = False) -> Cluster:
+    """Starts the current binary on the data of a single node of release, after prepare. has_fixed_ports means that the fixture stores PEER_PORT."""
+    if has_fixed_ports:
+        reserve_ports()
+    directory = unpack_node(name, release, lambda writer, _: prepare(writer))
+    return load_data(directory / "data", *((SQL_PORT, PEER_PORT) if has_fixed_ports else ()))
 
 
 def open_backup(name: str, release: str, earlier_statements: Sequence[str], later_statements: Sequence[str]) -> tuple[Cluster, Path]:

@@ -145,6 +145,13 @@ func TestStaleKeysAreNotUsedBeforeTheirRebuild(t *testing.T) {
 	}
 }
 
+func TestUpsertDoesNotReadAStaleVirtualValue(t *testing.T) {
+	u := startUpgrade(t, 1, "CREATE TABLE t (id INT PRIMARY KEY, j JSON, copied INT, v INT AS (IF(j, 7001, 0)), KEY (v)); INSERT INTO t (id, j) VALUES (1, '1')")
+	u.replaceInExpressions("7001", "7002")
+	u.client.MustExecute("INSERT INTO t (id, j) VALUES (1, '1') ON DUPLICATE KEY UPDATE copied = v")
+	u.client.RequireRows("SELECT copied FROM t", "7002")
+}
+
 func TestEntryOfADeletedRowDoesNotOutlastTheUpgrade(t *testing.T) {
 	for _, key := range []string{"KEY by_value ((IF(j, 7001, 0)))", "v INT AS (IF(j, 7001, 0)), KEY by_value (v)"} {
 		t.Run(key, func(t *testing.T) {

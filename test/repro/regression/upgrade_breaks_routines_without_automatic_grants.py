@@ -15,7 +15,7 @@ def create_routine(cluster: Cluster) -> None:
 
 
 def scenario() -> None:
-    node = open_cluster("routine-grants", "443ddc7", create_routine).nodes[0]
+    node = open_cluster("routine-grants", "443ddc7", create_routine, has_fixed_ports=True).nodes[0]
     try:
         node.query("CALL app.get_answer()", user="caller")
     except pymysql.MySQLError as error:

@@ -22,7 +22,7 @@ def create_views(cluster: Cluster) -> None:
 def scenario() -> None:
     failures = []
     for release in "95ef8f9", "d233862", "4e7f83e":
-        node = open_cluster("wildcard-views", release, create_views).nodes[0]
+        node = open_cluster("wildcard-views", release, create_views, has_fixed_ports=True).nodes[0]
         for name, rows in EXPECTED_ROWS.items():
             try:
                 actual = node.query(f"SELECT * FROM d.{name}")

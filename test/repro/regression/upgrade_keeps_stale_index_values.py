@@ -16,7 +16,7 @@ def create_tables(cluster: Cluster) -> None:
 
 
 def scenario() -> None:
-    cluster = open_cluster("stale-keys", "4e7f83e", create_tables)
+    cluster = open_cluster("stale-keys", "4e7f83e", create_tables, has_fixed_ports=True)
     found = cluster.nodes[0].query("SELECT id FROM d.t WHERE is_on_time = 1")
     expect(found == [(1,)], f"the search finds {found}")
     with contextlib.suppress(pymysql.IntegrityError):

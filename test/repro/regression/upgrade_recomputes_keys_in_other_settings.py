@@ -18,7 +18,7 @@ def create_table(cluster: Cluster) -> None:
 
 
 def scenario() -> None:
-    node, expected = open_cluster("zone-dependent-keys", "443ddc7", create_table).nodes[0], [(1,)]
+    node, expected = open_cluster("zone-dependent-keys", "443ddc7", create_table, has_fixed_ports=True).nodes[0], [(1,)]
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: "rebuilt the indexes" in node.log_path.read_text(), "the rebuild", 6)
     actual = node.query(SET_ZONE, LOOKUP)
