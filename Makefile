@@ -9,9 +9,10 @@ BUILD_FLAGS := -trimpath -ldflags "-s -w -X main.version=$(VERSION)"
 ARCHIVE := transload-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 # Tests on real processes start five nodes each, so their parallelism follows the core count.
 TEST_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
-TEST_FLAGS := -trimpath -timeout 60m -p $(TEST_PARALLELISM) -parallel $(TEST_PARALLELISM)
+# EXTRA_TEST_FLAGS go to each `go test`, and REPRO_FLAGS to the scripts' runner.
+TEST_FLAGS := -trimpath -timeout 60m -p $(TEST_PARALLELISM) -parallel $(TEST_PARALLELISM) $(EXTRA_TEST_FLAGS)
 
-.PHONY: build install dist demo test test-race test-mysql test-mysql-faults test-mysql-other test-repro test-faults lint bench clean
+.PHONY: build install dist demo test test-race test-mysql test-mysql-faults test-mysql-migration test-mysql-other test-repro test-faults compile-tests lint bench clean
 
 build:
 	go build $(BUILD_FLAGS) -o bin/transload ./cmd/transload
@@ -40,19 +41,29 @@ test-race:
 
 # Runs only the tests in files with the build tag "mysql".
 MYSQL_TEST_FILES = $(shell grep -rlE '^//go:build.*mysql' --include='*_test.go' internal test)
-test-mysql: test-mysql-faults test-mysql-other
+test-mysql: test-mysql-faults test-mysql-migration test-mysql-other
 test-mysql-faults: MYSQL_TEST_DIRECTORIES = test/faults/
-# The longest packages start first.
-LONG_MYSQL_TEST_DIRECTORIES := test/migration/ test/load/
-test-mysql-other: MYSQL_TEST_DIRECTORIES = $(LONG_MYSQL_TEST_DIRECTORIES) $(filter-out test/faults/ $(LONG_MYSQL_TEST_DIRECTORIES),$(sort $(dir $(MYSQL_TEST_FILES))))
-test-mysql-faults test-mysql-other:
+# These tests take as long as all others together, and each uses about one core.
+MIGRATION_PARALLELISM ?= $(shell echo $$(( 2 * $(TEST_PARALLELISM) )))
+test-mysql-migration: MYSQL_TEST_DIRECTORIES = test/migration/
+test-mysql-migration: TEST_FLAGS += -parallel $(MIGRATION_PARALLELISM)
+# The longest package starts first.
+test-mysql-other: MYSQL_TEST_DIRECTORIES = test/load/ $(filter-out test/faults/ test/migration/ test/load/,$(sort $(dir $(MYSQL_TEST_FILES))))
+test-mysql-faults test-mysql-migration test-mysql-other:
 	@test -x "$(MYSQL_PREFIX)/bin/mysqld" || { echo "MYSQL_PREFIX must contain bin/mysqld, got '$(MYSQL_PREFIX)'" >&2; exit 1; }
 	@go test $(TEST_FLAGS) -tags $(MYSQL_TAGS) -run "^($$(grep -hoP '^func \KTest\w+' $(MYSQL_TEST_FILES) | paste -sd '|'))$$" \
 		$(addprefix ./,$(MYSQL_TEST_DIRECTORIES))
 
-# The scripts mostly wait, so more of them run at once. The test cache does not see changes of a script.
+# The scripts mostly wait, so up to one for each core runs while cores are idle. The test cache does not see changes of a script.
+SCRIPT_PARALLELISM ?= $(shell echo $$(( 8 * $(TEST_PARALLELISM) )))
 test-repro:
-	go test $(TEST_FLAGS) -parallel $$(( 4 * $(TEST_PARALLELISM) )) -count 1 -v -tags repro ./test/repro
+	go test $(TEST_FLAGS) -parallel $(SCRIPT_PARALLELISM) -count 1 -v -tags repro ./test/repro $(REPRO_FLAGS)
+
+# Fills the build cache for the suites above.
+compile-tests:
+	go list -trimpath -export -test ./... >/dev/null
+	go list -trimpath -export -test -tags $(MYSQL_TAGS) ./... >/dev/null
+	CGO_ENABLED=1 go list -trimpath -export -test -race ./internal/... >/dev/null
 
 # The long fault run, and the planted bugs that its checkers must catch.
 SEEDS ?= 200
@@ -64,7 +75,7 @@ lint:
 	go vet -tags $(MYSQL_TAGS),failpoints,plantedbugs,repro ./...
 	$(GOLANGCI_LINT) run
 	pyflakes3 test
-	shellcheck .ci/run bench/*.sh
+	shellcheck .ci/* bench/*.sh
 
 bench: build
 	go run -trimpath ./bench $(BENCH_FLAGS)

@@ -27,3 +27,24 @@ The detector clears the shadow of an allocation above 64 KiB by mapping it again
 
 The setting changes how the shadow is zeroed, not what is detected. The [earlier explanation](check-after-26026d2.md) stopped one step short of this cause.
 With the setting, the entry-in-transit test sends its 8 MiB in a race build again, and passed 6 of 6 runs.
+
+## Scheduling by load
+
+**Problem.** With 952 scripts, CI took 21 to 24 minutes. Three parts were serial:
+
+| Part | Evidence | Change |
+|---|---|---|
+| The fault tests with MySQL | Seven runs of one to two minutes took four rounds, because three top-level tests were not parallel | Two rounds, with the same limit of four runs at once |
+| `test/migration` | A sample of 16 of its 235 tests with MySQL took 11 s and 0.8 cores each, on a loaded host. Four at once extrapolate to 640 s. | Eight at once |
+| The scripts | 16 at once used about 7 of 32 cores for 11 minutes, and started only after another suite | They run beside the Go suites from the start of the second phase |
+
+The race build and the other test builds now happen during the fault tests, at the lowest priority. Only one old release is built.
+
+| Option for the scripts | Result |
+|---|---|
+| A higher fixed count | Overloads the machine while the Go suites run, and leaves it idle afterward. Overload causes the spurious failures. |
+| A recorded number of cores for each script | Needs a whole run after each change, and knows nothing of the Go suites' load |
+| Start a script while the CPU load is below 70% (chosen) | Needs no table. A wait for the disk counts as load. |
+| Fixed cores for the tests with time bounds | The cores idle while such a script sleeps, and the disk stays shared. These tests get `nice -n -5` instead, and the fault tests with MySQL still run beside no other test. |
+
+A failed test is never repeated. The options were compared by reasoning, not by whole runs.

@@ -6,7 +6,7 @@ false in the next rolling upgrade. CI built four old releases. More formats are 
 ## Rules
 
 1. Stored data of every release opens. Decoders and the apply rules of old entries stay.
-2. A rolling upgrade starts from `logentry.MinimumFormatVersion`: 8, release 637b8e9. An earlier cluster upgrades through it, or stops all nodes.
+2. A rolling upgrade starts from `logentry.MinimumFormatVersion`, which is that of the previous release. An earlier cluster upgrades through it, or stops all nodes.
 3. Each release adds at most one version. Whatever an earlier member would misread, drop or apply differently is a named `logentry.Feature` of that version.
    No condition compares with the newest version. A released version gains no feature.
 4. The leader asks `SupportsFeature`, and writes its decision into the entry. Apply never asks, because members learn of an upgrade at different times.
@@ -68,3 +68,36 @@ persisted variables and replication channel. The ten fixtures take 150 KB. The w
 It removes the incarnations from directories of 637b8e9 instead, and loses its write if `numberUpgradedDirectory` is disabled.
 
 **Cost.** No rolling upgrade from before 637b8e9. The fixture scripts share three fixed ports, and so run one at a time.
+
+## The minimum becomes 11
+
+**Problem.** Three releases had left 16 features, whose conditions every change of the commit path, the archive and the migration had to respect.
+Only 89daf07a needs a rolling upgrade.
+
+**Deleted:** the 16 constants with their conditions, eight conditions on `HasAppliedVersion11` that only the leader evaluated, the heartbeats of forwarded sessions,
+and the admission of peers whose handshake has no version. That is 60 files, with 427 lines removed and 93 added. A peer before 89daf07a is now rejected in the handshake of every service.
+Release a400a097 has the same entry format as 89daf07a, so the handshake's functions version rejects it, and the separate wait for that version is gone.
+
+| Kept | Why |
+|---|---|
+| `HasAppliedVersion11` in the binlog writer | Every member must derive the same bytes from an old entry that it applies again |
+| The version test in `ExcludesVoterAt` | An old disk can hold a configuration from a mixed cluster |
+| Error texts as codes of read locks, and an unused field of the report | 89daf07a sends and reads them |
+| Ignoring empty messages on a link | 89daf07a sends heartbeats while it does not know a member's version |
+| Reading a primary of 96ea947 | It shares its code with the replay of that release's binlog |
+
+Of the 36 scripts that ran 637b8e9 or 96ea947:
+
+| Scripts | Now |
+|---|---|
+| 28 | Open 32 fixtures. Those that upgraded three nodes one by one open a single node. |
+| 5 | Run 89daf07a. `stale_witness_from_before_upgrade` removes from its directories what the earlier release did not store. |
+| `trusted_move_from_earlier_release` | Removes `has_expiring_witness` from a current directory, because a witness cannot be stored |
+| `upsert_reads_stale_virtual_value` | Is `TestUpsertDoesNotReadAStaleVirtualValue`. It needs a rebuild that has not started, which only an old member could delay. |
+| `hidden_default_in_rolling_upgrade` | Deleted with its gate |
+
+Three Go tests went with their gates: `TestCollationThatAnOldMemberLacksIsRejected`, `TestKeyCheckWaitsForAMemberWithTheSameEntryFormat`, and
+`TestPeerIsRejectedUntilItReportsASupportedVersion`, which `TestPeerOfAnUnsupportedReleaseIsRejected` replaces.
+
+**A wrong guess.** A single node opens its data under another peer address, so fixtures seemed to need no fixed ports. But it polls its stored address, and waits while a node of
+another cluster answers there. New fixtures therefore store ports that no test reserves. Those with a source, and the earlier ones, keep the fixed ports.

@@ -39,6 +39,7 @@ func runExtendedMySQLTakeover(t *testing.T, seed uint64, faults faultSet) {
 }
 
 func runMySQLTakeovers(t *testing.T, options ...string) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

@@ -29,6 +29,7 @@ import (
 // Proxied clients must see one linearizable, strictly serializable database while the writes move between the source and the
 // cluster. The leader fails at each step of a cutover and of a rollback, and a follower misses one of each.
 func TestProxiedClientsUnderFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed += 2 {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

@@ -4,11 +4,13 @@ package repro
 
 import (
 	"context"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -24,31 +26,68 @@ const (
 	cleanupTimeout = 20 * time.Second
 )
 
-// runScripts runs each script that matches pattern in a parallel subtest, and passes its output and its exit error to check.
+var timedScriptPrefix = flag.String("timed-script-prefix", "", "command, such as `nice -n -5`, that runs each script which reads the clock")
+
+// runScripts runs each script that matches pattern in a concurrent subtest, and passes its output and its exit error to check.
 func runScripts(t *testing.T, pattern string, check func(t *testing.T, output string, err error)) {
 	t.Parallel()
-	paths, err := filepath.Glob(pattern)
+	scripts, err := listScripts(pattern)
 	require.NoError(t, err)
-	harnessDirectory, err := os.Getwd()
-	require.NoError(t, err)
-	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".py"), func(t *testing.T) {
-			t.Parallel()
-			reservation, err := ports.ReserveBlock()
-			require.NoError(t, err)
-			defer reservation.Release()
+	var subtests sync.WaitGroup
+	defer subtests.Wait()
+	// runSubtest calls reportStart when the script starts, unless -run excludes it.
+	runSubtest := func(s script, reportStart func()) {
+		t.Run(s.name, func(t *testing.T) {
 			binaryPath := clustertest.GetBinaryPath(t)
-			ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
-			defer cancel()
-			command := exec.CommandContext(ctx, "/usr/bin/python3", "-B", path)
-			command.Env = append(os.Environ(), "TRANSLOAD="+binaryPath, "FIRST_PORT="+strconv.Itoa(reservation.First), "PYTHONPATH="+harnessDirectory)
-			// On SIGTERM the harness stops its servers.
-			command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
-			command.WaitDelay = cleanupTimeout
-			output, err := command.CombinedOutput()
-			check(t, strings.TrimSpace(string(output)), err)
+			release, err := getScheduler().waitForSlot()
+			require.NoError(t, err)
+			defer release()
+			reportStart()
+			output, err := s.run(t, binaryPath)
+			check(t, output, err)
 		})
 	}
+	subtests.Go(func() {
+		for _, s := range scripts {
+			if s.usesFixedPorts {
+				runSubtest(s, func() {})
+			}
+		}
+	})
+	for _, s := range scripts {
+		if s.usesFixedPorts {
+			continue
+		}
+		started, reportStart := context.WithCancel(t.Context())
+		subtests.Go(func() {
+			defer reportStart()
+			runSubtest(s, reportStart)
+		})
+		<-started.Done()
+	}
+}
+
+func (s script) run(t *testing.T, binaryPath string) (output string, err error) {
+	reservation, err := ports.ReserveBlock()
+	require.NoError(t, err)
+	defer reservation.Release()
+	harnessDirectory, err := os.Getwd()
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	arguments := []string{"/usr/bin/python3", "-B", s.path}
+	if s.readsClock && *timedScriptPrefix != "" {
+		arguments = append(strings.Fields(*timedScriptPrefix), arguments...)
+	}
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), "TRANSLOAD="+binaryPath, "FIRST_PORT="+strconv.Itoa(reservation.First), "PYTHONPATH="+harnessDirectory)
+	// On SIGTERM the harness stops its servers.
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.WaitDelay = cleanupTimeout
+	startTime := time.Now()
+	combined, err := command.CombinedOutput()
+	t.Logf("duration: %.0f %s", time.Since(startTime).Seconds(), s.path) // .ci/run collects these lines for durationsPath.
+	return strings.TrimSpace(string(combined)), err
 }
 
 func TestRegression(t *testing.T) {
