@@ -36,10 +36,10 @@ print_summary() {
       exit_status=1 start_seconds=0 seconds=0
     fi
     if ((exit_status == 0)); then
-      printf 'ok    %-18s %4d s, from %4d s\n' "$name" "$seconds" "$start_seconds"
+      printf 'ok    %-20s %4d s, from %4d s\n' "$name" "$seconds" "$start_seconds"
     else
       failed_count=$((failed_count + 1))
-      printf 'FAIL  %-18s %4d s, from %4d s\n' "$name" "$seconds" "$start_seconds"
+      printf 'FAIL  %-20s %4d s, from %4d s\n' "$name" "$seconds" "$start_seconds"
       print_failures "$LOG_DIRECTORY/$name.log"
     fi
   done

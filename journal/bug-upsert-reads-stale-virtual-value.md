@@ -8,6 +8,6 @@
 
 **Fix.** `ComputeVirtualColumns` recomputes those too. That also covers the old row of `REPLACE`, and a row that is read again after a cascade.
 
-**Test.** `upsert_reads_stale_virtual_value.py`.
+**Test.** `TestUpsertDoesNotReadAStaleVirtualValue`.
 
 **Cost.** A lookup for each duplicate row of a table with an index on an expression.

@@ -70,7 +70,7 @@ All 11 tests that the switch fixes added to `test/migration` fail with 637b8e9.
 | `TestRollbackEndsANamedLock...`, `TestRollbackDisablesACompletedEvent...`, `TestVerifyComparesViews...`, `TestLaggingSourceIsRelaxed...`, `TestMySQL57AppliesInParallel...` | Stricter |
 | `TestRollbackEndsSourceSessions...`, `TestMySQL57RefusesUnsupportedSources` | Yes. On 5.7 the cutover now ends those sessions, so only the 8.4 case tests which ones a rollback ends |
 | `TestIdleReaderOfTheOldSource...`, `TestTemporaryTableOfMySQL57...`, `mysql57_temporary_table_reports_lost_write.py`, `TestMySQL57EventStartedUnderTheFence...`, `TestRehearsalFindsPlantedProblems...` | Yes. Only the setup changed |
-| The scripts that use fixtures or start from 637b8e9 | Yes, for the supported upgrades. `upgrade_keeps_stale_index_values.py` lost its followers, which `search_uses_stale_key_in_rolling_upgrade.py` has |
+| The scripts that use fixtures or start from 637b8e9 | Yes, for the supported upgrades. `upgrade_keeps_stale_index_values.py` lost its followers, which `search_uses_stale_key_after_upgrade.py` has |
 | `stale_witness_from_before_upgrade.py` | The assertions are equal, but the earlier directory is imitated |
 | The four deleted scripts | Each mixed this release with one that it now rejects. `test/operations/upgrade_test.go` covers a rolling upgrade |
 

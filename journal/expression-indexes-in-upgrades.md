@@ -27,4 +27,4 @@ The changes before 637b8e9 are not listed, so every expression counts as changed
 **Cost and limits.** Searches of an affected index scan the table until the check ends. A member of 637b8e9 still gives its own results, and can miss a key of an upgraded leader.
 A table with a stored value that depends on its writer's settings is still not rebuilt. `STORED` columns keep their values.
 
-**Tests.** `internal/sql/engine/upgrade_test.go`, and `search_uses_stale_key_in_rolling_upgrade.py` and `rolling_upgrade_admits_duplicate_key.py` on 637b8e9.
+**Tests.** `internal/sql/engine/upgrade_test.go`, and `search_uses_stale_key_after_upgrade.py` and `upgrade_admits_duplicate_key.py` on 637b8e9.
