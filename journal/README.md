@@ -92,6 +92,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Reading past tombstones and old versions](empty-ranges.md)
 - [Catalog changes among many tables](incremental-catalog.md)
 - [Tuning Pebble](storage-tuning.md)
+- [Compressed logs](compressed-logs.md)
 - [Compressed rows and the row cache](row-compression.md)
 - [A full disk](full-disk.md)
 - [Serving a binlog](binlog-files.md)

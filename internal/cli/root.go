@@ -36,7 +36,7 @@ func NewRootCommand(version string) *cobra.Command {
 	root.AddCommand(
 		newDemoCommand(), newClusterCommand(), newNodeCommand(version), newUpstreamCommand(version),
 		newInitCommand(), newStatusCommand(), newMigrateCommand(), newMemberCommand(), newCertificatesCommand(),
-		newBackupCommand(), newArchiveCommand(), newStandbyCommand(), newRestoreCommand(version), newRecoverCommand(version),
+		newBackupCommand(), newArchiveCommand(), newBinlogCommand(), newStandbyCommand(), newRestoreCommand(version), newRecoverCommand(version),
 		&cobra.Command{
 			Use: "version", Short: "Print the version", Args: cobra.NoArgs,
 			Run: func(command *cobra.Command, _ []string) {

@@ -3,7 +3,9 @@ package archive
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -156,8 +158,10 @@ func TestBinlogLimitCausesAReportedGap(t *testing.T) {
 	waitUntilArchived(t, cluster)
 	fault.Store(rejectWrites(http.StatusForbidden))
 	waitForStatus(t, cluster, func(status *archive.Status) bool { return status.Error != "" })
+	incompressible := make([]byte, 400000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
 	waitUntilTrue(t, "unshipped transactions are purged", func() bool {
-		clustertest.Execute(t, pool, "INSERT INTO d.t (payload) VALUES (REPEAT('x', 400000))")
+		clustertest.Execute(t, pool, fmt.Sprintf("INSERT INTO d.t (payload) VALUES ('%x')", incompressible))
 		return queryValues(t, cluster, "SELECT GTID_SUBSET(CONCAT(@@server_uuid, ':20'), @@gtid_purged)")[0] == "1"
 	})
 	gapTime := time.Now()

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,8 +34,11 @@ func TestRollbackPassesACorruptEventInTheLeadersBinlog(t *testing.T) {
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		corruptedCount += bytes.Count(content, []byte(marker))
-		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(marker), bytes.ToUpper([]byte(marker))), 0o600))
+		if strings.Contains(clustertest.RunCLI(t, "binlog", "decompress", path), marker) {
+			corruptedCount++
+			content[len(content)-1]++ // The last frame has the marker.
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
 	}
 	require.Equal(t, 1, corruptedCount)
 	k.execute("START REPLICA")

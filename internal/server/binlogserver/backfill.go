@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/binlog/binlogfile"
 )
 
 // A snapshot installation, a corrupt manifest or a missing file leaves a gap. The files before it may be the last copy of their
@@ -134,9 +135,9 @@ func (l *Log) restorePredecessor(ctx context.Context) (isRestored bool, err erro
 	isUnaligned, isIncomplete := l.firstUnalignedNumber != 0, l.isIncomplete
 	attempt.request = RangeRequest{ServerUUID: l.serverUUID, ContainedNumber: attempt.successor.FirstNumber - 1}
 	attempt.request.RequiresRotation = attempt.successor.FirstNumber == l.commonBoundary
-	var detached vfs.File
+	var detached *binlogfile.Content
 	if count := len(l.detachedFiles); count > 0 {
-		detached, _ = l.options.FS.Open(l.getPath(l.detachedFiles[count-1].getName())) // A peer replaces an unreadable file.
+		detached, _ = binlogfile.OpenContent(l.options.FS, l.getPath(l.detachedFiles[count-1].getName())) // A peer replaces an unreadable file.
 	}
 	l.mutex.Unlock()
 	if detached != nil {
@@ -151,7 +152,7 @@ func (l *Log) restorePredecessor(ctx context.Context) (isRestored bool, err erro
 		}
 		attempt.request.RequiresAlignment = false
 	}
-	if detached != nil && attempt.tryCopies(slices.Values([]io.Reader{detached})) {
+	if detached != nil && attempt.tryCopies(slices.Values([]io.Reader{io.NewSectionReader(detached.NewReader(), 0, math.MaxInt64)})) {
 		return attempt.isRestored, attempt.err
 	}
 	attempt.updateLog(func() { l.hasTriedDetachedFile = true })
@@ -224,30 +225,34 @@ func (a *backfillAttempt) updateLog(update func()) {
 }
 
 // endsWithRotation reports whether content has the name of successor where a final Rotate event has it.
-func endsWithRotation(content vfs.File, successor *file) bool {
+func endsWithRotation(content *binlogfile.Content, successor *file) bool {
 	name := make([]byte, len(successor.getName()))
-	info, err := content.Stat()
+	size, err := content.MeasureSize()
 	if err == nil {
-		_, err = content.ReadAt(name, max(info.Size()-int64(len(name))-binlog.ChecksumSize, 0))
+		_, err = content.NewReader().ReadAt(name, max(size-int64(len(name))-binlog.ChecksumSize, 0))
 	}
 	return err == nil && string(name) == successor.getName()
 }
 
 // writeBackfillFile writes the transactions of content that precede successor to backfillName, as a complete file.
 func (l *Log) writeBackfillFile(content io.Reader, serverUUID [16]byte, successor *file) (_ *file, err error) {
-	handle, err := l.options.FS.Create(l.getPath(backfillName), vfs.WriteCategoryUnspecified)
+	created, err := l.options.FS.Create(l.getPath(backfillName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, handle.Close()) }()
-	output := bufio.NewWriterSize(handle, writeBufferSize)
-	record, err := copyTransactions(output, content, serverUUID, successor.FirstNumber)
-	if err != nil {
+	restored := newFile(serverUUID, fileRecord{})
+	l.mutex.Lock()
+	restored.isCompressed = l.compressesFiles
+	l.mutex.Unlock()
+	stored := restored.newContent(created)
+	defer func() { err = errors.Join(err, stored.Close()) }()
+	output := bufio.NewWriterSize(io.NewOffsetWriter(stored, 0), readBufferSize)
+	if restored.fileRecord, err = copyTransactions(output, content, serverUUID, successor.FirstNumber); err != nil {
 		return nil, fmt.Errorf("%w: %w", errIncompleteCopy, err)
 	}
-	restored := newFile(serverUUID, record)
-	restored.successor, restored.writeTime = successor, time.Now()
-	return restored, errors.Join(output.Flush(), handle.SyncData())
+	err = errors.Join(output.Flush(), stored.Flush(), stored.SyncData())
+	restored.successor, restored.writeTime, restored.storedSize = successor, time.Now(), stored.StoredSize()
+	return restored, err
 }
 
 // copyTransactions verifies and copies a binlog file up to the transaction endNumber, which it excludes. Write errors stay in output.
@@ -297,7 +302,7 @@ func (l *Log) prependFile(restored *file) (isListed bool, err error) {
 		return false, nil
 	}
 	isExpired := time.Since(time.UnixMicro(restored.LastCommitTime)) > l.options.Retention && restored.successor.FirstNumber <= requiredNumber
-	if isExpired || sumFileSizes(l.files)+restored.Size > limit {
+	if isExpired || sumFileSizes(l.files)+restored.getDiskSize() > limit {
 		l.lastExpiredNumber = restored.successor.FirstNumber - 1
 		if !l.needsRotation {
 			l.markComplete()

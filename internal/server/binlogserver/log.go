@@ -30,7 +30,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -44,7 +43,6 @@ const (
 	maxFileSize         = 128 << 20
 	minRotationInterval = 100 * time.Millisecond
 	maxRotationInterval = time.Hour
-	writeBufferSize     = 256 << 10
 	// maxRetiredWriterCount bounds the files that rotations leave open until the next Sync.
 	maxRetiredWriterCount = 16
 )
@@ -77,6 +75,11 @@ type Options struct {
 type file struct {
 	fileRecord
 	baseName string
+	// isCompressed does not affect Size and the positions, which are those of the plain file. storedSize is the size of its frames.
+	isCompressed bool
+	storedSize   int64
+	// content is nil before the first openHandle.
+	content *sharedContent
 	// successor is the next file, and nil in the last one.
 	successor *file
 	isPurged  bool
@@ -115,6 +118,8 @@ type Log struct {
 	needsRotation        bool
 	// commonBoundary, unless it is zero, starts a file on every node.
 	commonBoundary uint64
+	// compressesFiles selects the format of new files. It is false while a member may return to release 89daf07a.
+	compressesFiles bool
 	// isRestored is true after the first Restore, which has the state at the node's start.
 	isRestored bool
 	// detachedFiles precede a gap before files, in ascending order.
@@ -126,11 +131,9 @@ type Log struct {
 	// idleEnd is the end of the last transaction before the last rotation of an idle log, which created idleSuccessor.
 	idleEnd       FileInfo
 	idleSuccessor *file
-	// files is empty until Restore gives the cluster's UUID. Its last element is open in writer, except
-	// for the bytes in buffer.
+	// files is empty until Restore gives the cluster's UUID. Its last element is open in writer.
 	files        []*file
-	writer       vfs.File
-	buffer       []byte
+	writer       *fileHandle
 	encoder      *binlog.Encoder
 	dependencies dependencyTracker
 	scratch      rowScratch
@@ -138,7 +141,7 @@ type Log struct {
 	changed chan struct{}
 
 	// Sync closes retiredWriters, and removes obsoleteFiles once the manifest no longer lists them.
-	retiredWriters []vfs.File
+	retiredWriters []*fileHandle
 	obsoleteFiles  []*file
 	isDirty        bool
 }
@@ -228,7 +231,8 @@ func (l *Log) createFile() error {
 	if len(l.files) > 0 {
 		l.getActiveFile().successor = created
 	}
-	l.files, l.writer, l.dependencies = append(l.files, created), diskfile.WithBackgroundWriteback(writer), dependencyTracker{}
+	created.isCompressed = l.compressesFiles
+	l.files, l.writer, l.dependencies = append(l.files, created), created.attachContent(writer), dependencyTracker{}
 	return l.appendBytes(l.encoder.EncodeFileHeader(buildOwnGTIDSet(l.serverUUID, l.nextNumber-1)))
 }
 
@@ -252,35 +256,28 @@ func (l *Log) retireWriter() {
 }
 
 func (l *Log) appendBytes(events []byte) error {
-	if len(l.buffer)+len(events) > writeBufferSize {
-		if err := l.flushBuffer(); err != nil {
-			return err
-		}
+	if _, err := l.writer.WriteAt(events, l.getActiveFile().Size); err != nil {
+		return l.recordError(err)
 	}
-	l.getActiveFile().Size += int64(len(events))
-	l.isDirty = true
-	l.notifyStreams()
-	if len(events) > writeBufferSize {
-		return l.writeTail(events)
-	}
-	l.buffer = append(l.buffer, events...)
+	l.extendActiveFile(int64(len(events)))
 	return nil
 }
 
-// flushBuffer is called when the buffer is full or its bytes are needed. No timer is required,
-// because a crash discards everything after the last Sync anyway.
-func (l *Log) flushBuffer() error {
-	if l.err != nil || len(l.buffer) == 0 {
-		return l.err
-	}
-	tail := l.buffer
-	l.buffer = l.buffer[:0]
-	return l.writeTail(tail)
+// extendActiveFile makes the next byteCount bytes in l.writer part of the file.
+func (l *Log) extendActiveFile(byteCount int64) {
+	active := l.getActiveFile()
+	active.Size, active.storedSize, l.isDirty = active.Size+byteCount, l.writer.StoredSize(), true
+	l.notifyStreams()
 }
 
-// writeTail writes the last bytes of the active file, over whatever a crash left there.
-func (l *Log) writeTail(tail []byte) error {
-	_, err := l.writer.WriteAt(tail, l.getActiveFile().Size-int64(len(tail)))
+// flushBuffer precedes a sync and the end of a file. No timer is required, because streams read the buffer, and
+// a crash discards everything after the last Sync anyway.
+func (l *Log) flushBuffer() error {
+	if l.err != nil || l.writer == nil {
+		return l.err
+	}
+	err := l.writer.Flush()
+	l.getActiveFile().storedSize = l.writer.StoredSize()
 	return l.recordError(err)
 }
 

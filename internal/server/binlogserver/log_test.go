@@ -56,6 +56,10 @@ type node struct {
 }
 
 func openNode(t testing.TB, options binlogserver.Options, appliedCount uint64) *node {
+	return openNodeInFormat(t, true, options, appliedCount)
+}
+
+func openNodeInFormat(t testing.TB, isCompressed bool, options binlogserver.Options, appliedCount uint64) *node {
 	schema, err := catalog.New().Apply(&catalog.Change{PutDatabases: []*catalog.Database{{Name: "shop"}}, PutTables: []*catalog.Table{table}})
 	require.NoError(t, err)
 	if options.FS == nil {
@@ -66,7 +70,7 @@ func openNode(t testing.TB, options binlogserver.Options, appliedCount uint64) *
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(root.Sync(), root.Close()))
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	n := &node{TB: t, state: &statemachine.State{Catalog: schema, Identity: logentry.Identity{ServerUUID: serverUUID}, ClientTransactionCount: appliedCount}}
+	n := &node{TB: t, state: &statemachine.State{Catalog: schema, Identity: logentry.Identity{ServerUUID: serverUUID}, ClientTransactionCount: appliedCount, HasAppliedVersion12: isCompressed}}
 	n.openLog(options)
 	t.Cleanup(func() { _ = n.log.Close() })
 	return n
@@ -235,7 +239,7 @@ func TestFilesAreIdenticalAfterCrashesAndReplay(t *testing.T) {
 			var crashed *vfs.MemFS
 			var durableCountAtCrash uint64
 			operationCount, current := random.IntN(150), disk
-			n := openNode(t, binlogserver.Options{FS: errorfs.Wrap(current, errorfs.InjectorFunc(func(errorfs.Op) error {
+			n := openNodeInFormat(t, seed%4 != 0 && random.IntN(4) != 0, binlogserver.Options{FS: errorfs.Wrap(current, errorfs.InjectorFunc(func(errorfs.Op) error {
 				if operationCount--; operationCount == -1 {
 					crashed, durableCountAtCrash = current.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random}), durableCount
 				}

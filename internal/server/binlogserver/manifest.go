@@ -19,10 +19,11 @@ import (
 )
 
 // The manifest is a manifestHeader, a fileRecord for each file, and the CRC-32 of both, in
-// little-endian order.
+// little-endian order. In compressedManifestVersion each record is followed by file.storedSize, which is zero for a plain file.
 const (
-	manifestName    = "manifest"
-	manifestVersion = 1
+	manifestName              = "manifest"
+	plainManifestVersion      = 1
+	compressedManifestVersion = 2
 )
 
 type manifestHeader struct {
@@ -77,13 +78,18 @@ func (l *Log) Sync() error {
 }
 
 func (l *Log) encodeManifest() []byte {
-	records := make([]fileRecord, len(l.files))
-	for i, listed := range l.files {
-		records[i] = listed.fileRecord
+	header := manifestHeader{plainManifestVersion, l.serverUUID, l.nextNumber, l.dependencies}
+	if slices.ContainsFunc(l.files, func(listed *file) bool { return listed.isCompressed }) {
+		header.Version = compressedManifestVersion
 	}
 	// Appending fails only for types without a fixed size.
-	manifest, _ := binary.Append(nil, binary.LittleEndian, &manifestHeader{manifestVersion, l.serverUUID, l.nextNumber, l.dependencies})
-	manifest, _ = binary.Append(manifest, binary.LittleEndian, records)
+	manifest, _ := binary.Append(nil, binary.LittleEndian, &header)
+	for _, listed := range l.files {
+		manifest, _ = binary.Append(manifest, binary.LittleEndian, &listed.fileRecord)
+		if header.Version == compressedManifestVersion {
+			manifest = binary.LittleEndian.AppendUint64(manifest, uint64(listed.storedSize))
+		}
+	}
 	return binary.LittleEndian.AppendUint32(manifest, crc32.ChecksumIEEE(manifest))
 }
 
@@ -130,7 +136,7 @@ func (l *Log) recoverFiles() error {
 	}
 	l.encoder = binlog.NewEncoder(GetServerID(l.serverUUID))
 	var err error
-	l.writer, err = fileSystem.OpenReadWrite(l.getPath(l.getActiveFile().getName()), vfs.WriteCategoryUnspecified)
+	l.writer, err = l.openHandle(l.getActiveFile())
 	return err
 }
 
@@ -147,24 +153,28 @@ func (l *Log) loadManifest() error {
 	if end < 4 || crc32.ChecksumIEEE(manifest[:end]) != binary.LittleEndian.Uint32(manifest[end:]) {
 		return fmt.Errorf("%w: the manifest has an invalid checksum", errDamaged)
 	}
-	if version := binary.LittleEndian.Uint32(manifest); version != manifestVersion {
-		return fmt.Errorf("the manifest has format version %d, expected %d", version, manifestVersion)
+	if version := binary.LittleEndian.Uint32(manifest); version < plainManifestVersion || version > compressedManifestVersion {
+		return fmt.Errorf("the manifest has format version %d, expected %d to %d", version, plainManifestVersion, compressedManifestVersion)
 	}
 	var header manifestHeader
 	content := bytes.NewReader(manifest[:end])
 	if err := binary.Read(content, binary.LittleEndian, &header); err != nil {
 		return fmt.Errorf("decode the manifest: %w", err)
 	}
-	records := make([]fileRecord, content.Len()/binary.Size(fileRecord{}))
-	if err := binary.Read(content, binary.LittleEndian, records); err != nil {
-		return fmt.Errorf("decode the manifest: %w", err)
-	}
 	l.serverUUID, l.nextNumber, l.dependencies = header.ServerUUID, header.NextNumber, header.Dependencies
-	for i, record := range records {
-		l.files = append(l.files, newFile(l.serverUUID, record))
-		if i > 0 {
-			l.files[i-1].successor = l.files[i]
+	for content.Len() > 0 {
+		listed := newFile(l.serverUUID, fileRecord{})
+		err := binary.Read(content, binary.LittleEndian, &listed.fileRecord)
+		if err == nil && header.Version == compressedManifestVersion {
+			err = binary.Read(content, binary.LittleEndian, &listed.storedSize)
 		}
+		if err != nil {
+			return fmt.Errorf("decode the manifest: %w", err)
+		}
+		if listed.isCompressed = listed.storedSize > 0; len(l.files) > 0 {
+			l.getActiveFile().successor = listed
+		}
+		l.files = append(l.files, listed)
 	}
 	return nil
 }
@@ -176,9 +186,9 @@ func (l *Log) unlistIncompleteFiles() error {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if err != nil || info.Size() < listed.Size {
+		if err != nil || info.Size() < listed.getDiskSize() {
 			l.options.Logger.Error("a binlog file is missing or truncated; it and all earlier ones count as purged until a peer supplies it",
-				"path", l.getPath(listed.getName()), "expected_size", listed.Size)
+				"path", l.getPath(listed.getName()), "expected_size", listed.getDiskSize())
 			l.files, l.isDirty = l.files[i+1:], true
 			l.markIncomplete()
 			break
@@ -214,7 +224,7 @@ func (l *Log) detachUnlistedFiles() error {
 			if err != nil {
 				return err
 			}
-			unlisted.Size, unlisted.writeTime = info.Size(), info.ModTime()
+			unlisted.Size, unlisted.writeTime = info.Size(), info.ModTime() // Only getDiskSize reads the Size of a detached file.
 			l.detachedFiles = append(l.detachedFiles, unlisted)
 		}
 	}

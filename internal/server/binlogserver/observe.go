@@ -23,10 +23,17 @@ type rowScratch struct {
 // Restore detaches the files if state is beyond them, as it is after a snapshot installation, and discards them
 // if it has another UUID. A state without a UUID has yet to replay its first entries.
 func (l *Log) Restore(state *statemachine.State) error {
+	l.selectFileFormat(state)
 	if err := l.markSkippedRotation(state); err != nil || state.ServerUUID == [16]byte{} {
 		return err
 	}
 	return l.continueAt(state.ServerUUID, state.ClientTransactionCount+1, false)
+}
+
+func (l *Log) selectFileFormat(state *statemachine.State) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.compressesFiles = state.HasAppliedVersion12
 }
 
 // continueAt starts a new log at number, unless the files have that transaction or end just before it.
@@ -72,6 +79,7 @@ func (l *Log) continueAt(serverUUID [16]byte, number uint64, isOnEveryNode bool)
 
 // Observe appends a transaction, unless the files have it from before a restart.
 func (l *Log) Observe(t *logentry.Transaction, before, after *statemachine.State) error {
+	l.selectFileFormat(after)
 	id := after.LastClientGTID()
 	id.Number -= t.CountGTIDs() - 1
 	if !canEncode(t, before.Catalog) {

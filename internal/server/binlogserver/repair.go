@@ -12,8 +12,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/mysql/binlog"
 )
@@ -50,7 +48,7 @@ func (l *Log) CopyRange(output io.Writer, request RangeRequest) error {
 }
 
 // openListedFile also returns the size of the complete transactions. A purged file is an fs.ErrNotExist.
-func (l *Log) openListedFile(request RangeRequest) (handle vfs.File, size int64, err error) {
+func (l *Log) openListedFile(request RangeRequest) (handle *fileHandle, size int64, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	index := slices.IndexFunc(l.files, func(listed *file) bool {
@@ -62,8 +60,8 @@ func (l *Log) openListedFile(request RangeRequest) (handle vfs.File, size int64,
 	if index < 0 || request.ServerUUID != l.serverUUID || request.RequiresAlignment && l.needsRotation || request.RequiresRotation && l.files[index].successor == nil {
 		return nil, 0, fs.ErrNotExist
 	}
-	if err = l.flushBuffer(); err == nil {
-		handle, err = l.options.FS.OpenReadWrite(l.getPath(l.files[index].getName()), vfs.WriteCategoryUnspecified)
+	if err = l.err; err == nil {
+		handle, err = l.openHandle(l.files[index])
 	}
 	return handle, l.files[index].Size, err
 }
@@ -151,7 +149,7 @@ func (l *Log) repairFile(ctx context.Context, target *file, throttle diskfile.Th
 		byteCount := len(events.event)
 		if err != nil {
 			wasCorrupt = true
-			if byteCount, err = l.overwriteFromPeer(ctx, handle, size, request); err != nil {
+			if byteCount, err = l.overwriteFromPeer(ctx, target, handle, size, request); err != nil {
 				return true, fmt.Errorf("%s is %w at position %d: %w", l.getPath(target.getName()), diskfile.ErrCorrupt, request.Offset, err)
 			}
 			l.options.Logger.Error("repaired the binlog from another member", "file", target.getName(), "position", request.Offset)
@@ -162,8 +160,10 @@ func (l *Log) repairFile(ctx context.Context, target *file, throttle diskfile.Th
 			return wasCorrupt, err
 		}
 	}
-	l.setUnreadable(target, false)
-	return wasCorrupt, nil
+	if l.setUnreadable(target, false); wasCorrupt {
+		err = errors.Join(handle.PadUnusedRanges(), handle.SyncData())
+	}
+	return wasCorrupt, err
 }
 
 func (l *Log) setUnreadable(target *file, isUnreadable bool) {
@@ -172,16 +172,32 @@ func (l *Log) setUnreadable(target *file, isUnreadable bool) {
 	target.isUnreadable = isUnreadable
 }
 
-func (l *Log) overwriteFromPeer(ctx context.Context, handle vfs.File, size int64, request RangeRequest) (byteCount int, err error) {
+func (l *Log) overwriteFromPeer(ctx context.Context, target *file, handle *fileHandle, size int64, request RangeRequest) (byteCount int, err error) {
 	offset := request.Offset
 	request.Offset -= crc32.Size
 	for content := range l.options.PeerRanges(ctx, request) {
 		if patch := readPatch(content, handle, offset, size); patch != nil {
-			_, err := handle.WriteAt(patch, offset)
-			return len(patch), errors.Join(err, handle.SyncData())
+			return len(patch), l.writePatch(target, handle, patch, offset)
 		}
 	}
 	return 0, errors.New("no other member has an intact copy")
+}
+
+// writePatch returns once the patch is durable. In a compressed file it is a new frame, which the manifest must cover.
+func (l *Log) writePatch(target *file, handle *fileHandle, patch []byte, position int64) error {
+	if position == int64(len(binlog.FileMagic)) {
+		patch, position = append([]byte(binlog.FileMagic), patch...), 0 // The first frame has both.
+	}
+	_, err := handle.WriteAt(patch, position)
+	err = errors.Join(err, handle.Flush())
+	storedSize := handle.StoredSize()
+	if err := errors.Join(err, handle.SyncData()); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	target.storedSize, l.isDirty = max(target.storedSize, storedSize), true
+	l.mutex.Unlock()
+	return l.Sync()
 }
 
 // readPatch returns the peer's events from offset to the next valid local event, or nil. Another release may have

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -19,10 +20,15 @@ import (
 )
 
 func TestCorruptEventsAreRepairedFromAPeer(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { checkRepairFromPeer(t, false) })
+	t.Run("compressed", func(t *testing.T) { checkRepairFromPeer(t, true) })
+}
+
+func checkRepairFromPeer(t *testing.T, isCompressed bool) {
 	const path = directory + "/binlog.000001"
 	intact, diverged, filesystem := openNode(t, binlogserver.Options{}, 0), openNode(t, binlogserver.Options{}, 0), vfs.NewMem()
 	peer := intact
-	n := openNode(t, binlogserver.Options{FS: filesystem, PeerRanges: func(_ context.Context, request binlogserver.RangeRequest) iter.Seq[io.Reader] {
+	n := openNodeInFormat(t, isCompressed, binlogserver.Options{FS: filesystem, PeerRanges: func(_ context.Context, request binlogserver.RangeRequest) iter.Seq[io.Reader] {
 		var content bytes.Buffer
 		require.NoError(t, peer.log.CopyRange(&content, request))
 		return slices.Values([]io.Reader{bytes.NewReader(nil), &content})
@@ -32,23 +38,28 @@ func TestCorruptEventsAreRepairedFromAPeer(t *testing.T) {
 		member.applyUpTo(3)
 		require.NoError(t, member.log.Sync())
 	}
-	expected, err := diskfile.ReadAll(filesystem, path)
+	expected := readPlainFile(t, filesystem, path)
+	stored, err := diskfile.ReadAll(filesystem, path)
 	require.NoError(t, err)
 	file, err := filesystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
+	// The repair of a compressed file appends its only frame again, so offsets count from the end.
 	flipByte := func(offset int) {
-		_, err := file.WriteAt([]byte{^expected[offset]}, int64(offset))
+		info, err := file.Stat()
+		require.NoError(t, err)
+		position, value := info.Size()-int64(len(stored)-offset), make([]byte, 1)
+		_, err = file.ReadAt(value, position)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte{^value[0]}, position)
 		require.NoError(t, err)
 	}
-	for offset := len(binlog.FileMagic); offset < len(expected); offset++ {
+	for offset := generic.IfElse(isCompressed, 0, len(binlog.FileMagic)); offset < len(stored); offset++ {
 		flipByte(offset)
 		require.NoError(t, n.log.Scrub(t.Context(), diskfile.SkipThrottling))
-		actual, err := diskfile.ReadAll(filesystem, path)
-		require.NoError(t, err)
-		require.Equal(t, expected, actual, "offset %d", offset)
+		require.Equal(t, expected, readPlainFile(t, filesystem, path), "offset %d", offset)
 	}
 
-	flipByte(len(expected) - 100)
+	flipByte(len(stored) - 100)
 	peer = diverged
 	request := binlog.DumpRequest{GTIDSet: &gtid.Set{}}
 	_, err = n.dump(request)
@@ -59,7 +70,7 @@ func TestCorruptEventsAreRepairedFromAPeer(t *testing.T) {
 	require.NoError(t, n.log.Scrub(t.Context(), diskfile.SkipThrottling))
 	require.Empty(t, n.PurgedGTIDSet().String())
 
-	flipByte(len(expected) - 100)
+	flipByte(len(stored) - 100)
 	_, err = n.dump(request)
 	require.ErrorContains(t, err, "repaired")
 	_, stopsReplica := sqlerror.As(err)

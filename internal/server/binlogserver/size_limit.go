@@ -35,14 +35,14 @@ func (l *Log) MeasureBytesFrom(firstNumber uint64) (size int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for index, endNumber := len(l.files)-1, l.nextNumber; index >= 0 && endNumber > firstNumber; index-- {
-		size, endNumber = size+l.files[index].Size, l.files[index].FirstNumber
+		size, endNumber = size+l.files[index].getDiskSize(), l.files[index].FirstNumber
 	}
 	return size
 }
 
 func sumFileSizes(files []*file) (size int64) {
 	for _, listed := range files {
-		size += listed.Size
+		size += listed.getDiskSize()
 	}
 	return size
 }
@@ -69,12 +69,12 @@ func (l *Log) evictFiles(limit int64) (evicted gtid.Set) {
 		if size <= limit {
 			return false
 		}
-		size -= detached.Size
+		size -= detached.getDiskSize()
 		l.options.Logger.Warn("the binlog exceeded its size limit, so a file before a gap was removed", "file", detached.getName())
 		return true
 	})
 	for ; size > limit && count < len(l.files)-1; count++ {
-		size -= l.files[count].Size
+		size -= l.files[count].getDiskSize()
 	}
 	if l.err != nil || count == 0 {
 		return evicted

@@ -50,13 +50,22 @@ func TestDefaultSizeLimitPurgesOldestFilesAndLogsTheirGTIDs(t *testing.T) {
 }
 
 func TestMaxSizeKeepsTheFilesThatFit(t *testing.T) {
-	unlimited := openNode(t, binlogserver.Options{}, 0)
+	t.Run("plain", func(t *testing.T) { checkMaxSize(t, false) })
+	t.Run("compressed", func(t *testing.T) { checkMaxSize(t, true) })
+}
+
+func checkMaxSize(t *testing.T, isCompressed bool) {
+	disk := vfs.NewMem()
+	unlimited := openNodeInFormat(t, isCompressed, binlogserver.Options{FS: disk}, 0)
 	unlimited.applyUpTo(25)
 	files, err := unlimited.ListFiles()
 	require.NoError(t, err)
 
-	n := openNode(t, binlogserver.Options{MaxSize: files[1].Size + files[2].Size}, 0)
+	require.NoError(t, unlimited.log.Sync())
+
+	n := openNodeInFormat(t, isCompressed, binlogserver.Options{MaxSize: getStoredSize(t, disk, files[1].Name) + getStoredSize(t, disk, files[2].Name)}, 0)
 	n.applyUpTo(25)
+	require.NoError(t, n.log.Sync())
 	require.Eventually(t, func() bool { return n.log.MeasureUsage().LastEvictedNumber > 0 }, time.Minute, 10*time.Millisecond)
 	remaining, err := n.ListFiles()
 	require.NoError(t, err)

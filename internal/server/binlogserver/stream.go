@@ -6,8 +6,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -43,7 +41,7 @@ type stream struct {
 
 	file     *file
 	fileName string
-	handle   vfs.File
+	handle   *fileHandle
 	// position is the end of the last event that was sent or skipped.
 	position int64
 	eventReader
@@ -66,10 +64,10 @@ type fileStatus struct {
 // openFile requires the log's mutex, so that the file is not removed meanwhile.
 func (s *stream) openFile(next *file, position int64) error {
 	log := s.server.log
-	if err := log.flushBuffer(); err != nil {
-		return err
+	if log.err != nil {
+		return log.err
 	}
-	handle, err := log.options.FS.Open(log.getPath(next.getName()))
+	handle, err := log.openHandle(next)
 	if err != nil {
 		return err
 	}
@@ -122,7 +120,7 @@ func (s *stream) getFileStatus() (fileStatus, error) {
 		}
 		status.changed = log.changed
 	}
-	return status, log.flushBuffer()
+	return status, log.err
 }
 
 // checkSourceSet ends a stream that would silently lack transactions applied from upstream since it began.

@@ -81,16 +81,11 @@ func (w *transactionWriter) endGTID() error {
 	if w.isOpen, w.id.Number = false, w.id.Number+1; !isLarge {
 		return w.appendBytes(w.encoder.Commit(clock, active.Size))
 	}
-	if err := w.flushBuffer(); err != nil {
-		return err
-	}
 	size, err := w.encoder.CommitTo(w.writer, clock, active.Size)
 	if err != nil {
 		return err
 	}
-	active.Size += size
-	w.isDirty = true
-	w.notifyStreams()
+	w.extendActiveFile(size)
 	return nil
 }
 
@@ -192,7 +187,7 @@ func (w *transactionWriter) encodeRows(rows []logentry.RowChange) error {
 		return nil
 	}
 	changed.reset()
-	return cmp.Or(w.flushBuffer(), w.encoder.WriteFinishedEvents(w.writer, w.getActiveFile().Size))
+	return w.encoder.WriteFinishedEvents(w.writer, w.getActiveFile().Size)
 }
 
 func (w *transactionWriter) encodeRow(change *logentry.RowChange) error {

@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -18,9 +20,9 @@ import (
 
 var fileNamePattern = regexp.MustCompile(`\.\d{6,}`)
 
-// OpenDirectory returns the files that `mysqlbinlog --raw` has copied from the cluster with source.
+// OpenDirectory returns the files that `mysqlbinlog --raw` has copied from the cluster with source, or those of one of its nodes.
 func OpenDirectory(ctx context.Context, directory string, source gtid.Source) (Sequence, error) {
-	sequence := Sequence{Source: source, OpenFile: func(_ context.Context, name string) (io.ReadCloser, error) { return os.Open(name) }}
+	sequence := Sequence{Source: source, OpenFile: func(_ context.Context, name string) (io.ReadCloser, error) { return OpenPlain(vfs.Default, name) }}
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return sequence, err

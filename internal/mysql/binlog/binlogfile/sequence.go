@@ -1,4 +1,4 @@
-// Package binlogfile reads a cluster's binlog from copies of its files, without a server.
+// Package binlogfile stores a binlog file plain or compressed, and reads a cluster's binlog from copies of its files, without a server.
 package binlogfile
 
 import (
