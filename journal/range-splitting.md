@@ -24,6 +24,23 @@ A plain `SELECT *` took 7.2 CPU-seconds earlier that day. On an idle machine the
 - With `FORCE INDEX`, MySQL 8.4 skips the index dives even in `EXPLAIN`, and reports one row for each interval. The guess that `ORDER BY` restores them was wrong. `USE INDEX` does. The doubling hid this from the first test, which now requires that the first range is split.
 - MySQL sorts a whole range of a key with a descending part to return its last row. Each split did that before too: 1.8 million rows were examined for a table of 200,000. Such a key now uses the range's upper bound, and skips rows if no value lies before that.
 
+## Keys whose ranges MySQL does not seek
+
+With the key `(tenant, kind ENUM, id)` and 400,000 rows of one tenant, the source had examined 420 million rows after 90 s. MySQL derives no index range from an inequality on an ENUM or SET, so each query scanned its tenant.
+A test now counts the examined rows for 21 kinds of keys on MySQL 8.4 and 5.7, and found two more cases.
+
+| Case | Fix |
+|---|---|
+| An inequality on an ENUM | The query also lists the numbers that satisfy it |
+| Before 8.0.30 each query reads one index range. With an equality on an ENUM, a TIME or text of another collation than the connection's, MySQL sorted that whole range for each query | `IN (v, v)` for an ENUM, and `>= v AND <= v` for the others |
+| The index covers the query, and the list has more labels than the table has distinct prefixes. MySQL then scans the whole index | One query for each label |
+
+- **Wrong guess:** that `eq_range_index_dive_limit = 0` corrects the estimates of the last case. `FORCE INDEX` skips the dives anyway.
+- **Wrong guess:** that YEAR and BIT have no ranges either. They do. Tables that start with them, or have a BIT or SET, still count as without ranges, because their stored progress would change its meaning. They are read once, in linear time.
+- **Left:** over 4,096 labels, or over 256 where each needs a query, get the plain inequality. A Transload source derives no range from an ENUM that equals a number, so it still scans the prefix.
+
+A digest that exceeded its 1.5 s was dropped, and the same rows were then sent. It is now repeated twice, each time for an eighth of the rows, and the later ranges keep that size.
+
 ## Tables without ranges
 
 Their parts are read at once inside `RangeQuery.Read`, under one snapshot, so no stored record or caller changed. The gain was not timed.

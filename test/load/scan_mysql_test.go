@@ -107,17 +107,18 @@ func testDigestsWithLearnedPathsDetectTypes(f *fixture) {
 }
 
 // The reader stalls until the source has ended the query, whose result does not fit the socket's buffers.
+func (f *fixture) countTimeouts() (count int) {
+	require.NoError(f.t, f.pool.QueryRow("SHOW GLOBAL STATUS LIKE 'Max_execution_time_exceeded'").Scan(new(string), &count))
+	return count
+}
+
 func testReadContinuesAfterItsTimeLimit(f *fixture) {
 	const rowCount = 400
 	f.execute("CREATE TABLE t (id INT PRIMARY KEY, filler LONGTEXT)")
 	f.insertSeries("t", "n, REPEAT('x', 100000)", rowCount)
 	snapshot := f.openSnapshot(1)
 	table, visitedCount := f.planTable(snapshot, "t"), int64(0)
-	countTimeouts := func() (count int) {
-		require.NoError(f.t, f.pool.QueryRow("SHOW GLOBAL STATUS LIKE 'Max_execution_time_exceeded'").Scan(new(string), &count))
-		return count
-	}
-	initialTimeoutCount := countTimeouts()
+	initialTimeoutCount := f.countTimeouts()
 	jobs := []*scan.Job{{Targets: []*scan.Target{{Table: table, Ranges: []scan.Range{{}}}}}}
 	require.NoError(f.t, scan.Run(f.ctx, snapshot, jobs, scan.Options{}, func(ctx context.Context, rangeQuery *scan.RangeQuery) error {
 		return rangeQuery.Read(ctx, func(_ []byte, row rowcodec.Row) error {
@@ -129,7 +130,7 @@ func testReadContinuesAfterItsTimeLimit(f *fixture) {
 		})
 	}))
 	require.EqualValues(f.t, rowCount, visitedCount)
-	require.Greater(f.t, countTimeouts(), initialTimeoutCount)
+	require.Greater(f.t, f.countTimeouts(), initialTimeoutCount)
 }
 
 // Closed sockets are what the source sees of a killed process.

@@ -21,7 +21,7 @@ import (
 // countScannedRows returns the rows that the source has examined for conns.
 func (f *fixture) countScannedRows(conns ...*source.Conn) (rowCount int) {
 	for _, conn := range conns {
-		rows, err := conn.Query(f.ctx, "SHOW SESSION STATUS WHERE Variable_name IN ('Handler_read_next', 'Handler_read_rnd_next')")
+		rows, err := conn.Query(f.ctx, "SHOW SESSION STATUS WHERE Variable_name IN ('Handler_read_next', 'Handler_read_prev', 'Handler_read_rnd_next')")
 		require.NoError(f.t, err)
 		for _, row := range rows {
 			count, err := strconv.Atoi(row[1])

@@ -44,6 +44,9 @@ const (
 	// sending them. That does not matter for a table below minimumSentTableBytes. See journal/source-cpu.md.
 	minimumHashedValueBytes = 48
 	minimumSentTableBytes   = 8 << 20
+	// A digest that times out is repeated for 1/digestShrinkDivisor of its rows, up to maximumDigestTimeoutCount times.
+	digestShrinkDivisor       = 8
+	maximumDigestTimeoutCount = 2
 )
 
 // Digest summarizes some of the cluster's rows of one table, for comparison with the source.
@@ -59,6 +62,7 @@ type Digest struct {
 	combined uint64
 	// isInvalid is set if a value could not be encoded, and lacksPath if the cause is a document with an unknown path.
 	isInvalid, lacksPath bool
+	hasTimedOut          bool
 	// isJoined means that hasher receives all rows, separated by commas. The size of the first row decides that.
 	isJoined bool
 	hasher   hash.Hash
@@ -100,8 +104,14 @@ func (p *RangeQuery) isAlwaysHashed() bool {
 	return p.snapshot.HasSlowLink || p.estimatedTableBytes < minimumSentTableBytes
 }
 
-// NewFallbackDigest is NewDigest after previous did not match. It lists all types of documents for which previous lacked a path.
+// NewFallbackDigest is NewDigest after previous did not match. It has fewer rows if previous timed out, and lists
+// all types of documents for which previous lacked a path.
 func (p *RangeQuery) NewFallbackDigest(previous *Digest) *Digest {
+	if previous.hasTimedOut && previous.isOrdered && p.digestTimeoutCount < maximumDigestTimeoutCount {
+		p.digestTimeoutCount++
+		p.rowLimit = max(1, int(previous.rowCount/digestShrinkDivisor))
+		return p.NewDigest()
+	}
 	if !previous.lacksPath || !p.isAlwaysHashed() {
 		return nil
 	}
@@ -257,7 +267,7 @@ func (p *RangeQuery) MatchDigest(ctx context.Context, expected *Digest, upper Bo
 		actual, err = p.readDigest(ctx, conn, keys, expected)
 		// If the source refuses the query, the rows are read instead, and that reports a lasting cause.
 		if source.IsQueryTimeout(err) || (source.GetErrorNumber(err) != 0 && !source.IsTransient(err)) {
-			actual.isInvalid = true
+			actual.isInvalid, expected.hasTimedOut = true, source.IsQueryTimeout(err)
 		} else if err != nil {
 			return err
 		}

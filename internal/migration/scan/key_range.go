@@ -5,7 +5,6 @@ package scan
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -67,7 +66,7 @@ func IsOrdered(table *catalog.Table) bool {
 	for i, part := range table.Primary.Parts {
 		kind := table.Columns[part.Column].Type.Kind
 		isComparable := kind.IsInteger() || kind.IsTemporal() || kind.IsString() || kind == catalog.KindDecimal ||
-			// An inequality on these compares correctly but selects no index range, so it must not lead.
+			// The stored progress of a table that starts with one of these has no key ranges.
 			(i > 0 && (kind == catalog.KindEnum || kind == catalog.KindYear))
 		if !isComparable || part.PrefixLength > 0 {
 			return false
@@ -160,38 +159,4 @@ func formatOrder(table *catalog.Table, index *catalog.Index, isReverse bool) str
 		order = append(order, name)
 	}
 	return " ORDER BY " + strings.Join(order, ", ")
-}
-
-// formatComparison expands a tuple comparison, because MySQL derives no index range from one.
-func formatComparison(table *catalog.Table, bound Bound, isLower bool) (string, error) {
-	alternatives, err := formatAlternatives(table, bound, isLower)
-	return "(" + strings.Join(alternatives, " OR ") + ")", err
-}
-
-// formatAlternatives returns, for each part of bound, the condition for the keys whose comparison with bound that part decides.
-func formatAlternatives(table *catalog.Table, bound Bound, isLower bool) ([]string, error) {
-	var alternatives, equalities []string
-	for i, value := range bound {
-		part := table.Primary.Parts[i]
-		column := &table.Columns[part.Column]
-		equality, err := formatCondition(column, "=", value)
-		if err != nil {
-			return nil, err
-		}
-		operator := "<"
-		if isLower != part.Descending {
-			operator = ">"
-		}
-		if isLower && i == len(bound)-1 {
-			operator += "="
-		}
-		inequality, err := formatCondition(column, operator, value)
-		if err != nil {
-			return nil, err
-		}
-		terms := append(slices.Clone(equalities), inequality)
-		alternatives = append(alternatives, "("+strings.Join(terms, " AND ")+")")
-		equalities = append(equalities, equality)
-	}
-	return alternatives, nil
 }

@@ -54,6 +54,8 @@ type RangeQuery struct {
 	outlier         outlierReservation
 	// hasDigest is set by NewDigest.
 	hasDigest bool
+	// digestTimeoutCount is the number of digests that the source has not completed within the time limit.
+	digestTimeoutCount int
 
 	// underestimateShift is that of the Target. isEstimatedShort means that the source's estimate promised no remainder.
 	underestimateShift int
@@ -118,11 +120,9 @@ func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit row
 	table := p.Table
 	p.samplers = p.newSamplers()
 	decoder := newRowDecoder(table, conn.Profile(), p.samplers, formatSmallJSONTypes)
-	wholeRange, err := formatClauses(table, p.Range, false)
-	indexRanges := []string{wholeRange}
-	if conn.Profile().MayEndScansEarly {
-		indexRanges, err = formatIndexRanges(table, p.Range)
-	}
+	// The query of a table that has only key columns is covered by its index.
+	isSeparated := conn.Profile().MayEndScansEarly || (hasEnumInKey(table) && len(table.Columns) == len(table.Primary.Parts))
+	indexRanges, err := formatQueries(table, p.Range, false, isSeparated)
 	if err != nil {
 		return err
 	}

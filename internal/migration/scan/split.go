@@ -154,20 +154,19 @@ func (p *RangeQuery) readBound(ctx context.Context, conn *source.Conn, r Range, 
 		columns = append(columns, part.Column)
 	}
 	decoder := newDecoder(table, columns, conn.Profile(), nil, formatAllJSONTypes)
-	clauses, err := formatClauses(table, r, isFromEnd)
-	if err != nil {
-		return nil, err
-	}
+	indexRanges, err := formatQueries(table, r, isFromEnd, offset == 0 && hasEnumInKey(table) && conn.Profile().HasStorageEngines)
 	var bound Bound
-	query := p.newQuery(fmt.Sprintf("%s%s LIMIT 1 OFFSET %d", decoder.selectList, clauses, offset))
-	// One index lookup is not worth the wait for a permit.
-	query.IsThrottled = query.IsThrottled && offset > 0
-	err = p.visitRows(ctx, conn, query, func(cells [][]byte) error {
-		row, err := decoder.decode(cells)
-		if err == nil {
-			bound = NewBound(table, row)
-		}
-		return err
-	})
+	for ; err == nil && bound == nil && len(indexRanges) > 0; indexRanges = indexRanges[1:] {
+		query := p.newQuery(fmt.Sprintf("%s%s LIMIT 1 OFFSET %d", decoder.selectList, indexRanges[0], offset))
+		// One index lookup is not worth the wait for a permit.
+		query.IsThrottled = query.IsThrottled && offset > 0
+		err = p.visitRows(ctx, conn, query, func(cells [][]byte) error {
+			row, err := decoder.decode(cells)
+			if err == nil {
+				bound = NewBound(table, row)
+			}
+			return err
+		})
+	}
 	return bound, err
 }

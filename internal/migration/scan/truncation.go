@@ -1,13 +1,9 @@
 package scan
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 
-	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 )
 
@@ -20,40 +16,6 @@ import (
 const maximumFirstFetchRowCount = 9
 
 var errTruncatedScan = fmt.Errorf("the source ended a scan early (MySQL bug 33384537): %w", source.ErrRetry)
-
-// formatIndexRanges is formatClauses for a source that MayEndScansEarly. It returns one text for each index range of r, in key order.
-func formatIndexRanges(table *catalog.Table, r Range) ([]string, error) {
-	lower, err := formatAlternatives(table, r.Lower, true)
-	if err != nil {
-		return nil, err
-	}
-	upper, err := formatAlternatives(table, r.Upper, false)
-	if err != nil {
-		return nil, err
-	}
-	for length := 1; len(lower) > 0 && len(upper) > 0; length++ {
-		if !bytes.Equal(Range{Lower: r.Lower[:length], Upper: r.Upper[:length]}.EncodeKeys(table)) {
-			break
-		}
-		if lower, upper = lower[1:], upper[1:]; len(upper) == 0 {
-			return nil, nil
-		}
-	}
-	// The first part in which the bounds differ has a range that both restrict.
-	middle := []string{"TRUE"}
-	if len(lower) > 0 {
-		middle, lower = append(middle, lower[0]), lower[1:]
-	}
-	if len(upper) > 0 {
-		middle, upper = append(middle, upper[0]), upper[1:]
-	}
-	slices.Reverse(lower)
-	texts := slices.Concat(lower, []string{strings.Join(middle, " AND ")}, upper)
-	for i, condition := range texts {
-		texts[i] = formatFrom(table) + " WHERE " + condition + formatOrder(table, table.Primary, false)
-	}
-	return texts, nil
-}
 
 // isTruncated reports whether clauses, which read one index range, select more rows below the end of p.Range than were skipped and received.
 func (p *RangeQuery) isTruncated(ctx context.Context, conn *source.Conn, clauses string, skippedRowCount, rowCount int64) (isTruncated bool, err error) {
