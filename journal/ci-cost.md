@@ -47,4 +47,4 @@ The race build and the other test builds now happen during the fault tests, at t
 | Start a script while the CPU load is below 70% (chosen) | Needs no table. A wait for the disk counts as load. |
 | Fixed cores for the tests with time bounds | The cores idle while such a script sleeps, and the disk stays shared. These tests get `nice -n -5` instead, and the fault tests with MySQL still run beside no other test. |
 
-A failed test is never repeated. The options were compared by reasoning, not by whole runs.
+A failed test is never repeated. The first `durations.txt` measured only the 43 scripts with the longest sleeps and deadlines. The options were compared by reasoning, not by whole runs.

@@ -96,8 +96,12 @@ Of the 36 scripts that ran 637b8e9 or 96ea947:
 | `upsert_reads_stale_virtual_value` | Is `TestUpsertDoesNotReadAStaleVirtualValue`. It needs a rebuild that has not started, which only an old member could delay. |
 | `hidden_default_in_rolling_upgrade` | Deleted with its gate |
 
-Three Go tests went with their gates: `TestCollationThatAnOldMemberLacksIsRejected`, `TestKeyCheckWaitsForAMemberWithTheSameEntryFormat`, and
+Four Go tests went with their gates: `TestZonesAndNonVotersWaitForTheUpgrade`, `TestCollationThatAnOldMemberLacksIsRejected`, `TestKeyCheckWaitsForAMemberWithTheSameEntryFormat`, and
 `TestPeerIsRejectedUntilItReportsASupportedVersion`, which `TestPeerOfAnUnsupportedReleaseIsRejected` replaces.
+Two tests of gates now check that the work continues beside a member of 89daf07a: `TestArchiveContinuesThroughARollingUpgrade` and `TestStatementContinuesAcrossALeaderOfThePreviousRelease`.
+The tests of unfinished migrations in `test/formats` start from 89daf07a, so `upgrade_continues_earlier_migration.py` keeps a load and a reverse stream of 637b8e9.
+
+With `numberUpgradedDirectory` and `mayHavePermanentWatermark` disabled, the two witness scripts lose their write, as they did with the old binary.
 
 **A wrong guess.** A single node opens its data under another peer address, so fixtures seemed to need no fixed ports. But it polls its stored address, and waits while a node of
 another cluster answers there. New fixtures therefore store ports that no test reserves. Those with a source, and the earlier ones, keep the fixed ports.

@@ -241,21 +241,31 @@ func TestArchiveCoversSettingsThatTheBinlogLacks(t *testing.T) {
 	require.Contains(t, queryValues(t, restored, "SHOW CREATE USER root")[0], "888")
 }
 
-func TestArchiveWaitsForTheUpgradeOfEveryMember(t *testing.T) {
+func TestArchiveContinuesThroughARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	cluster, location := clustertest.New(t, 2), t.TempDir()
-	old := cluster.Nodes[1]
+	cluster, location := clustertest.New(t, 3), t.TempDir()
 	for _, node := range cluster.Nodes {
 		node.Executable = clustertest.GetPreviousBinaryPath(t)
 	}
 	cluster.StartNodes()
-	cluster.Nodes[0].Executable = clustertest.GetBinaryPath(t)
-	clustertest.Restart(t, cluster.Nodes[0])
-	retryCLI(t, cluster, "member", "transfer-leader", cluster.Nodes[0].Address)
-	require.Contains(t, runFailingCLI(t, "archive", "enable", "--cluster", cluster.FormatAddresses(), "--to", location), "upgrade every member")
-	old.Executable = clustertest.GetBinaryPath(t)
-	clustertest.Restart(t, old)
-	retryCLI(t, cluster, "archive", "enable", "--to", location)
+	traffic := startApplication(t, cluster.Endpoints()...)
+	enableArchive(cluster, location)
+	status := waitUntilArchived(t, cluster)
+	for _, node := range cluster.Nodes {
+		node.Executable = clustertest.GetBinaryPath(t)
+		clustertest.Restart(t, node)
+		for _, leaderAddress := range []string{node.Address, cluster.Nodes[len(cluster.Nodes)-1].Address} {
+			retryCLI(t, cluster, "member", "transfer-leader", leaderAddress)
+			traffic.waitForCommits(t)
+			status = waitUntilArchived(t, cluster)
+		}
+	}
+	require.Nil(t, status.LastGap)
+	require.NoError(t, cluster.Kill(t.Context()))
+	clustertest.RunCLI(t, "archive", "verify", "--input", location)
+	restored, output := restoreCluster(t, location)
+	require.Contains(t, output, "Replayed")
+	traffic.requirePrefix(t, restored.Nodes[0], status.RecoveryTime)
 }
 
 func TestNewLocationOmitsTheErrorsOfThePreviousOne(t *testing.T) {

@@ -35,7 +35,7 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	traffic := startTraffic(t, endpoints...)
 	creator := startTableCreator(t, endpoints)
-	// With over 100 definitions, a leader of this release prefers entry format 4, which the previous one cannot apply.
+	// With over 100 definitions, catalog changes are stored incrementally.
 	creator.waitForTables(101)
 
 	for index, node := range cluster.Nodes {

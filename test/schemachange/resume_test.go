@@ -133,8 +133,7 @@ func TestStreamedStatementContinuesOnTheNextLeader(t *testing.T) {
 	requireCompleteIndex(t, pool, "k")
 }
 
-// The earlier release writes no change log, so no work may outlive its leadership.
-func TestStatementStartsAgainAfterALeaderOfThePreviousRelease(t *testing.T) {
+func TestStatementContinuesAcrossALeaderOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	const statement = "CREATE INDEX k ON t (k)"
 	cluster, failpointPath := newClusterWithFailpoint(t)
@@ -149,9 +148,9 @@ func TestStatementStartsAgainAfterALeaderOfThePreviousRelease(t *testing.T) {
 		cluster.RunCLI("member", "transfer-leader", address)
 		w.waitForCommits(t, 50)
 	}
-	require.EqualValues(t, sqlerror.Deadlock, sqlclient.GetErrorNumber(finish()))
-	clustertest.Execute(t, pool, statement)
+	require.NoError(t, finish())
 	w.stop()
+	w.requireUpdates(t, pool)
 	requireCompleteIndex(t, clustertest.Connect(t, previous.Endpoint, "d"), "k")
 	require.Empty(t, cluster.Status().SchemaChanges)
 	cluster.RunCLI("member", "check")

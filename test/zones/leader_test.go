@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/cli/localcluster"
-	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
 
@@ -70,36 +69,4 @@ func TestStatusWarnsOfAZoneWhoseLossStopsTheCluster(t *testing.T) {
 	output, err := clustertest.TryCLI(t, append(moved.Arguments, "--zone", "a b")...)
 	require.Error(t, err)
 	require.Contains(t, output, `zone "a b" must have`)
-}
-
-func TestZonesAndNonVotersWaitForTheUpgrade(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.New(t, 3)
-	for _, node := range cluster.Nodes {
-		node.Executable = clustertest.GetPreviousBinaryPath(t)
-	}
-	cluster.StartNodes()
-	upgradeNode := func(node *localcluster.Process, zone string) {
-		node.Executable, node.Arguments = clustertest.GetBinaryPath(t), append(node.Arguments, "--zone", zone)
-		clustertest.Restart(t, node)
-		waitForMember(t, cluster, node, func(member consensus.MemberStatus) bool { return member.Reachable })
-	}
-	upgradeNode(cluster.Nodes[0], "a")
-	upgradeNode(cluster.Nodes[1], "b")
-	earlier := cluster.Nodes[2]
-	cluster.RunCLI("member", "transfer-leader", cluster.Nodes[0].Address)
-	requireRejection(t, cluster, "upgrade every node first", "member", "prefer-zones", "a")
-	requireRejection(t, cluster, "upgrade every node first", "member", "add", "--non-voter", cluster.GetPeerAddress(3))
-
-	// This leader drops the zones when it rewrites the configuration.
-	waitForMember(t, cluster, earlier, func(member consensus.MemberStatus) bool { return member.Reachable })
-	cluster.RunCLI("member", "transfer-leader", earlier.Address)
-	requireRejection(t, cluster, "unknown admin operation", "member", "add", "--non-voter", cluster.GetPeerAddress(3))
-	cluster.RunCLI("member", "add", cluster.GetPeerAddress(3))
-
-	upgradeNode(earlier, "c")
-	for _, node := range cluster.Nodes {
-		waitForMember(t, cluster, node, func(member consensus.MemberStatus) bool { return member.Zone != "" })
-	}
-	cluster.RunCLI("member", "prefer-zones", "a")
 }
