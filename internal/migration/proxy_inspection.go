@@ -127,7 +127,7 @@ func readProcedureSettings(ctx context.Context, conn *source.Conn, procedure ddl
 
 // listUnproxiedAccounts returns a warning for each account as which a node cannot log in to the source.
 func (c *leaderController) listUnproxiedAccounts(ctx context.Context, conn *source.Conn) (warnings []string, err error) {
-	set, err := accounts.Decode(c.machine.State().Record(accounts.RecordName))
+	set, err := accounts.Load(c.machine.State().Records)
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ func (c *leaderController) markUnloggedAccountChange(ctx context.Context, server
 		return err
 	}
 	applied := c.machine.State()
-	records, err := server.ListAccountChangeRecords(beforeRead.Record(accounts.RecordName), applied)
+	records, err := server.ListAccountChangeRecords(beforeRead, applied)
 	if err != nil || len(records) == 0 {
 		return err
 	}

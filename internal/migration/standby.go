@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -169,10 +170,9 @@ func (m *Manager) StartStandby(ctx context.Context, request StandbyRequest) (Sta
 				transaction.Records = append(transaction.Records, sessionvar.ListMySQL57DefaultWrites(applied)...)
 			}
 			// The stream would not change an account that counts as local.
-			previous := applied.Record(accounts.RecordName)
-			set, err := accounts.Decode(previous)
+			set, err := accounts.Load(applied.Records)
 			if err == nil {
-				err = set.MarkLocal(false, func(*accounts.Account) bool { return true }).AddToTransaction(transaction, previous)
+				set.MarkLocal(false, slices.Collect(set.ScanLocal)).AddToTransaction(transaction)
 			}
 			return state.StandbyStarted{Source: config, SourceUUID: sourceUUID, Time: time.Now()}, err
 		})

@@ -8,7 +8,6 @@ import (
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/store/commit"
-	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
 )
@@ -16,36 +15,10 @@ import (
 // getAccounts returns the applied accounts, or the bootstrap account while there are none.
 func (s *Server) getAccounts() (*accounts.Set, error) {
 	set, err := s.config.Accounts.Current()
-	if err == nil && len(set.List()) == 0 && s.bootstrapAccounts != nil {
+	if err == nil && set.IsEmpty() && s.bootstrapAccounts != nil {
 		return s.bootstrapAccounts, nil
 	}
 	return set, err
-}
-
-// bootstrap creates root when this node leads a cluster without accounts.
-func (s *Server) bootstrap() {
-	for s.ctx.Err() == nil {
-		epoch, err := s.config.Pipeline.WaitForEpoch(s.ctx)
-		if err != nil {
-			return
-		}
-		if epoch.State().Record(accounts.RecordName) != nil {
-			return
-		}
-		if s.bootstrapAccounts == nil {
-			s.config.Logger.Error("the cluster has no accounts and this node has no bootstrap password; restart it with TRANSLOAD_PASSWORD set")
-			return
-		}
-		transaction := &logentry.Transaction{}
-		if err = s.bootstrapAccounts.AddToTransaction(transaction, nil); err == nil {
-			err = epoch.Commit(s.ctx, transaction)
-		}
-		if err == nil {
-			return
-		}
-		s.config.Logger.Warn("cannot create the root account; retrying", "error", err)
-		time.Sleep(acceptRetryDelay)
-	}
 }
 
 func (s *session) executeAccountStatement(ctx context.Context, parsed *accounts.Statement) error {

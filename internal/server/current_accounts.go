@@ -57,11 +57,14 @@ func (s *session) checkLoggedAccounts(anyOf accounts.Privilege) error {
 	if client == nil || client.unconfirmedAccount == nil {
 		return nil
 	}
-	record, err := s.server.config.ReadUnappliedRecord(accounts.RecordName)
-	if err != nil || record == nil {
+	records, err := s.server.config.ReadLoggedRecords()
+	if err != nil {
 		return err
 	}
-	set, err := accounts.Decode(record)
+	set, err := accounts.Load(records)
+	if err == nil && set.IsEmpty() {
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -89,7 +89,7 @@ func (s *Server) refreshAccounts(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, accountRefreshTimeout)
 	defer cancel()
 	for s.config.Cluster.ReadIndex(ctx) == nil && ctx.Err() == nil {
-		if set, err := s.config.Accounts.Current(); err != nil || len(set.List()) > 0 {
+		if set, err := s.config.Accounts.Current(); err != nil || !set.IsEmpty() {
 			return true
 		}
 		time.Sleep(accountPollInterval)

@@ -64,9 +64,9 @@ func (c *connection) confirmLogin(ctx context.Context, level confirmation) error
 	switch {
 	case err != nil:
 		return err
-	case len(set.List()) == 0 && level == confirmationSkipped:
+	case set.IsEmpty() && level == confirmationSkipped:
 		return nil
-	case len(set.List()) == 0:
+	case set.IsEmpty():
 		if _, hasLeader := server.config.Cluster.Leader(); hasLeader {
 			return newNoQuorumError("This node has not caught up with the leader; the statement was not executed")
 		}

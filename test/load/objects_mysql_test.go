@@ -59,7 +59,7 @@ func testObjectsCountersAccountsAndSettings(f *fixture) {
 	initial, err := accounts.NewBootstrapSet("cluster password")
 	require.NoError(f.t, err)
 	bootstrap := &logentry.Transaction{}
-	require.NoError(f.t, initial.AddToTransaction(bootstrap, nil))
+	initial.AddToTransaction(bootstrap)
 	require.NoError(f.t, f.getEpoch().Commit(f.ctx, bootstrap))
 
 	f.load(load.Options{})

@@ -32,6 +32,10 @@ type ServerState struct {
 	// AccountFailures has the cause for each account that is not migrated, except for reserved ones.
 	AccountFailures map[accounts.Name]error
 	migrated        *accounts.Set
+	// undatedNames are the migrated accounts that listCopiedAccounts recognizes only by migratedAccountsRecord.
+	undatedNames []accounts.Name
+	// digests is the record stream.AccountDigestsRecordName for migrated.
+	digests logentry.RecordWrite
 }
 
 // ReadServerState reads the current settings and accounts.
@@ -40,13 +44,28 @@ func ReadServerState(ctx context.Context, conn *source.Conn) (*ServerState, erro
 	if err != nil && !source.IsAccessDenied(err) {
 		return nil, err
 	}
+	return newServerState(definitions).ReadSettings(ctx, conn)
+}
+
+// newServerState does all work that needs each account decoded, because a freeze may reuse its result.
+func newServerState(definitions []accounts.Definition) *ServerState {
 	var server ServerState
+	server.migrated, server.AccountFailures = accounts.Import(definitions)
+	digests := map[string][]byte{}
 	for _, definition := range definitions {
 		server.AccountNames = append(server.AccountNames, definition.Name)
+		if account := server.migrated.Lookup(definition.Name); account != nil {
+			if digests[account.Quote()] = account.HashAccess(); account.PasswordChangedAt.IsZero() {
+				server.undatedNames = append(server.undatedNames, account.Name)
+			}
+		}
 	}
-	server.migrated, server.AccountFailures = accounts.Import(definitions)
-	return server.ReadSettings(ctx, conn)
+	server.digests = encodeRecord(stream.AccountDigestsRecordName, stream.AccountDigests{Version: recordVersion, Digests: digests})
+	return &server
 }
+
+// GetAccountsSize returns the bytes that the accounts add to a log entry at most.
+func (s *ServerState) GetAccountsSize() int { return s.migrated.GetStoredSize() + len(s.digests.Value) }
 
 // ReadSettings returns a state with the accounts of s and the current settings.
 func (s *ServerState) ReadSettings(ctx context.Context, conn *source.Conn) (*ServerState, error) {
@@ -86,61 +105,68 @@ func (s *ServerState) addAccounts(transaction *logentry.Transaction, state *stat
 	if hasOmissions := len(s.AccountFailures) > 0; hasOmissions != (state.Record(stream.OmittedAccountsRecordName) != nil) {
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: stream.OmittedAccountsRecordName, Value: generic.IfElse(hasOmissions, []byte{1}, nil)})
 	}
-	set, copied, err := listCopiedAccounts(state)
+	set, err := accounts.Load(state.Records)
 	if err != nil {
 		return err
 	}
 	migrated := s.migrated
 	if keepsLocal {
-		migrated = migrated.Filter(func(name accounts.Name) bool { return set.Lookup(name) == nil || !set.Lookup(name).IsLocal })
+		migrated = migrated.Omit(set.ScanLocal)
 	}
-	names := slices.DeleteFunc(slices.Clone(s.AccountNames), func(name accounts.Name) bool { return migrated.Lookup(name) == nil })
-	transaction.Records = append(transaction.Records, encodeRecord(migratedAccountsRecordName, migratedAccountsRecord{recordVersion, names}), s.encodeAccountDigests())
-	// An account that can no longer be carried is dropped too: its earlier copy may give access that the source has revoked.
-	dropped := slices.DeleteFunc(copied, func(name accounts.Name) bool { return migrated.Lookup(name) != nil })
+	// An account that can no longer be migrated is dropped too: its earlier copy may give access that the source has revoked.
+	dropped, err := listCopiedAccounts(state, set, migrated)
+	if err != nil {
+		return err
+	}
+	names := slices.DeleteFunc(slices.Clone(s.undatedNames), func(name accounts.Name) bool { return !migrated.Has(name) })
+	transaction.Records = append(transaction.Records, encodeRecord(migratedAccountsRecordName, migratedAccountsRecord{recordVersion, names}))
+	transaction.Records = append(transaction.Records, s.listDigestWrites(state)...)
 	// A cluster without accounts creates its administrator first, which an empty record would prevent.
-	if set = set.Merge(migrated, dropped); len(set.List()) == 0 {
-		return nil
+	if set = set.Merge(migrated, dropped); !set.IsEmpty() {
+		set.AddToTransaction(transaction)
 	}
-	return set.AddToTransaction(transaction, state.Record(accounts.RecordName))
+	return nil
 }
 
-// listCopiedAccounts returns the accounts of state, and the names of those that came from a source, by a copy or through the stream.
-func listCopiedAccounts(state *statemachine.State) (set *accounts.Set, copied []accounts.Name, err error) {
-	if set, err = accounts.Decode(state.Record(accounts.RecordName)); err != nil {
-		return nil, nil, err
-	}
+// listCopiedAccounts returns the accounts of set, which is that of state, that came from a source by a copy or through the stream,
+// and that omitted lacks.
+func listCopiedAccounts(state *statemachine.State, set, omitted *accounts.Set) (copied []accounts.Name, err error) {
 	var record migratedAccountsRecord
 	if err := decodeRecord(state, migratedAccountsRecordName, &record, &record.Version); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	for _, account := range set.List() {
+	for account := range set.ScanAbsent(omitted) {
 		// The releases that did not mark local accounts recorded no PasswordChangedAt either.
 		if !account.IsReserved() && !account.IsLocal && (!account.PasswordChangedAt.IsZero() || slices.Contains(record.Names, account.Name)) {
 			copied = append(copied, account.Name)
 		}
 	}
-	return set, copied, nil
+	return copied, nil
 }
 
 // DropCopiedAccounts makes transaction, which discards a migration, drop the accounts that came from a source.
 func DropCopiedAccounts(transaction *logentry.Transaction, state *statemachine.State) error {
-	set, copied, err := listCopiedAccounts(state)
-	if err != nil || len(copied) == 0 {
+	set, err := accounts.Load(state.Records)
+	if err != nil {
 		return err
 	}
-	return set.Merge(&accounts.Set{}, copied).AddToTransaction(transaction, state.Record(accounts.RecordName))
+	copied, err := listCopiedAccounts(state, set, &accounts.Set{})
+	if len(copied) > 0 {
+		set.Merge(&accounts.Set{}, copied).AddToTransaction(transaction)
+	}
+	return err
 }
 
 // MarkLocalAccounts makes transaction, which starts a migration, mark all accounts as local if none has ever come from a source.
 func MarkLocalAccounts(transaction *logentry.Transaction, state *statemachine.State) error {
-	previous := state.Record(accounts.RecordName)
-	set, err := accounts.Decode(previous)
-	isUnmarked := func(account *accounts.Account) bool { return !account.IsReserved() && !account.IsLocal }
-	if err != nil || state.Record(migratedAccountsRecordName) != nil || !slices.ContainsFunc(set.List(), isUnmarked) {
+	set, err := accounts.Load(state.Records)
+	if err != nil || state.Record(migratedAccountsRecordName) != nil {
 		return err
 	}
-	return set.MarkLocal(true, isUnmarked).AddToTransaction(transaction, previous)
+	if unmarked := slices.DeleteFunc(set.List(), func(account *accounts.Account) bool { return account.IsReserved() || account.IsLocal }); len(unmarked) > 0 {
+		set.MarkLocal(true, unmarked).AddToTransaction(transaction)
+	}
+	return nil
 }
 
 // AddAccountsAndSettings adds the source's current ServerState to transaction. What cannot be carried is left out; the preflight

@@ -3,11 +3,13 @@ package preflight
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/load"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/store/commit"
 )
 
 // ValidateOmissions returns an error that names each setting, account and object of the source that the cluster would lack,
@@ -74,6 +76,11 @@ func (c *checker) checkAccounts(server *load.ServerState) {
 	if len(server.AccountNames) == 0 {
 		c.addOmission(kindSchema, "mysql", "accounts", "the account cannot read the mysql database, so no account is carried, "+
 			"and components and loadable functions are not checked", "GRANT SELECT ON mysql.*, or create the accounts on the cluster")
+	}
+	// The cutover commits the counters and the migration's record with them.
+	if size, limit := server.GetAccountsSize(), commit.MaxTransactionSize*7/8; size > limit {
+		c.addError("accounts", fmt.Sprintf("they take %d MiB with their grants, and the limit is %d MiB", size>>20, limit>>20),
+			"drop unused accounts, or grant privileges through roles")
 	}
 	c.accountFailures = server.AccountFailures
 	var administrators []string

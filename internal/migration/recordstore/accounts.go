@@ -16,8 +16,7 @@ func FormatDropUser(user string) string { return "DROP USER IF EXISTS " + catalo
 
 // ChangeAccounts adds the effect of statements to transaction. They do not reach the binlog.
 func ChangeAccounts(transaction *logentry.Transaction, applied *statemachine.State, statements ...string) error {
-	previous := applied.Record(accounts.RecordName)
-	set, err := accounts.Decode(previous)
+	set, err := accounts.Load(applied.Records)
 	if err != nil {
 		return err
 	}
@@ -26,7 +25,8 @@ func ChangeAccounts(transaction *logentry.Transaction, applied *statemachine.Sta
 			return err
 		}
 	}
-	return set.AddToTransaction(transaction, previous)
+	set.AddToTransaction(transaction)
+	return nil
 }
 
 // CommitAccountChange commits ChangeAccounts by itself, and retries after transient errors.

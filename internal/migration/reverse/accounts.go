@@ -50,12 +50,11 @@ func PrepareReplica(applied *statemachine.State, user string) (convertEvent func
 
 // routeAccountChange changes the transaction of a client's account statement, and reports whether the source will execute it.
 func routeAccountChange(current *state.Record, applied *statemachine.State, session accounts.Session, transaction *logentry.Transaction) (reachesSource bool, err error) {
-	write := &transaction.Records[slices.IndexFunc(transaction.Records, func(write logentry.RecordWrite) bool { return write.Name == accounts.RecordName })]
-	before, err := accounts.Decode(applied.Record(accounts.RecordName))
+	before, err := accounts.Load(applied.Records)
 	if err != nil {
 		return false, err
 	}
-	after, err := accounts.Decode(write.Value)
+	after, err := before.ApplyTransaction(transaction)
 	if err != nil {
 		return false, err
 	}
@@ -66,19 +65,26 @@ func routeAccountChange(current *state.Record, applied *statemachine.State, sess
 		}
 		return preflight.IsAccountExcluded(current.Exclusions, name) || after.Lookup(name) == nil && preflight.AreAllAccountsExcluded(current.Exclusions)
 	}
-	var names []accounts.Name
-	if len(current.Exclusions) > 0 || slices.ContainsFunc(before.List(), func(account *accounts.Account) bool { return isLocal(account.Name) }) {
-		if names, err = before.ListNames(session, transaction.Statement.SQL); err != nil {
-			return false, err
+	names, err := before.ListNames(session, transaction.Statement.SQL)
+	if err != nil {
+		return false, err
+	}
+	var added []*accounts.Account
+	droppedCount := 0
+	for earlier, later := range after.ScanChanges(before) {
+		if earlier == nil {
+			added = append(added, later)
+		} else if later == nil {
+			droppedCount++
 		}
 	}
 	index := slices.IndexFunc(names, isLocal)
 	if index < 0 {
-		write.Value, err = after.MarkLocal(false, func(account *accounts.Account) bool { return before.Lookup(account.Name) == nil }).Encode()
-		return true, err
+		after.MarkLocal(false, added).AddToTransaction(transaction)
+		return true, nil
 	}
 	// A local account may get any new name.
-	addsAccount := len(after.List()) > len(before.List())
+	addsAccount := len(added) > droppedCount
 	if slices.ContainsFunc(names, func(name accounts.Name) bool { return !isLocal(name) && (addsAccount || before.Lookup(name) != nil) }) {
 		return false, sqlerror.NewUnsupported("one statement on both %s, which the old source lacks or does not share, and another account before `transload migrate finish`", names[index])
 	}
@@ -101,20 +107,24 @@ func (s *Stream) unmarkReplicatedAccounts(ctx context.Context, session fence.Ses
 		return err
 	}
 	return s.store.CommitRecord(nil, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
-		previous := applied.Record(accounts.RecordName)
-		set, err := accounts.Decode(previous)
+		set, err := accounts.Load(applied.Records)
 		if err != nil {
 			return nil, err
 		}
-		return state.LocalAccountsCorrected{}, set.MarkLocal(false, func(account *accounts.Account) bool {
-			return slices.ContainsFunc(rows, func(row []string) bool { return account.Name == accounts.Name{User: row[0], Host: row[1]} })
-		}).AddToTransaction(transaction, previous)
+		var shared []*accounts.Account
+		for _, row := range rows {
+			if account := set.Lookup(accounts.Name{User: row[0], Host: row[1]}); account != nil {
+				shared = append(shared, account)
+			}
+		}
+		set.MarkLocal(false, shared).AddToTransaction(transaction)
+		return state.LocalAccountsCorrected{}, nil
 	})
 }
 
 // compareAccounts needs a source that has every transaction of the fenced cluster.
 func (s *Stream) compareAccounts(ctx context.Context, session fence.Session) error {
-	inCluster, err := accounts.Decode(s.store.Machine.State().Record(accounts.RecordName))
+	inCluster, err := accounts.Load(s.store.Machine.State().Records)
 	if err != nil {
 		return err
 	}

@@ -62,7 +62,7 @@ func (c loggedChange) isComparableAccountChange(applied *statemachine.State, lat
 			names = append(names, later.inputNames...)
 		}
 	}
-	set, err := accounts.Decode(applied.Record(accounts.RecordName))
+	set, err := accounts.Load(applied.Records)
 	return err == nil && !slices.ContainsFunc(set.List(), func(account *accounts.Account) bool {
 		return slices.Contains(names, strings.ToLower(account.User))
 	})

@@ -133,28 +133,29 @@ func CheckAccountChange(applied *statemachine.State, session accounts.Session, t
 	if !restrictions.ValidatesPasswords {
 		return nil
 	}
-	index := slices.IndexFunc(transaction.Records, func(write logentry.RecordWrite) bool { return write.Name == accounts.RecordName })
-	isAdded, err := addsEmptyPassword(applied.Record(accounts.RecordName), transaction.Records[index].Value)
+	isAdded, err := addsEmptyPassword(applied, transaction)
 	if isAdded {
 		return sqlerror.NewUnsupported("an empty password %s", reason)
 	}
 	return err
 }
 
-func addsEmptyPassword(encodedBefore, encodedAfter []byte) (bool, error) {
-	before, err := accounts.Decode(encodedBefore)
+func addsEmptyPassword(applied *statemachine.State, transaction *logentry.Transaction) (bool, error) {
+	before, err := accounts.Load(applied.Records)
 	if err != nil {
 		return false, err
 	}
-	after, err := accounts.Decode(encodedAfter)
+	after, err := before.ApplyTransaction(transaction)
 	if err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(after.List(), func(account *accounts.Account) bool {
-		if previous := before.Lookup(account.Name); previous != nil {
-			return len(account.Credential) == 0 && len(previous.Credential) > 0
+	for previous, account := range after.ScanChanges(before) {
+		if account == nil || len(account.Credential) > 0 {
+			continue
 		}
-		isRole := account.Locked && account.PasswordExpired
-		return len(account.Credential) == 0 && !isRole
-	}), nil
+		if isRole := account.Locked && account.PasswordExpired; previous == nil && !isRole || previous != nil && len(previous.Credential) > 0 {
+			return true, nil
+		}
+	}
+	return false, nil
 }

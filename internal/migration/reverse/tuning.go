@@ -2,7 +2,6 @@ package reverse
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -86,17 +85,10 @@ func readTunedSettings(ctx context.Context, conn *source.Conn) (values map[strin
 
 // ComputeAccountsDigest covers what the reverse stream has to carry of the cluster's accounts, in applied after writes.
 func ComputeAccountsDigest(applied *statemachine.State, writes ...logentry.RecordWrite) uint64 {
-	digest, encoded := xxhash.New(), applied.Record(accounts.RecordName)
-	for _, write := range writes {
-		if write.Name == accounts.RecordName {
-			encoded = write.Value
-		}
-	}
-	if set, err := accounts.Decode(encoded); err == nil { // Otherwise nobody can log in.
-		for _, account := range set.List() {
-			if account.User != binlogserver.ReverseUser {
-				_ = json.NewEncoder(digest).Encode(account) // The record is such JSON.
-			}
+	digest := xxhash.New()
+	if set, err := accounts.Load(applied.ApplyWrites(writes)); err == nil { // Otherwise nobody can log in.
+		for encoded := range set.ScanEncoded(binlogserver.ReverseUser) {
+			_, _ = digest.Write(encoded) // It never fails.
 		}
 	}
 	return digest.Sum64()

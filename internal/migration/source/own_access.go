@@ -46,7 +46,7 @@ func (c *Conn) ReadOwnAccess(ctx context.Context) (*OwnAccess, error) {
 			revocations = append(revocations, row[0])
 		}
 	}
-	set, err := accounts.Decode(nil)
+	set := &accounts.Set{}
 	for _, statement := range statements {
 		if err == nil {
 			set, err = set.ApplyReplicated(accounts.Session{}, statement)

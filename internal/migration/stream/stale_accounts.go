@@ -2,14 +2,13 @@ package stream
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
 
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/lexer"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 const (
@@ -20,32 +19,27 @@ const (
 	OmittedAccountsRecordName = "migration/omitted_accounts"
 	// AccountDigestsRecordName holds an AccountDigests.
 	AccountDigestsRecordName = "migration/account_digests"
+	// ChangedAccountPrefix and a quoted name are a record that exists if the source has changed that account since AccountDigests.
+	ChangedAccountPrefix = "migration/changed_account/"
 )
 
 // AccountDigests describes the source's accounts at their last read, so that any leader can tell a change of the source
 // from a change that a client has made to the copy.
 type AccountDigests struct {
 	Version int `json:"version"`
-	// Digests maps a quoted name to Account.HashAccess, or to one zero byte if the source has changed the account since.
+	// Digests maps a quoted name to Account.HashAccess.
 	Digests map[string][]byte `json:"digests"`
 }
 
 // InvalidateAccountDigests makes transaction record that the source has changed names. If it undoes that without a binlog event, the next
-// read would otherwise equal the last one. previous is the record AccountDigestsRecordName.
-func InvalidateAccountDigests(transaction *logentry.Transaction, previous []byte, names []accounts.Name) (err error) {
-	if previous == nil || len(names) == 0 {
-		return nil
-	}
-	record := AccountDigests{Digests: map[string][]byte{}}
-	if err := json.Unmarshal(previous, &record); err != nil {
-		return fmt.Errorf("record %s: %w", AccountDigestsRecordName, err)
+// read would otherwise equal the last one.
+func InvalidateAccountDigests(transaction *logentry.Transaction, state *statemachine.State, names []accounts.Name) {
+	if state.Record(AccountDigestsRecordName) == nil {
+		return
 	}
 	for _, name := range names {
-		record.Digests[name.Quote()] = []byte{0}
+		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: ChangedAccountPrefix + name.Quote(), Value: []byte{1}})
 	}
-	encoded, err := json.Marshal(record)
-	transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: AccountDigestsRecordName, Value: encoded})
-	return err
 }
 
 func markAccountsStale(transaction *logentry.Transaction, id gtid.GTID) {

@@ -225,17 +225,16 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 		if err != nil {
 			return err
 		}
-		previous := r.epoch.State().Record(accounts.RecordName)
-		set, err := accounts.Decode(previous)
+		set, err := accounts.Load(r.epoch.State().Records)
 		if err != nil {
 			return err
 		}
 		changed, err := set.ApplyReplicated(session, text)
 		if err != nil {
 			r.options.Logger.Warn("account statement is left to a new copy of the accounts", "gtid", transaction.GTID.String(), "error", err)
-		} else if err := errors.Join(changed.AddToTransaction(committed, previous),
-			InvalidateAccountDigests(committed, r.epoch.State().Record(AccountDigestsRecordName), set.ListChangedNames(changed))); err != nil {
-			return err
+		} else {
+			changed.AddToTransaction(committed)
+			InvalidateAccountDigests(committed, r.epoch.State(), changed.ListChangedNames(set))
 		}
 		if err != nil || r.epoch.State().Record(OmittedAccountsRecordName) != nil {
 			markAccountsStale(committed, transaction.GTID)

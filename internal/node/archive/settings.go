@@ -50,8 +50,8 @@ func readSettings(state *statemachine.State) unloggedSettings {
 	for name, value := range state.ScanRecords(sessionvar.RecordPrefix) {
 		settings.Globals[name] = value
 	}
-	if set, err := accounts.Decode(state.Record(accounts.RecordName)); err == nil {
-		settings.ReservedAccounts = slices.DeleteFunc(slices.Clone(set.List()), func(account *accounts.Account) bool { return !account.IsReserved() })
+	if set, err := accounts.Load(state.Records); err == nil {
+		settings.ReservedAccounts = set.ListReserved()
 	}
 	return settings
 }
@@ -82,8 +82,7 @@ func (s unloggedSettings) newTransaction(state *statemachine.State) (*logentry.T
 	if s.FinishedMigration != nil {
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: migrationstate.RecordName, Value: s.FinishedMigration})
 	}
-	record := state.Record(accounts.RecordName)
-	set, err := accounts.Decode(record)
+	set, err := accounts.Load(state.Records)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +94,8 @@ func (s unloggedSettings) newTransaction(state *statemachine.State) (*logentry.T
 			return nil, err
 		}
 	}
-	return transaction, set.ReplaceReserved(s.ReservedAccounts).AddToTransaction(transaction, record)
+	set.ReplaceReserved(s.ReservedAccounts).AddToTransaction(transaction)
+	return transaction, nil
 }
 
 // settingsChange has the settings after a commit at Time, which follows the GTID number LastNumber.

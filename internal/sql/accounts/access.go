@@ -36,10 +36,17 @@ func (s *Set) GetAccess(name Name) *Access { return s.GetAccessWithRoles(name, n
 
 // GetAccessWithRoles is GetAccess with roles, unless nil, in the place of the default roles. A role counts only while it is granted.
 func (s *Set) GetAccessWithRoles(name Name, roles *[]Name) *Access {
+	return accountFinder(s.Lookup).getAccess(name, roles)
+}
+
+// accountFinder returns the account name, or nil. It returns the same pointer for an unchanged account.
+type accountFinder func(name Name) *Account
+
+func (find accountFinder) getAccess(name Name, roles *[]Name) *Access {
 	access := &Access{name: name}
-	if account := s.byName[name]; account != nil {
+	if account := find(name); account != nil {
 		access.roles = account.filterGrantedRoles(*cmp.Or(roles, &account.DefaultRoles))
-		access.holders = s.appendRoles([]*Account{account}, access.roles)
+		access.holders = find.appendRoles([]*Account{account}, access.roles)
 		access.hasActiveRole = len(*cmp.Or(roles, &access.roles)) > 0
 	}
 	for _, holder := range access.holders {
@@ -52,7 +59,7 @@ func (s *Set) GetAccessWithRoles(name Name, roles *[]Name) *Access {
 // A source's root accounts are not copied, so Root takes their objects.
 func (s *Set) ResolveDefiner(definer Name) (Name, error) {
 	switch definer.Host = strings.ToLower(definer.Host); {
-	case s.byName[definer] != nil:
+	case s.Lookup(definer) != nil:
 		return definer, nil
 	case definer.User == Root.User:
 		return Root, nil
@@ -68,15 +75,15 @@ func (a *Account) filterGrantedRoles(roles []Name) []Name {
 }
 
 // appendRoles appends the accounts of roles, and of the roles granted to them, that holders lacks.
-func (s *Set) appendRoles(holders []*Account, roles []Name) []*Account {
+func (find accountFinder) appendRoles(holders []*Account, roles []Name) []*Account {
 	for _, name := range roles {
-		role := s.byName[name]
+		role := find(name)
 		if role == nil || slices.Contains(holders, role) {
 			continue
 		}
 		holders = append(holders, role)
 		for _, grant := range role.Roles {
-			holders = s.appendRoles(holders, []Name{grant.Role})
+			holders = find.appendRoles(holders, []Name{grant.Role})
 		}
 	}
 	return holders

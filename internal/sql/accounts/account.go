@@ -1,12 +1,7 @@
 // Package accounts holds MySQL accounts, roles and grants as replicated state, and checks passwords and privileges.
-//
-// All accounts are one record of the state machine, so a statement that changes several of them is atomic, and a
-// node's cache is one immutable Set.
 package accounts
 
 import (
-	"encoding/json"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -14,13 +9,8 @@ import (
 	"github.com/transload/transload/internal/catalog"
 )
 
-// RecordName is the state machine record that holds all accounts.
-const RecordName = "accounts"
-
-const (
-	formatVersion = 1
-	maxRecordSize = 4 << 20
-)
+// systemUserPrefix starts the user names of MySQL's own accounts.
+const systemUserPrefix = "mysql."
 
 // Root is the administrator that Bootstrap creates.
 var Root = Name{User: "root", Host: "%"}
@@ -41,7 +31,9 @@ func (n Name) Quote() string {
 
 // IsReserved reports whether the account belongs to one server's own administration. Such an account is neither
 // taken from a source nor written to the binlog: a source's root@localhost would hide the cluster's administrator.
-func (n Name) IsReserved() bool { return n.User == Root.User || strings.HasPrefix(n.User, "mysql.") }
+func (n Name) IsReserved() bool {
+	return n.User == Root.User || strings.HasPrefix(n.User, systemUserPrefix)
+}
 
 // RoleGrant makes a role available to an account.
 type RoleGrant struct {
@@ -110,63 +102,3 @@ func (a *Account) setPrivileges(object Object, privileges Privilege) {
 func (a *Account) findRole(role Name) int {
 	return slices.IndexFunc(a.Roles, func(grant RoleGrant) bool { return grant.Role == role })
 }
-
-// Set is an immutable set of accounts.
-type Set struct {
-	// accounts is in the order in which a connection is matched: the most specific host first.
-	accounts []*Account
-	byName   map[Name]*Account
-}
-
-type storedSet struct {
-	Version  int        `json:"version"`
-	Accounts []*Account `json:"accounts"`
-}
-
-func newSet(byName map[Name]*Account) *Set {
-	return &Set{accounts: slices.SortedFunc(maps.Values(byName), compareSpecificity), byName: byName}
-}
-
-// ReplaceReserved returns s with reserved in place of its reserved accounts.
-func (s *Set) ReplaceReserved(reserved []*Account) *Set {
-	byName := maps.Clone(s.byName)
-	maps.DeleteFunc(byName, func(name Name, _ *Account) bool { return name.IsReserved() })
-	for _, account := range reserved {
-		byName[account.Name] = account
-	}
-	return newSet(byName)
-}
-
-// Decode decodes the record RecordName. An absent record is the empty set.
-func Decode(record []byte) (*Set, error) {
-	byName := map[Name]*Account{}
-	if len(record) == 0 {
-		return newSet(byName), nil
-	}
-	var stored storedSet
-	if err := json.Unmarshal(record, &stored); err != nil {
-		return nil, fmt.Errorf("decode accounts: %w", err)
-	}
-	if stored.Version != formatVersion {
-		return nil, fmt.Errorf("decode accounts: format version is %d, expected %d", stored.Version, formatVersion)
-	}
-	for _, account := range stored.Accounts {
-		byName[account.Name] = account
-	}
-	return newSet(byName), nil
-}
-
-// Encode returns the value of the record RecordName.
-func (s *Set) Encode() ([]byte, error) {
-	record, err := json.Marshal(storedSet{Version: formatVersion, Accounts: s.accounts})
-	if err == nil && len(record) > maxRecordSize {
-		return nil, fmt.Errorf("accounts and grants take %d bytes, above the limit of %d", len(record), maxRecordSize)
-	}
-	return record, err
-}
-
-// List returns all accounts and roles. The caller must not modify them.
-func (s *Set) List() []*Account { return s.accounts }
-
-// Lookup returns the account with exactly this name, or nil.
-func (s *Set) Lookup(name Name) *Account { return s.byName[name] }

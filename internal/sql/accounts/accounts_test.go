@@ -9,6 +9,8 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 var testObjects = []string{"CREATE DATABASE d", "CREATE TABLE d.t (a INT, b INT)", "CREATE PROCEDURE d.p() SELECT 1", "CREATE DATABASE d1", "CREATE TABLE d1.t (a INT)"}
@@ -37,7 +39,7 @@ func execute(set *Set, actor Name, text string) (*Set, string, error) {
 	if err != nil {
 		return set, "", err
 	}
-	return newSet(e.accounts), e.loggedText, nil
+	return e.buildSet(), e.loggedText, nil
 }
 
 func newTestSet(t *testing.T, statements ...string) *Set {
@@ -47,9 +49,9 @@ func newTestSet(t *testing.T, statements ...string) *Set {
 		set, _, err = execute(set, Root, text)
 		require.NoError(t, err, text)
 	}
-	record, err := set.Encode()
-	require.NoError(t, err)
-	set, err = Decode(record)
+	var transaction logentry.Transaction
+	set.ConvertFormat().AddToTransaction(&transaction)
+	set, err = Load(new(statemachine.Records).ApplyWrites(transaction.Records))
 	require.NoError(t, err)
 	return set
 }
@@ -169,16 +171,16 @@ func TestReplicatedStatementsLeaveReservedAndAbsentAccounts(t *testing.T) {
 	require.EqualValues(t, sqlerror.NotSupportedYet, getErrorNumber(err))
 }
 
-func TestDecodeRefusesAnotherFormatVersion(t *testing.T) {
-	_, err := Decode([]byte(`{"version":2}`))
-	require.ErrorContains(t, err, "format version is 2")
+func TestLoadRefusesAnotherFormatVersion(t *testing.T) {
+	_, err := Load(new(statemachine.Records).ApplyWrites([]logentry.RecordWrite{{Name: RecordName, Value: []byte(`{"version":3}`)}}))
+	require.ErrorContains(t, err, "format version is 3")
 }
 
 func FuzzStatementsDoNotPanic(f *testing.F) {
 	for _, text := range []string{"GRANT SELECT (a), x_y ON d.t TO u@1.2 WITH GRANT OPTION", "REVOKE ALL, GRANT OPTION FROM u", "ALTER USER USER() IDENTIFIED BY 'a'", "RENAME USER root TO b"} {
 		f.Add(text)
 	}
-	set := newSet(map[Name]*Account{Root: {Name: Root, Plugin: NativePlugin, AllDynamic: true, Grants: []Grant{{Object{Level: GlobalLevel}, globalPrivileges}}}})
+	set := new(Set).applyChanges(map[Name]*Account{Root: {Name: Root, Plugin: NativePlugin, AllDynamic: true, Grants: []Grant{{Object{Level: GlobalLevel}, globalPrivileges}}}})
 	f.Fuzz(func(t *testing.T, text string) {
 		if statement, _, _ := Parse(Session{Account: Root}, text); statement != nil && !statement.IsQuery() {
 			_, _, _ = execute(set, Root, text)

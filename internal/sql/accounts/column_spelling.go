@@ -55,7 +55,7 @@ func (e *editor) respellColumns(clause privilegeClause, names []Name) (privilege
 // listSpellings returns the distinct spellings of column in the grants of the accounts names.
 func (e *editor) listSpellings(column Object, names []Name) (spellings []string) {
 	for _, name := range names {
-		if account := e.accounts[name]; account != nil {
+		if account := e.lookup(name); account != nil {
 			for _, spelled := range account.SpelledColumns {
 				if spelled.foldColumn() == column && !slices.Contains(spellings, spelled.Column) {
 					spellings = append(spellings, spelled.Column)

@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"cmp"
-	"maps"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -29,7 +28,11 @@ func GetRoutineLevel(kind catalog.ObjectKind) Level {
 
 // CheckSystemUser allows only an actor with SYSTEM_USER to act on another such account, or on one named root, and on its objects.
 func (s *Set) CheckSystemUser(actor *Access, name Name) error {
-	if name.User == Root.User || s.GetAccessWithRoles(name, &[]Name{}).HasGlobal(0, "SYSTEM_USER") {
+	return accountFinder(s.Lookup).checkSystemUser(actor, name)
+}
+
+func (find accountFinder) checkSystemUser(actor *Access, name Name) error {
+	if name.User == Root.User || find.getAccess(name, &[]Name{}).HasGlobal(0, "SYSTEM_USER") {
 		return actor.CheckGlobal(0, "SYSTEM_USER")
 	}
 	return nil
@@ -43,7 +46,7 @@ func (s *Set) CheckDefiner(actor *Access, definer Name) error {
 	if err := actor.CheckGlobal(Super, "SET_ANY_DEFINER", "SET_USER_ID"); err != nil {
 		return err
 	}
-	if err := s.CheckSystemUser(actor, definer); err != nil || s.byName[definer] != nil {
+	if err := s.CheckSystemUser(actor, definer); err != nil || s.Lookup(definer) != nil {
 		return err
 	}
 	return actor.CheckGlobal(Super, "ALLOW_NONEXISTENT_DEFINER", "SET_USER_ID")
@@ -95,31 +98,26 @@ func AddRoutineGrants(transaction *logentry.Transaction, state *statemachine.Sta
 	if dropped == nil && created == nil {
 		return nil
 	}
-	record := state.Record(RecordName)
-	set, err := Decode(record)
+	set, err := Load(state.Records)
 	if err != nil {
 		return err
 	}
-	changed := maps.Clone(set.byName)
-	setPrivileges := func(name Name, routine Object, privileges Privilege) {
-		if changed[name].getPrivileges(routine) != privileges {
-			changed[name] = changed[name].clone()
-			changed[name].setPrivileges(routine, privileges)
-		}
-	}
+	e := &editor{base: set, changes: map[Name]*Account{}}
 	for _, routine := range dropped {
-		for name := range changed {
-			setPrivileges(name, routine, 0)
+		for _, account := range e.listMatching(set.scanContaining(encodeJSON(routine.Name)), func(account *Account) bool { return account.getPrivileges(routine) != 0 }) {
+			e.cloneAccount(account).setPrivileges(routine, 0)
 		}
 	}
 	for _, routine := range created {
 		const automatic = Execute | AlterRoutine
-		if account := changed[creator]; account != nil && automatic&^cmp.Or(access, set.GetClientAccess(creator, nil, creator.Host)).getObjectPrivileges(routine) != 0 {
-			setPrivileges(creator, routine, account.getPrivileges(routine)|automatic)
+		account := e.lookup(creator)
+		if account != nil && automatic&^account.getPrivileges(routine) != 0 &&
+			automatic&^cmp.Or(access, set.GetClientAccess(creator, nil, creator.Host)).getObjectPrivileges(routine) != 0 {
+			e.cloneAccount(account).setPrivileges(routine, account.getPrivileges(routine)|automatic)
 		}
 	}
-	if maps.Equal(changed, set.byName) {
-		return nil
+	if len(e.changes) > 0 {
+		e.buildSet().AddToTransaction(transaction)
 	}
-	return newSet(changed).AddToTransaction(transaction, record)
+	return nil
 }

@@ -2,7 +2,8 @@ package accounts
 
 import (
 	"fmt"
-	"maps"
+	"iter"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -12,9 +13,11 @@ import (
 
 // editor applies one statement to a copy of a Set.
 type editor struct {
-	accounts map[Name]*Account
-	actor    *Access
-	session  Session
+	base *Set
+	// changes override base. A dropped account is nil.
+	changes map[Name]*Account
+	actor   *Access
+	session Session
 	// replicated marks a statement that a source has already executed. It skips reserved, local and absent accounts,
 	// but its CREATE replaces existing ones.
 	replicated bool
@@ -34,11 +37,12 @@ type editor struct {
 // edit applies a client's statement, or a replicated one if schema is nil. What it accepts from a client, a MySQL
 // replica must accept too.
 func (s *Set) edit(statement *Statement, actor *Access, schema *catalog.Catalog) (*editor, error) {
-	return editAccounts(maps.Clone(s.byName), statement, actor, schema)
+	return s.editWithChanges(map[Name]*Account{}, statement, actor, schema)
 }
 
-func editAccounts(byName map[Name]*Account, statement *Statement, actor *Access, schema *catalog.Catalog) (*editor, error) {
-	e := &editor{accounts: byName, actor: actor, session: statement.session, replicated: schema == nil, schema: schema, loggedText: statement.text}
+// editWithChanges is edit on s with changes, which it extends.
+func (s *Set) editWithChanges(changes map[Name]*Account, statement *Statement, actor *Access, schema *catalog.Catalog) (*editor, error) {
+	e := &editor{base: s, changes: changes, actor: actor, session: statement.session, replicated: schema == nil, schema: schema, loggedText: statement.text}
 	if err := statement.apply(e); err != nil {
 		return nil, err
 	}
@@ -65,7 +69,7 @@ func (s *Set) ApplyReplicated(session Session, text string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSet(e.accounts), nil
+	return e.buildSet(), nil
 }
 
 func parseReplicated(session Session, text string) (*Statement, error) {
@@ -85,39 +89,72 @@ func (e *editor) includes(name Name) bool {
 
 // update calls modify with a copy of the account. If the account does not exist it returns whenAbsent.
 func (e *editor) update(name Name, whenAbsent error, modify func(*Account) error) error {
-	account := e.accounts[name]
+	account := e.lookup(name)
 	switch {
-	case !e.includes(name), e.replicated && (account == nil || account.IsLocal):
+	case !e.includes(name), e.replicated && (account == nil || account.IsLocal && !e.session.includesLocal):
 		return nil
 	case account == nil:
 		return whenAbsent
 	}
-	e.accounts[name] = account.clone()
-	return modify(e.accounts[name])
+	return modify(e.cloneAccount(account))
 }
 
-func (e *editor) drop(name Name) {
-	delete(e.accounts, name)
-	e.revokeEverywhere(name)
+func (e *editor) buildSet() *Set { return e.base.applyChanges(e.changes) }
+
+func (e *editor) lookup(name Name) *Account {
+	if account, isChanged := e.changes[name]; isChanged {
+		return account
+	}
+	return e.base.Lookup(name)
 }
 
-// revokeEverywhere removes every grant of role.
-func (e *editor) revokeEverywhere(role Name) {
-	for name, account := range e.accounts {
-		if account.findRole(role) >= 0 {
-			e.accounts[name] = account.clone()
-			e.accounts[name].revokeRoles(role)
+// cloneAccount returns the copy that replaces account.
+func (e *editor) cloneAccount(account *Account) *Account {
+	e.changes[account.Name] = account.clone()
+	return e.changes[account.Name]
+}
+
+// listMatching returns the accounts that isSelected accepts, among the changed ones and candidates, which are of e.base.
+func (e *editor) listMatching(candidates iter.Seq[*Account], isSelected func(*Account) bool) (accounts []*Account) {
+	for account := range candidates {
+		if _, isChanged := e.changes[account.Name]; !isChanged && isSelected(account) {
+			accounts = append(accounts, account)
+		}
+	}
+	for _, account := range e.changes {
+		if account != nil && isSelected(account) {
+			accounts = append(accounts, account)
+		}
+	}
+	return accounts
+}
+
+// drop removes names, and every grant of one as a role.
+func (e *editor) drop(names ...Name) {
+	if len(names) == 0 {
+		return
+	}
+	isDropped := map[Name]bool{}
+	for _, name := range names {
+		e.changes[name], isDropped[name] = nil, true
+	}
+	fragment := []byte(`"role":`)
+	if len(names) == 1 {
+		fragment = encodeJSON(names[0])
+	}
+	isRevoked := func(grant RoleGrant) bool { return isDropped[grant.Role] }
+	for _, account := range e.listMatching(e.base.scanContaining(fragment), func(account *Account) bool { return slices.ContainsFunc(account.Roles, isRevoked) }) {
+		cloned := e.cloneAccount(account)
+		for _, grant := range account.Roles {
+			if isRevoked(grant) {
+				cloned.revokeRoles(grant.Role)
+			}
 		}
 	}
 }
 
 func (e *editor) isGrantedAsRole(name Name) bool {
-	for _, account := range e.accounts {
-		if account.findRole(name) >= 0 {
-			return true
-		}
-	}
-	return false
+	return len(e.listMatching(e.base.scanContaining(encodeJSON(name)), func(account *Account) bool { return account.findRole(name) >= 0 })) > 0
 }
 
 // rewriteLoggedText replaces the bytes from start to end of the original statement.

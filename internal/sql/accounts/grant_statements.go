@@ -165,7 +165,7 @@ func (e *editor) checkGrantor(clause privilegeClause) error {
 }
 
 func (e *editor) isDynamicHeld(name string) bool {
-	for _, account := range e.accounts {
+	for account := range e.base.scanContaining(encodeJSON(name)) {
 		if _, isHeld := account.Dynamic[name]; isHeld {
 			return true
 		}
@@ -301,7 +301,7 @@ func (e *editor) grantRoles(roles, names []Name, adminOption bool) error {
 	}
 	for _, role := range roles {
 		// A source's accounts are imported in any order, so a replicated grant may precede its role.
-		if e.accounts[role] == nil && !e.replicated {
+		if e.lookup(role) == nil && !e.replicated {
 			return newUnknownRoleError(role)
 		}
 		for _, name := range names {
@@ -311,7 +311,7 @@ func (e *editor) grantRoles(roles, names []Name, adminOption bool) error {
 			if name.User == "" && !e.replicated {
 				return sqlerror.New(sqlerror.CannotGrantRolesToAnonymousUser, "Cannot grant roles to an anonymous user.")
 			}
-			if slices.ContainsFunc((&Set{byName: e.accounts}).appendRoles(nil, []Name{role}), func(held *Account) bool { return held.Name == name }) {
+			if slices.ContainsFunc(accountFinder(e.lookup).appendRoles(nil, []Name{role}), func(held *Account) bool { return held.Name == name }) {
 				return sqlerror.New(sqlerror.RoleGrantedToItself, "User account %s is directly or indirectly granted to the role %s. The GRANT would create a loop", name.Quote(), role.Quote())
 			}
 			if err := e.update(name, newUnknownRoleError(name), func(account *Account) error {

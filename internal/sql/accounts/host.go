@@ -12,8 +12,8 @@ import (
 // Match returns the account that a connection of user from address authenticates as, or nil.
 // Host names are not resolved; "localhost" matches loopback addresses.
 func (s *Set) Match(user string, address netip.Addr) *Account {
-	for _, account := range s.accounts {
-		if (account.User == user || account.User == "") && matchesHost(account.Host, address.Unmap()) {
+	for _, account := range s.listByUser(user, "") {
+		if matchesHost(account.Host, address.Unmap()) {
 			return account
 		}
 	}

@@ -1,10 +1,13 @@
 package accounts
 
 import (
+	"iter"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 // Definition is a user or role as a source describes it.
@@ -44,36 +47,36 @@ func Import(definitions []Definition) (imported *Set, failures map[Name]error) {
 	for _, definition := range definitions {
 		apply(definition.Name, definition.Statements[min(1, len(definition.Statements)):])
 	}
-	e := &editor{accounts: byName}
+	e := &editor{base: &Set{}, changes: byName}
 	for _, definition := range definitions {
-		if account := e.accounts[definition.Name]; failures[definition.Name] != nil {
-			e.drop(definition.Name)
-		} else if account != nil {
+		if account := byName[definition.Name]; account != nil {
 			account.PasswordState, account.Policy.LifetimeDays = definition.PasswordState, definition.LifetimeDays
 			account.NeedsExecuteGrant = !definition.HasImplicitExecute
 		}
 	}
-	return newSet(e.accounts), failures
+	e.drop(slices.Collect(maps.Keys(failures))...)
+	return e.buildSet(), failures
 }
 
 // Merge returns s with the accounts of imported, which replace those of the same name, and without the accounts
 // in dropped, except for those that a client of this cluster created.
 func (s *Set) Merge(imported *Set, dropped []Name) *Set {
-	e := &editor{accounts: maps.Clone(s.byName)}
-	for _, name := range dropped {
-		if account := e.accounts[name]; account != nil && !account.IsLocal {
-			e.drop(name)
-		}
+	e := &editor{base: s, changes: map[Name]*Account{}}
+	e.drop(slices.DeleteFunc(slices.Clone(dropped), func(name Name) bool { return !s.Has(name) || s.Lookup(name).IsLocal })...)
+	var writes []logentry.RecordWrite
+	for recordName, value := range imported.records.ScanRecords(accountPrefix) {
+		writes = append(writes, logentry.RecordWrite{Name: recordName, Value: value})
 	}
-	maps.Copy(e.accounts, imported.byName)
-	return newSet(e.accounts)
+	return e.buildSet().applyWrites(writes)
 }
 
-// Filter returns the accounts of s whose names isKept accepts.
-func (s *Set) Filter(isKept func(Name) bool) *Set {
-	byName := maps.Clone(s.byName)
-	maps.DeleteFunc(byName, func(name Name, _ *Account) bool { return !isKept(name) })
-	return newSet(byName)
+// Omit returns s without accounts. It keeps the grants of them as roles.
+func (s *Set) Omit(accounts iter.Seq[*Account]) *Set {
+	changes := map[Name]*Account{}
+	for account := range accounts {
+		changes[account.Name] = nil
+	}
+	return s.applyChanges(changes)
 }
 
 // importStatement is ApplyReplicated in place, for a statement that changes only the account name.
@@ -83,7 +86,7 @@ func importStatement(byName map[Name]*Account, name Name, text string) error {
 		return err
 	}
 	previous := byName[name]
-	if _, err = editAccounts(byName, statement, NewUnrestrictedAccess(), nil); err != nil {
+	if _, err = new(Set).editWithChanges(byName, statement, NewUnrestrictedAccess(), nil); err != nil {
 		if delete(byName, name); previous != nil {
 			byName[name] = previous
 		}

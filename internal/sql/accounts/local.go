@@ -2,55 +2,49 @@ package accounts
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"maps"
 	"reflect"
-	"slices"
 )
 
-// MarkLocal returns s with IsLocal set to isLocal in the accounts that isSelected accepts.
-func (s *Set) MarkLocal(isLocal bool, isSelected func(*Account) bool) *Set {
-	byName := maps.Clone(s.byName)
-	for name, account := range s.byName {
-		if account.IsLocal != isLocal && isSelected(account) {
-			byName[name] = account.clone()
-			byName[name].IsLocal = isLocal
+// MarkLocal returns s with IsLocal set to isLocal in accounts, which are of s.
+func (s *Set) MarkLocal(isLocal bool, accounts []*Account) *Set {
+	changes := map[Name]*Account{}
+	for _, account := range accounts {
+		if account.IsLocal != isLocal {
+			changes[account.Name] = account.clone()
+			changes[account.Name].IsLocal = isLocal
 		}
 	}
-	return newSet(byName)
+	return s.applyChanges(changes)
 }
 
 // ListNames returns the accounts, existing or not, that text names. It is the logged text of an account statement that s accepts.
 func (s *Set) ListNames(session Session, text string) ([]Name, error) {
+	session.includesLocal = true
 	statement, _, err := Parse(session, text)
 	if err != nil || statement == nil {
 		return nil, err
 	}
-	e, err := s.MarkLocal(false, func(*Account) bool { return true }).edit(statement, NewUnrestrictedAccess(), nil)
+	e, err := s.edit(statement, NewUnrestrictedAccess(), nil)
 	if err != nil {
 		return nil, err
 	}
-	for _, account := range s.accounts {
-		if e.accounts[account.Name] == nil {
-			e.names = append(e.names, account.Name)
-		}
-	}
-	for name := range e.accounts {
-		if s.byName[name] == nil {
+	for name, account := range e.changes {
+		if (account != nil) != s.Has(name) {
 			e.names = append(e.names, name)
 		}
 	}
 	return e.names, nil
 }
 
-// ListChangedNames returns the accounts that only one of s and other has, or whose HashAccess differs.
-func (s *Set) ListChangedNames(other *Set) (names []Name) {
-	for _, account := range slices.Concat(s.List(), other.List()) {
-		before, after := s.Lookup(account.Name), other.Lookup(account.Name)
-		if before != after && (before == nil || after == nil || account == before && !bytes.Equal(before.HashAccess(), after.HashAccess())) {
-			names = append(names, account.Name)
+// ListChangedNames returns the accounts that only one of before and s, which derives from it, has, or whose HashAccess differs.
+func (s *Set) ListChangedNames(before *Set) (names []Name) {
+	for earlier, later := range s.ScanChanges(before) {
+		if earlier == nil || later == nil || !bytes.Equal(earlier.HashAccess(), later.HashAccess()) {
+			names = append(names, cmp.Or(earlier, later).Name)
 		}
 	}
 	return names
@@ -58,11 +52,7 @@ func (s *Set) ListChangedNames(other *Set) (names []Name) {
 
 // HashAccess returns a digest of what HasSameAccess and HasSameLoginRules compare. It is equal for two reads of an unchanged account from one server.
 func (a *Account) HashAccess() []byte {
-	encoded, err := json.Marshal([]any{a.Credential, a.Locked, a.RequiresTLS, a.Grants, a.Roles, a.Dynamic, a.AllDynamic, a.DefaultRoles, a.listLoginRules()})
-	if err != nil {
-		panic(err) // The fields consist of numbers, strings and byte slices.
-	}
-	digest := sha256.Sum256(encoded)
+	digest := sha256.Sum256(encodeJSON([]any{a.Credential, a.Locked, a.RequiresTLS, a.Grants, a.Roles, a.Dynamic, a.AllDynamic, a.DefaultRoles, a.listLoginRules()}))
 	return digest[:]
 }
 

@@ -52,6 +52,8 @@ type Session struct {
 	IsMySQL57 bool
 	// isReplay marks a statement that this cluster has committed. Release 96ea947 may have logged a GRANT after the DROP of its object.
 	isReplay bool
+	// includesLocal applies a replicated statement to local accounts too.
+	includesLocal bool
 }
 
 // parser reports syntax errors without quoting the statement, which may hold a password.

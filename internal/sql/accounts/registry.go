@@ -38,7 +38,7 @@ func (r *Registry) Current() (*Set, error) {
 	if cached != nil && bytes.Equal(cached.record, updated.record) {
 		updated.set, updated.err = cached.set, cached.err
 	} else {
-		updated.set, updated.err = Decode(updated.record)
+		updated.set, updated.err = Load(state.Records)
 	}
 	r.cached.CompareAndSwap(cached, updated)
 	return updated.set, updated.err

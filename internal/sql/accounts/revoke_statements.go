@@ -43,7 +43,7 @@ func (p *parser) parseRevoke() {
 		roles := p.parseNames()
 		authorize = func(e *editor) error {
 			for _, role := range roles {
-				if e.accounts[role] == nil && !e.replicated && !ifExists {
+				if e.lookup(role) == nil && !e.replicated && !ifExists {
 					return newUnknownRoleError(role)
 				}
 			}

@@ -12,7 +12,7 @@ func (s *Statement) SetsRoles() bool { return s.selectRoles != nil }
 
 // SelectRoles returns the roles that a SET ROLE statement activates for the account name.
 func (s *Set) SelectRoles(statement *Statement, name Name) ([]Name, error) {
-	account := s.byName[name]
+	account := s.Lookup(name)
 	if account == nil {
 		account = &Account{Name: name}
 	}

@@ -28,7 +28,7 @@ func (s *Set) lookupVisible(name Name, actor *Access, whenAbsent error) (*Accoun
 			return nil, err
 		}
 	}
-	if account := s.byName[name]; account != nil {
+	if account := s.Lookup(name); account != nil {
 		return account, nil
 	}
 	return nil, whenAbsent

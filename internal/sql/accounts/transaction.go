@@ -13,7 +13,7 @@ func NewBootstrapSet(rootPassword string) (*Set, error) {
 	}
 	root := newRootAccount()
 	root.Credential = credential
-	return newSet(map[Name]*Account{Root: root}), nil
+	return (&Set{isInline: true}).applyChanges(map[Name]*Account{Root: root}), nil
 }
 
 func newRootAccount() *Account {
@@ -23,17 +23,6 @@ func newRootAccount() *Account {
 	}
 }
 
-// AddToTransaction makes transaction store s, on the condition that the record is still previous.
-func (s *Set) AddToTransaction(transaction *logentry.Transaction, previous []byte) error {
-	record, err := s.Encode()
-	if err != nil {
-		return err
-	}
-	transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: RecordName, Value: record})
-	transaction.Conditions.Records = append(transaction.Conditions.Records, logentry.RecordWrite{Name: RecordName, Value: previous})
-	return nil
-}
-
 // NewTransaction returns the transaction that executes a client's statement on state, after checking the privileges
 // of session.Account. The binlog gets the statement with password hashes in place of passwords.
 func NewTransaction(state *statemachine.State, session Session, statement *Statement) (*logentry.Transaction, error) {
@@ -41,8 +30,7 @@ func NewTransaction(state *statemachine.State, session Session, statement *State
 }
 
 func newTransaction(state *statemachine.State, session Session, statement *Statement, getAccess func(*Set) *Access) (*logentry.Transaction, error) {
-	record := state.Record(RecordName)
-	set, err := Decode(record)
+	set, err := Load(state.Records)
 	if err != nil {
 		return nil, err
 	}
@@ -54,8 +42,8 @@ func newTransaction(state *statemachine.State, session Session, statement *State
 	if err != nil {
 		return nil, err
 	}
-	for name, account := range e.accounts {
-		if set.byName[name] == nil {
+	for name, account := range e.changes {
+		if account != nil && !set.Has(name) {
 			account.IsLocal = true
 		}
 	}
@@ -65,7 +53,8 @@ func newTransaction(state *statemachine.State, session Session, statement *State
 		transaction.Origin = logentry.OriginClient
 		transaction.Statement = &logentry.Statement{SQL: e.loggedText, Database: session.Database, SQLMode: session.Mode.String()}
 	}
-	return transaction, newSet(e.accounts).AddToTransaction(transaction, record)
+	e.buildSet().AddToTransaction(transaction)
+	return transaction, nil
 }
 
 // NewReplayedTransaction is NewTransaction without the checks of privileges and objects, for a statement from the cluster's own binlog.

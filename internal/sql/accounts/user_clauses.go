@@ -92,13 +92,13 @@ func (p *parser) parsePasswordChange(specification *userSpecification) {
 // logSpecification replaces CURRENT_USER and the password in the logged text.
 func (e *editor) logSpecification(specification userSpecification) {
 	text := specification.name.Quote()
-	if account := e.accounts[specification.name]; account != nil && specification.identified {
+	if account := e.lookup(specification.name); account != nil && specification.identified {
 		text += " " + formatIdentifiedClause(account)
 		if len(account.Credential) == 0 && specification.isAlteration && !specification.hasOnlyPlugin {
 			text += " AS ''" // Without it, a replica would expire the password.
 		}
 	}
-	if specification.retainsPassword && e.accounts[specification.name] != nil {
+	if specification.retainsPassword && e.lookup(specification.name) != nil {
 		text += " RETAIN CURRENT PASSWORD"
 	} else if specification.discardsOldPassword {
 		text += " DISCARD OLD PASSWORD"

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -11,12 +12,12 @@ import (
 
 // hasPaddedDuplicate reports whether an account differs from name only in trailing spaces, which the key of mysql.user ignores.
 func (e *editor) hasPaddedDuplicate(name Name) bool {
-	for other, account := range e.accounts {
-		if account != nil && other.Host == name.Host && strings.TrimRight(other.User, " ") == strings.TrimRight(name.User, " ") {
-			return true
-		}
-	}
-	return false
+	user := strings.TrimRight(name.User, " ")
+	padded := e.base.scan(strings.TrimSuffix(formatUserPrefix(user+" "), "@"), nil)
+	candidates := slices.Values(slices.AppendSeq(e.base.listByUser(user), padded))
+	return len(e.listMatching(candidates, func(other *Account) bool {
+		return other.Host == name.Host && strings.TrimRight(other.User, " ") == user
+	})) > 0
 }
 
 // create adds account unless its name is taken, and reports whether it did.
@@ -24,7 +25,7 @@ func (e *editor) create(operation string, account *Account, ifNotExists bool) (b
 	if err := e.checkOrphans(operation, account.Name); err != nil {
 		return false, err
 	}
-	exists := e.accounts[account.Name] != nil || !e.replicated && !e.session.isReplay && e.hasPaddedDuplicate(account.Name)
+	exists := e.lookup(account.Name) != nil || !e.replicated && !e.session.isReplay && e.hasPaddedDuplicate(account.Name)
 	switch {
 	case !e.includes(account.Name), exists && ifNotExists:
 		return false, nil
@@ -36,7 +37,7 @@ func (e *editor) create(operation string, account *Account, ifNotExists bool) (b
 			return false, err
 		}
 	}
-	e.accounts[account.Name] = account
+	e.changes[account.Name] = account
 	return true, nil
 }
 
@@ -97,7 +98,7 @@ func (e *editor) checkAdministration(anyOf Privilege, name Name) error {
 }
 
 func (e *editor) checkSystemUser(name Name) error {
-	return (&Set{byName: e.accounts}).CheckSystemUser(e.actor, name)
+	return accountFinder(e.lookup).checkSystemUser(e.actor, name)
 }
 
 func (p *parser) parseAlterUser() {
@@ -175,7 +176,7 @@ func (p *parser) parseDrop(operation string, anyOf Privilege) {
 				whenAbsent = newOperationError(operation, name)
 			}
 			required := anyOf
-			if account := e.accounts[name]; account != nil && !account.Locked {
+			if account := e.lookup(name); account != nil && !account.Locked {
 				required = CreateUser // DROP ROLE alone covers only accounts that cannot log in.
 			}
 			if err := cmp.Or(e.checkAdministration(required, name), e.checkOrphans(operation, name)); err != nil {
@@ -211,7 +212,7 @@ func (p *parser) parseRenameUser() {
 				if from == to && !e.replicated && !e.session.isReplay {
 					return newOperationError("RENAME USER", from)
 				}
-				delete(e.accounts, from)
+				e.changes[from] = nil
 				account.Name = to
 				_, err := e.create("RENAME USER", account, false)
 				return err
@@ -276,10 +277,14 @@ func (e *editor) setDefaultRoles(name Name, selection roleSelection) error {
 func (p *parser) parseFlush(dynamicPrivilege string, resets ...accountOption) {
 	p.statement.apply = func(e *editor) error {
 		e.isLocal = true
-		for name, account := range e.accounts {
-			e.accounts[name] = account.clone()
+		// The resets change only accounts that have one of these limits.
+		hasLimits := func(_ string, value []byte) bool {
+			return bytes.Contains(value, []byte(`"lockout":`)) || bytes.Contains(value, []byte(`"hourly_limits":`))
+		}
+		for account := range e.base.scan(accountPrefix, hasLimits) {
+			cloned := e.cloneAccount(account)
 			for _, reset := range resets {
-				reset(e.accounts[name])
+				reset(cloned)
 			}
 		}
 		return e.actor.CheckGlobal(Reload, dynamicPrivilege)

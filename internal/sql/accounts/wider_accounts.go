@@ -15,7 +15,7 @@ func (s *Set) GetClientAccess(name Name, roles *[]Name, clientHost string) *Acce
 		return access
 	}
 	for _, widerName := range s.ListWiderAccounts(name, clientHost) {
-		wider, merged := s.byName[widerName], access.holders[0].clone()
+		wider, merged := s.Lookup(widerName), access.holders[0].clone()
 		for _, grant := range wider.Grants {
 			isHidden := slices.ContainsFunc(access.holders[0].Grants, func(own Grant) bool { return own.getGrantKey() == grant.getGrantKey() })
 			if grant.Level != GlobalLevel && grant.Level != DatabaseLevel && !isHidden {
@@ -30,8 +30,8 @@ func (s *Set) GetClientAccess(name Name, roles *[]Name, clientHost string) *Acce
 // ListWiderAccounts returns the other accounts of name.User that match clientHost, the most specific first.
 func (s *Set) ListWiderAccounts(name Name, clientHost string) (names []Name) {
 	address, err := netip.ParseAddr(clientHost)
-	for _, account := range s.accounts {
-		if account.User == name.User && account.Name != name &&
+	for _, account := range s.listByUser(name.User) {
+		if account.Name != name &&
 			(err == nil && matchesHost(account.Host, address.Unmap()) || err != nil && matchesPattern(account.Host, clientHost)) {
 			names = append(names, account.Name)
 		}

@@ -16,7 +16,7 @@ func (e *execution) rejectLocalDefiners(change *catalog.Change) error {
 	if change == nil || len(change.PutObjects) == 0 {
 		return nil
 	}
-	set, err := accounts.Decode(e.epoch.State().Record(accounts.RecordName))
+	set, err := accounts.Load(e.epoch.State().Records)
 	if err != nil {
 		return err
 	}

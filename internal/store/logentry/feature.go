@@ -17,6 +17,9 @@ const (
 // Its value is the first format version whose members support it. It may be used once every member does.
 type Feature byte
 
+// FeatureAccountRecords: every member reads accounts that are stored as one record each.
+const FeatureAccountRecords Feature = 12
+
 // Each feature is one constant. Delete it, with its conditions, when MinimumFormatVersion reaches its value.
 const (
 	// FeatureCompressedLogs: every member reads compressed Raft entries, and none returns to a release that cannot read its compressed binlog files.

@@ -184,7 +184,7 @@ func (s *State) loadKey(key string, value []byte) (err error) {
 		if !isRecord {
 			return fmt.Errorf("unknown metadata key %q", key)
 		}
-		s.records.Set(name, append([]byte{}, value...))
+		s.tree.Set(name, append([]byte{}, value...))
 	}
 	return err
 }

@@ -5,31 +5,37 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/tidwall/btree"
+
 	"github.com/transload/transload/internal/store/logentry"
 )
 
+// Records is an immutable set of named records. It shares its unchanged tree nodes with those that it derives from.
+type Records struct{ tree btree.Map[string, []byte] }
+
 // Record returns the value of the named record, or nil.
-func (s *State) Record(name string) []byte {
-	value, _ := s.records.Get(name)
+func (r *Records) Record(name string) []byte {
+	value, _ := r.tree.Get(name)
 	return value
 }
 
 // ScanRecords yields the name and value of each record whose name starts with prefix, in name order.
-func (s *State) ScanRecords(prefix string) iter.Seq2[string, []byte] {
+func (r *Records) ScanRecords(prefix string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
-		s.records.Ascend(prefix, func(name string, value []byte) bool { return strings.HasPrefix(name, prefix) && yield(name, value) })
+		r.tree.Ascend(prefix, func(name string, value []byte) bool { return strings.HasPrefix(name, prefix) && yield(name, value) })
 	}
 }
 
-// writeRecords requires that s is an unpublished copy. It copies only the tree nodes on the paths to writes.
-func (s *State) writeRecords(writes []logentry.RecordWrite) {
-	s.RecordsIndex++
-	s.records = *s.records.Copy()
+// ApplyWrites returns the records after writes. It copies only the tree nodes on the paths to them.
+func (r *Records) ApplyWrites(writes []logentry.RecordWrite) Records {
+	next := *r // Copy modifies its receiver.
+	next.tree = *next.tree.Copy()
 	for _, write := range writes {
 		if write.Value == nil {
-			s.records.Delete(write.Name)
+			next.tree.Delete(write.Name)
 		} else {
-			s.records.Set(write.Name, bytes.Clone(write.Value))
+			next.tree.Set(write.Name, bytes.Clone(write.Value))
 		}
 	}
+	return next
 }

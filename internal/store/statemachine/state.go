@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/store/logentry"
@@ -53,6 +51,7 @@ type State struct {
 	hasFunctionsVersion3 bool
 	// HasAppliedVersion12 is the same for format version 12, which no member of release 89daf07a can apply.
 	HasAppliedVersion12 bool
+	Records
 	// RecordsIndex changes whenever a record may have changed. It is local to one member.
 	RecordsIndex uint64
 
@@ -64,8 +63,6 @@ type State struct {
 	sourceGTIDSet gtid.Set
 	// formerGTIDs are the own GTIDs of earlier identities.
 	formerGTIDs gtid.Set
-	// records share their unchanged nodes with other States.
-	records btree.Map[string, []byte]
 }
 
 // SourceGTIDSet returns the stored upstream set, which during a load is the load position.
@@ -141,7 +138,7 @@ func (s *State) Advance(t *logentry.Transaction) (*State, error) {
 		next.HashRequestCount++
 	}
 	if len(t.Records) > 0 {
-		next.writeRecords(t.Records)
+		next.Records, next.RecordsIndex = s.ApplyWrites(t.Records), s.RecordsIndex+1
 	}
 	return &next, nil
 }
