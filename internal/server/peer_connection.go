@@ -18,7 +18,7 @@ type peerConnection struct {
 func (p *peerConnection) openStream(ctx context.Context, s *Server, member consensus.Member, service string) (net.Conn, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.connection.Session == nil || p.connection.IsClosed() {
+	if p.connection.Session == nil || !p.connection.IsUsable() {
 		socket, err := s.config.Cluster.Dial(ctx, member, service)
 		if err != nil {
 			return nil, err

@@ -20,12 +20,17 @@ const (
 	acceptBacklog = 8192
 	// maximumStreamFrameSize bounds the data that a short message waits behind, since yamux queues 64 frames.
 	maximumStreamFrameSize = 8 << 10
+	// maximumOpenCount is half of yamux's stream IDs, which it does not reuse.
+	maximumOpenCount = 1 << 30
 )
 
 // Multiplexer carries many streams, each with its own flow control, on one stream of a Transport. They share packets, and
 // opening one takes no round trip. It is a net.Listener for those that the peer opens. It closes, with all of its streams,
 // if no byte arrives for maximumSilentIntervals.
-type Multiplexer struct{ *yamux.Session }
+type Multiplexer struct {
+	*yamux.Session
+	openCount *atomic.Int64
+}
 
 // NewMultiplexer takes over stream. isDialer must be true at exactly one end.
 func NewMultiplexer(stream net.Conn, isDialer bool) Multiplexer {
@@ -44,7 +49,7 @@ func NewMultiplexer(stream net.Conn, isDialer bool) Multiplexer {
 	if err != nil {
 		panic(err) // Only an invalid config is refused.
 	}
-	m := Multiplexer{session}
+	m := Multiplexer{session, new(atomic.Int64)}
 	go m.sendPings(connection.batchingConn)
 	go m.closeWhenSilent(connection)
 	return m
@@ -80,8 +85,20 @@ func (m Multiplexer) closeWhenSilent(connection *monitoredConn) {
 	}
 }
 
+// IsUsable reports whether new streams belong on m. After maximumOpenCount of them they need another Multiplexer, and m closes with its last stream.
+func (m Multiplexer) IsUsable() bool { return !m.IsClosed() && m.openCount.Load() < maximumOpenCount }
+
+func (m Multiplexer) closeWhenUnused() {
+	for m.waitForInterval() && m.NumStreams() > 0 {
+	}
+	m.Close()
+}
+
 // Open returns a new stream.
 func (m Multiplexer) Open() (net.Conn, error) {
+	if m.openCount.Add(1) == maximumOpenCount {
+		go m.closeWhenUnused()
+	}
 	return convertStreamError(m.Session.Open(context.Background()))
 }
 

@@ -186,3 +186,24 @@ func TestWindowGrowthIsBoundedAndReleased(t *testing.T) {
 	require.NoError(t, second.ReserveMemory(initialWindowSize, 0))
 	require.ErrorIs(t, second.ReserveMemory(1, 0), errWindowCannotGrow)
 }
+
+func TestMultiplexerWithoutStreamIDsServesItsStreamsAndThenCloses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dialed, accepted := net.Pipe()
+		dialer, acceptor := NewMultiplexer(dialed, true), NewMultiplexer(accepted, false)
+		defer acceptor.Close()
+		dialer.openCount.Store(maximumOpenCount - 1)
+		require.True(t, dialer.IsUsable())
+		near, err := dialer.Open()
+		require.NoError(t, err)
+		far, err := acceptor.Accept()
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.False(t, dialer.IsUsable())
+		require.False(t, dialer.IsClosed())
+		require.NoError(t, near.Close())
+		require.NoError(t, far.Close())
+		time.Sleep(time.Minute)
+		require.True(t, dialer.IsClosed())
+	})
+}

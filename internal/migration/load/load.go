@@ -168,6 +168,12 @@ func (l *loader) runAttempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if currentStage == stageSchema {
+		if err := l.discardSchemaBatches(ctx); err != nil {
+			return err
+		}
+		currentStage = stageNone
+	}
 	if tables := listTables(l.epoch.State()); currentStage == stageNone && len(tables) > 0 {
 		return fmt.Errorf("the cluster is not empty: it has table %s and no recorded position", tables[0].QualifiedName())
 	}

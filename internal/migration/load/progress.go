@@ -29,6 +29,8 @@ type stage string
 const (
 	// stageNone has no record: nothing is created, and there is no load position.
 	stageNone stage = ""
+	// stageSchema: some batches of a large schema are created, and there is no load position yet.
+	stageSchema stage = "schema"
 	// stageDump: a dump is being read, and there is no load position yet.
 	stageDump stage = "dump"
 	// stageReconcile: a dump is loaded, and what it lacks has yet to be created from the source.
@@ -39,6 +41,8 @@ const (
 type stageRecord struct {
 	Version int   `json:"version"`
 	Stage   stage `json:"stage"`
+	// CreatedDatabases are those that the batches of stageSchema have added.
+	CreatedDatabases []string `json:"created_databases,omitempty"`
 }
 
 // tableRecord is the progress of one table. It is named after the ID of the primary index, so a

@@ -199,7 +199,7 @@ func ReplaceObject(current *catalog.Catalog, definition source.Definition) (*cat
 	return plan.Catalog, nil
 }
 
-// createSchema creates, in one transaction, what the catalog lacks of the snapshot's objects,
+// createSchema creates what the catalog lacks of the snapshot's objects,
 // takes over the accounts and settings of sourceConn, and makes the snapshot's set the load position. conn is to the snapshot's server.
 func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn, snapshot *source.Snapshot, currentStage stage) error {
 	schema, err := snapshot.ReadSchema(ctx, l.options.Selection, l.redefinedObjects)
@@ -253,6 +253,11 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 	}
 	// The load may continue from the source, and keep the replica's rows.
 	l.markUncomparedTables(transaction, transaction.Catalog.PutTables)
+	if currentStage == stageNone && l.epoch.SupportsFeature(logentry.FeatureSchemaBatches) {
+		if err := l.commitSchemaBatches(ctx, transaction.Catalog, schemaBatchSize); err != nil {
+			return err
+		}
+	}
 	return l.commitSchema(ctx, transaction)
 }
 

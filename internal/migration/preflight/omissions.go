@@ -78,8 +78,9 @@ func (c *checker) checkAccounts(server *load.ServerState) {
 			"and components and loadable functions are not checked", "GRANT SELECT ON mysql.*, or create the accounts on the cluster")
 	}
 	// The cutover commits the counters and the migration's record with them.
-	if size, limit := server.GetAccountsSize(), commit.MaxTransactionSize*7/8; size > limit {
-		c.addError("accounts", fmt.Sprintf("they take %d MiB with their grants, and the limit is %d MiB", size>>20, limit>>20),
+	const limit = commit.MaxTransactionSize * 7 / 8
+	if c.accountsSize = server.GetAccountsSize(); c.accountsSize > limit {
+		c.addError("accounts", fmt.Sprintf("they take %d MiB with their grants, and the limit is %d MiB", c.accountsSize>>20, limit>>20),
 			"drop unused accounts, or grant privileges through roles")
 	}
 	c.accountFailures = server.AccountFailures

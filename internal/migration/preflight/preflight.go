@@ -116,6 +116,8 @@ type checker struct {
 	lockedCopyTables []ddl.Name
 	// accountFailures is load.ServerState.AccountFailures.
 	accountFailures map[accounts.Name]error
+	// accountsSize is load.ServerState.GetAccountsSize.
+	accountsSize int
 }
 
 // Run checks the source. It changes nothing and takes no lasting lock. An error means that the

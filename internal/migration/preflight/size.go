@@ -79,15 +79,23 @@ func (c *checker) checkSize(ctx context.Context, schema *source.Schema, planned 
 	return c.checkSchemaSize(planned)
 }
 
-// checkSchemaSize requires room in one log entry for the definitions, and for the progress record of each table.
+// checkSchemaSize requires room in the log entry that sets the load position. It has the accounts and the progress record of each table,
+// and after a dump it may have every definition.
 func (c *checker) checkSchemaSize(planned *catalog.Catalog) error {
-	const recordBytes, accountBytes = 200, 2 << 20
-	encoded, err := catalog.Diff(catalog.New(), planned).AppendBinary(nil)
-	if size := len(encoded) + planned.TableCount()*recordBytes; size > commit.MaxTransactionSize-accountBytes {
-		c.addError("schema", fmt.Sprintf("its definitions take %d MiB, and the limit is %d MiB", size>>20, (commit.MaxTransactionSize-accountBytes)>>20),
-			"migrate fewer tables with --databases or --exclude-tables")
+	const recordBytes, lastBatchBytes, otherBytes = 200, 4 << 20, 1 << 20
+	size := c.accountsSize + planned.TableCount()*recordBytes + lastBatchBytes
+	hint := "migrate fewer tables with --databases or --exclude-tables, or drop unused accounts"
+	if c.options.DumpPath != "" {
+		encoded, err := catalog.Diff(catalog.New(), planned).AppendBinary(nil)
+		if err != nil {
+			return err
+		}
+		size, hint = size-lastBatchBytes+len(encoded), "load without --dump"
 	}
-	return err
+	if limit := commit.MaxTransactionSize - otherBytes; size > limit {
+		c.addError("schema", fmt.Sprintf("its tables and accounts take %d MiB, and the limit is %d MiB", size>>20, limit>>20), hint)
+	}
+	return nil
 }
 
 func (c *checker) checkFreeSpace(ctx context.Context, rowBytes, indexBytes int64) {

@@ -1,6 +1,7 @@
 package gtid
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -40,6 +41,12 @@ func (s Set) AppendBinary(dst []byte) []byte {
 		}
 	}
 	return dst
+}
+
+// Hash returns the SHA-256 of the wire form.
+func (s Set) Hash() []byte {
+	digest := sha256.Sum256(s.AppendBinary(nil))
+	return digest[:]
 }
 
 // DecodeBinary decodes either wire form. data must hold exactly one set.

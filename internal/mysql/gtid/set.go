@@ -71,10 +71,21 @@ func (s *Set) AddSet(other Set) {
 // Clone returns a copy that shares no memory with s.
 func (s Set) Clone() Set {
 	sequences := slices.Clone(s.sequences)
+	intervals := make([]Interval, 0, s.CountIntervals())
 	for i := range sequences {
-		sequences[i].intervals = slices.Clone(sequences[i].intervals)
+		start := len(intervals)
+		intervals = append(intervals, sequences[i].intervals...)
+		sequences[i].intervals = slices.Clip(intervals[start:])
 	}
 	return Set{sequences}
+}
+
+// CountIntervals returns the number of ranges of consecutive GTIDs.
+func (s Set) CountIntervals() (count int) {
+	for _, sequence := range s.sequences {
+		count += len(sequence.intervals)
+	}
+	return count
 }
 
 // IsEmpty reports whether s has no GTID.

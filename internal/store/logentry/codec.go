@@ -45,6 +45,7 @@ const (
 	hasRowFiles
 	hasBinlogDetails
 	hasReceipt
+	hasSourceDigestCondition
 )
 
 func selectFlag(condition bool, flag uint64) uint64 {
@@ -60,6 +61,7 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		selectFlag(t.ResetGTIDs != nil, hasResetGTIDs) |
 		selectFlag(t.Conditions.SourceGTIDs != nil, hasSourceCondition) |
 		selectFlag(t.Conditions.CatalogVersion != nil, hasCatalogCondition) |
+		selectFlag(t.Conditions.SourceGTIDsDigest != nil, hasSourceDigestCondition) |
 		selectFlag(t.Conditions.NoTables, hasNoTablesCondition) |
 		selectFlag(t.Catalog != nil, hasCatalog) |
 		selectFlag(t.Statement != nil, hasStatement) |
@@ -80,6 +82,9 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 	}
 	if t.Conditions.SourceGTIDs != nil {
 		dst = appendBytes(dst, t.Conditions.SourceGTIDs.AppendBinary(nil))
+	}
+	if t.Conditions.SourceGTIDsDigest != nil {
+		dst = appendBytes(dst, t.Conditions.SourceGTIDsDigest)
 	}
 	if t.Conditions.CatalogVersion != nil {
 		dst = binary.AppendUvarint(dst, *t.Conditions.CatalogVersion)

@@ -83,6 +83,9 @@ func (d *Decoder) readHeader(t *Transaction) {
 	if flags&hasSourceCondition != 0 {
 		t.Conditions.SourceGTIDs = d.readGTIDSet()
 	}
+	if flags&hasSourceDigestCondition != 0 {
+		t.Conditions.SourceGTIDsDigest = d.readBytes()
+	}
 	if flags&hasCatalogCondition != 0 {
 		t.Conditions.CatalogVersion = new(d.readNumber())
 	}

@@ -162,6 +162,8 @@ type Conditions struct {
 	// NoTables requires a catalog without tables.
 	NoTables bool
 	// SourceGTIDs must equal the stored upstream set.
-	SourceGTIDs    *gtid.Set
-	CatalogVersion *uint64
+	SourceGTIDs *gtid.Set
+	// SourceGTIDsDigest, unless nil, must equal the result of gtid.Set.Hash for that set. The leader sets it in place of a large SourceGTIDs.
+	SourceGTIDsDigest []byte
+	CatalogVersion    *uint64
 }

@@ -188,6 +188,7 @@ func (a *applier) addTransaction(t *logentry.Transaction, after *State, entryFor
 			return err
 		}
 	}
+	a.metadata.addSourceGTIDs(t, after, entryFormat >= byte(logentry.FeatureGTIDSetDigests))
 	if err := a.metadata.addTransaction(t, after, retiredIDs); err != nil {
 		return err
 	}

@@ -88,9 +88,6 @@ func (m metadataChanges) addTransaction(t *logentry.Transaction, after *State, r
 	for _, id := range retiredIDs {
 		m[string(getCounterKey(id))] = nil
 	}
-	if t.ResetGTIDs != nil || !t.GTIDs.IsEmpty() {
-		m[sourceKey] = after.sourceGTIDSet.AppendBinary(nil)
-	}
 	if t.AccessPolicy != nil {
 		if m[accessPolicyKey], err = json.Marshal(after.AccessPolicy); err != nil {
 			return err
@@ -176,6 +173,9 @@ func (s *State) loadKey(key string, value []byte) (err error) {
 		_, err = binary.Decode(value, binary.BigEndian, &s.receiptPeriod)
 	case sourceKey:
 		s.sourceGTIDSet, err = gtid.DecodeBinary(value)
+	case recentSourceKey:
+		s.recentSourceGTIDs, err = gtid.DecodeBinary(value)
+		s.sourceGTIDSet.AddSet(s.recentSourceGTIDs)
 	default:
 		if strings.HasPrefix(key, catalogChangePrefix) {
 			return s.loadCatalogChange(value)

@@ -61,6 +61,8 @@ type State struct {
 	receiptPeriod receiptPeriod
 
 	sourceGTIDSet gtid.Set
+	// recentSourceGTIDs is the part of sourceGTIDSet that is stored under recentSourceKey. Only apply maintains it.
+	recentSourceGTIDs gtid.Set
 	// formerGTIDs are the own GTIDs of earlier identities.
 	formerGTIDs gtid.Set
 }
@@ -156,6 +158,9 @@ func (s *State) checkConditions(conditions logentry.Conditions) error {
 	}
 	if expected := conditions.SourceGTIDs; expected != nil && !expected.Equal(s.sourceGTIDSet) {
 		return fmt.Errorf("%w: upstream GTID set is %q, expected %q", ErrConditionFailed, s.sourceGTIDSet, expected)
+	}
+	if expected := conditions.SourceGTIDsDigest; expected != nil && !bytes.Equal(expected, s.sourceGTIDSet.Hash()) {
+		return fmt.Errorf("%w: upstream GTID set is %q, expected one with the digest %x", ErrConditionFailed, s.sourceGTIDSet, expected)
 	}
 	if expected := conditions.CatalogVersion; expected != nil && *expected != s.Catalog.Version {
 		return fmt.Errorf("%w: %w: version is %d, expected %d", ErrConditionFailed, catalog.ErrVersionMismatch, s.Catalog.Version, *expected)
