@@ -18,17 +18,13 @@ const (
 type Feature byte
 
 // Each feature is one constant. Delete it, with its conditions, when MinimumFormatVersion reaches its value.
-
-// FeatureAccountRecords: every member reads accounts that are stored as one record each.
-const FeatureAccountRecords Feature = 12
-
-// Each feature is one constant. Delete it, with its conditions, when MinimumFormatVersion reaches its value.
 const (
+	// FeatureAccountRecords: every member reads accounts that are stored as one record each.
+	FeatureAccountRecords Feature = 12
+	// FeatureSchemaBatches: every leader discards the definitions of a load that was interrupted between their batches.
+	FeatureSchemaBatches Feature = 12
+	// FeatureGTIDSetDigests: every member checks Conditions.SourceGTIDsDigest, and stores the recent GTIDs of a large set apart.
+	FeatureGTIDSetDigests Feature = 12
 	// FeatureCompressedLogs: every member reads compressed Raft entries, and none returns to a release that cannot read its compressed binlog files.
 	FeatureCompressedLogs Feature = 12
 )
-// FeatureSchemaBatches: every leader discards the definitions of a load that was interrupted between their batches.
-const FeatureSchemaBatches Feature = 12
-
-// FeatureGTIDSetDigests: every member checks Conditions.SourceGTIDsDigest, and stores the recent GTIDs of a large set apart.
-const FeatureGTIDSetDigests Feature = 12
