@@ -8,6 +8,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 ## Migration: load and verification
 
 - [The resumable load](resumable-load.md)
+- [Limits that appear only at size](limits-at-size.md)
 - [The GTID set of a snapshot without a granted lock](snapshot-position.md)
 - [Reading exact values from a snapshot](exact-snapshot-values.md)
 - [Load speed](load-speed.md)

@@ -84,7 +84,7 @@ func TestPlantedAcknowledgementBeforeSync(t *testing.T) {
 
 func TestPlantedGTIDSetStoredApartFromRows(t *testing.T) {
 	requireTestFails(t, "internal/store/statemachine", "TestCrashAtEveryStepOfApplyAndIngestLeavesAPrefixOfTheLog",
-		mutation{"internal/store/statemachine/metadata.go", "after.sourceGTIDSet.AppendBinary(nil)", "after.sourceGTIDSet.Subtract(t.GTIDs).AppendBinary(nil)"})
+		mutation{"internal/store/statemachine/stored_gtid_set.go", "after.sourceGTIDSet.AppendBinary(nil)", "after.sourceGTIDSet.Subtract(t.GTIDs).AppendBinary(nil)"})
 }
 
 func TestPlantedReceiptLookupBeforeTheNextTerm(t *testing.T) {

@@ -76,7 +76,7 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, w.Exporter.End(export.ID)) }()
-	state, err := statemachine.ReadCheckpoint(vfs.Default, w.Exporter.GetDirectory(export.ID))
+	state, err := statemachine.ReadCheckpointWithoutCatalog(vfs.Default, w.Exporter.GetDirectory(export.ID))
 	if err != nil {
 		return err
 	}

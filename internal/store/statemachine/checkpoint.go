@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -25,7 +26,7 @@ func (m *Machine) Checkpoint(directory string) (index, term uint64, configuratio
 		return 0, 0, nil, fmt.Errorf("create checkpoint: %w", err)
 	}
 	// Apply runs concurrently, so only the copy itself tells which flush it includes.
-	state, err := ReadCheckpoint(m.options.FS, directory)
+	state, err := ReadCheckpointWithoutCatalog(m.options.FS, directory)
 	if err != nil {
 		return 0, 0, nil, err
 	}
@@ -60,11 +61,23 @@ func RewriteRecords(fs vfs.FS, directory string, convertRecord RecordConverter) 
 
 // ReadCheckpoint returns the State of the checkpoint in directory, and leaves its files unchanged.
 func ReadCheckpoint(fs vfs.FS, directory string) (*State, error) {
+	return readCheckpoint(fs, directory, loadState)
+}
+
+// ReadCheckpointWithoutCatalog is ReadCheckpoint with a nil Catalog. Decoding one takes seconds for each million columns.
+func ReadCheckpointWithoutCatalog(fs vfs.FS, directory string) (*State, error) {
+	return readCheckpoint(fs, directory, func(reader storage.Reader) (*State, error) {
+		state := &State{}
+		return state, cmp.Or(state.loadSpan(reader, "", catalogKey), state.loadSpan(reader, catalogEndKey, counterPrefix))
+	})
+}
+
+func readCheckpoint(fs vfs.FS, directory string, load func(storage.Reader) (*State, error)) (*State, error) {
 	db, err := storage.OpenReadOnly(fs, directory)
 	if err != nil {
 		return nil, err
 	}
-	state, err := loadState(db)
+	state, err := load(db)
 	return state, errors.Join(err, db.Close(), fs.Remove(fs.PathJoin(directory, lockName)))
 }
 

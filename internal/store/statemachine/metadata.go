@@ -136,18 +136,23 @@ func writeKey(writer storage.Writer, key, value []byte) error {
 }
 
 func loadState(reader storage.Reader) (*State, error) {
-	iterator, err := reader.NewIterator(nil, []byte(counterPrefix))
-	if err != nil {
-		return nil, err
-	}
 	state := &State{Catalog: catalog.New()}
+	return state, state.loadSpan(reader, "", counterPrefix)
+}
+
+// loadSpan loads the metadata keys from start to before end.
+func (s *State) loadSpan(reader storage.Reader, start, end string) error {
+	iterator, err := reader.NewIterator([]byte(start), []byte(end))
+	if err != nil {
+		return err
+	}
 	for err == nil && iterator.Next() {
-		err = state.loadKey(string(iterator.Key()), bytes.Clone(iterator.Value()))
+		err = s.loadKey(string(iterator.Key()), bytes.Clone(iterator.Value()))
 	}
 	if err := errors.Join(iterator.Close(), err); err != nil {
-		return nil, fmt.Errorf("load replicated state: %w", err)
+		return fmt.Errorf("load replicated state: %w", err)
 	}
-	return state, nil
+	return nil
 }
 
 func (s *State) loadKey(key string, value []byte) (err error) {

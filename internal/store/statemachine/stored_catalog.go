@@ -10,6 +10,9 @@ import (
 // writes depends only on the log, because all members must store the same bytes.
 const catalogChangePrefix = catalogKey + "/"
 
+// catalogEndKey follows every key of the stored catalog.
+const catalogEndKey = catalogKey + "0"
+
 func getCatalogChangeKey(index int) string {
 	return string(binary.BigEndian.AppendUint32([]byte(catalogChangePrefix), uint32(index)))
 }
