@@ -174,3 +174,17 @@ func TestPipelinedQueriesNeedNoResponseAndFailSeparately(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, len(rowSets) == 48 && rowSets[47][0][0] == value)
 }
+
+func TestCheckRejectsTheClustersThatStartRejects(t *testing.T) {
+	k := newTakeover(t, "CREATE DATABASE other")
+	requireBothReject := func(request migration.StartRequest, expectedText string) {
+		require.ErrorContains(t, runOperation(k, admin.CheckMigration, request).Err(), expectedText)
+		requireRejection(k, admin.StartMigration, request, expectedText)
+	}
+	k.startFollowing()
+	require.NoError(t, runOperation(k, admin.CheckMigration, k.newStartRequest()).Err())
+	requireBothReject(migration.StartRequest{SourceURL: k.sourceURL, Databases: []string{"other"}}, "it has a migration of other databases")
+	runOperation(k, admin.CutOver, migration.CutoverRequest{})
+	runOperation(k, admin.FinishMigration, migration.FinishRequest{})
+	requireBothReject(k.newStartRequest(), "the cluster is not empty")
+}

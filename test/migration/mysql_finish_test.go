@@ -87,3 +87,16 @@ func TestFinishLocksTheStaleReadersOfASourceThatStaysReadable(t *testing.T) {
 		require.Error(t, err)
 	})
 }
+
+func TestFinishDoesNotReportAnOfflineModeThatItCannotSet(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.createLedger()
+	k.execute("CREATE USER migrator IDENTIFIED BY 'migrator-secret'",
+		"GRANT SELECT, SHOW VIEW, TRIGGER, EVENT, RELOAD, LOCK TABLES, PROCESS, REPLICATION SLAVE, REPLICATION CLIENT, CREATE TEMPORARY TABLES, XA_RECOVER_ADMIN ON *.* TO migrator")
+	k.sourceEndpoint.User, k.sourceEndpoint.Password = "migrator", "migrator-secret"
+	k.follow()
+	k.RunCLI("migrate", "cutover", "--external-fence", "--no-reverse-stream")
+	output := k.RunCLI("migrate", "finish")
+	require.Contains(t, output, "the source stays readable")
+	require.NotContains(t, output, "now accepts only accounts")
+}

@@ -79,7 +79,10 @@ func (s Session) setOfflineMode(ctx context.Context, current state.Record) (note
 		return note, cause
 	}
 	statement := "SET " + s.Profile().DurableScope + " offline_mode = "
-	return "The source now accepts only accounts with CONNECTION_ADMIN or SUPER. To undo that, run " + statement + "OFF there.", s.Execute(ctx, statement+"ON")
+	if err := s.Execute(ctx, statement+"ON"); err != nil {
+		return "", err
+	}
+	return "The source now accepts only accounts with CONNECTION_ADMIN or SUPER. To undo that, run " + statement + "OFF there.", nil
 }
 
 // findDatabasesWithOwnTables returns the databases in which the source may have created tables after the cutover. Without

@@ -61,15 +61,13 @@ func (s Session) revokeStaleGrants(ctx context.Context, current state.Record, lo
 		revocations = append(revocations, "REVOKE "+grant[0]+" FROM "+grant[1])
 		restorations = append(restorations, "GRANT "+grant[0]+" TO "+grant[1])
 	}
+	undoHint := "To undo that, turn super_read_only off, and run this with sql_log_bin = 0: " + strings.Join(restorations, "; ")
 	for batch := range slices.Chunk(revocations, MaintenanceBatchSize) {
-		if err == nil {
-			err = s.ExecuteUnderFence(ctx, batch...)
+		if err := s.ExecuteUnderFence(ctx, batch...); err != nil {
+			return "Revoking the other accounts' SELECT on the migrated data has failed, perhaps after a part of it. " + undoHint, err
 		}
 	}
-	note = "The source's other accounts lose their SELECT on the migrated data. To undo that, turn super_read_only off, and run this with sql_log_bin = 0: " + strings.Join(restorations, "; ")
-	if err != nil {
-		return note, err
-	}
+	note = "The source's other accounts lose their SELECT on the migrated data. " + undoHint
 	databases, err := s.listCompletelyMigratedDatabases(ctx, current)
 	if err != nil || len(databases) == 0 {
 		return note, err
