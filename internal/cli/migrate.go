@@ -252,7 +252,8 @@ func newCutoverCommand() *cobra.Command {
 		"`path` on the source's machine of the CA certificate with which it verifies the nodes (default: its ssl_ca, except on loopback)")
 	command.Flags().BoolVar(&request.SkipsReverseVerification, "reverse-tls-skip-verify", false, "without --reverse-tls-ca, let the source follow nodes that it has not verified")
 	command.Flags().BoolVar(&request.AcceptsRejectedStatements, "accept-refused-statements", false, "cut over although the cluster refuses statements that have run on the source")
-	requireOwnTable(command, "external-fence", "source-restarts-read-only", "accept-refused-statements")
+	command.Flags().BoolVar(&request.AcceptsUnloggedWrites, "accept-unlogged-writes", false, "do not compare the tables again after a session on the source has set sql_log_bin")
+	requireOwnTable(command, "external-fence", "source-restarts-read-only", "accept-refused-statements", "accept-unlogged-writes")
 	return newRemoteCommand(command, func(ctx context.Context, session *remote) (err error) {
 		if request.AttemptNumber, err = session.client.ReadAttemptNumber(ctx); err != nil {
 			return err

@@ -88,6 +88,8 @@ type CutoverRequest struct {
 	SkipsReverseVerification bool   `json:"skips_reverse_verification,omitempty"`
 	// AcceptsRejectedStatements skips the check that the cluster can plan the statements that applications have sent to the source.
 	AcceptsRejectedStatements bool `json:"accepts_refused_statements,omitempty"`
+	// AcceptsUnloggedWrites skips the check for sessions that have turned sql_log_bin off since the last comparison.
+	AcceptsUnloggedWrites bool `json:"accepts_unlogged_writes,omitempty"`
 	// Exclusions are added to those of the StartRequest.
 	Exclusions []string `json:"exclusions,omitempty"`
 	// AttemptNumber, unless it is zero, is Status.AttemptNumber from before the first call. If that attempt

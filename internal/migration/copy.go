@@ -48,10 +48,15 @@ func (c *copyState) setThrottle(bytesPerSecond int64) {
 
 // runCopy loads and follows. An error that a retry cannot repair stops the migration on every leader.
 func (c *leaderController) runCopy(ctx context.Context, current state.Record) error {
+	detectorContext, stopDetector := context.WithCancel(ctx)
+	var detector sync.WaitGroup
+	detector.Go(func() { c.unstreamed.Run(detectorContext, c.probeConnections) })
 	var cause error
 	for cause == nil {
 		cause = c.loadAndFollow(ctx, current)
 	}
+	stopDetector()
+	detector.Wait()
 	if ctx.Err() != nil || stream.IsTransient(cause) {
 		return cause
 	}
@@ -105,6 +110,7 @@ func (c *leaderController) loadAndFollow(ctx context.Context, current state.Reco
 		nextRecopyTime = nextRecopyTime.Add(getRecopyDelay(time.Since(startTime)))
 	}
 	c.manager.config.Engine.RebuildDeferredWeights(ctx, c.epoch)
+	c.unstreamed.StartAfterLoad(ctx)
 	follower := stream.New(c.epoch, options)
 	c.follower.Store(follower)
 	defer c.follower.Store(nil)

@@ -76,6 +76,9 @@ func (c *leaderController) drainStream(ctx context.Context, session fence.Sessio
 	if err := c.comparer.ValidateSchemaInFreeze(ctx, session.Conn, current); err != nil {
 		return err
 	}
+	if err := c.unstreamed.ValidateInFreeze(ctx, session.Conn); err != nil {
+		return err
+	}
 	if err := c.comparer.RequestNontransactionalChecks(ctx, session.Conn, current); err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/switchover"
 	"github.com/transload/transload/internal/migration/unlogged"
+	"github.com/transload/transload/internal/migration/unstreamed"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -45,7 +46,8 @@ type leaderController struct {
 	copyTask, checkTask, monitorTask, switchTask task
 
 	copyState
-	comparer *comparison.Comparer
+	comparer   *comparison.Comparer
+	unstreamed *unstreamed.Detector
 	proxyState
 	lagMonitor    atomic.Pointer[lagMonitor]
 	sourceAddress atomic.Pointer[source.AddressMonitor]
@@ -84,6 +86,7 @@ func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Ep
 		RequestSave: c.reverse.RequestSave, WaitForSaves: c.reverse.WaitForSaves, ChangeCatalog: c.changeCatalog, RejectBlockedTables: manager.rejectBlockedTables,
 		FormatRecopyCommand: manager.formatRecopyCommand, ReportRetry: c.checkTask.setRetryError,
 	})
+	c.unstreamed = unstreamed.New(c.store, &c.comparer.Feed)
 	return c
 }
 

@@ -105,7 +105,9 @@ func (m *Manager) runOperation(ctx context.Context, operation func(context.Conte
 // Verify is comparison.Comparer.Verify.
 func (m *Manager) Verify(ctx context.Context, request comparison.VerifyRequest) (report *verify.Report, err error) {
 	err = m.runOperation(ctx, func(ctx context.Context, c *leaderController) (err error) {
-		report, err = c.comparer.Verify(ctx, request)
+		if err = c.unstreamed.PrepareVerification(ctx); err == nil {
+			report, err = c.comparer.Verify(ctx, request)
+		}
 		return err
 	})
 	return report, err

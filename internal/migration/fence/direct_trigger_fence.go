@@ -143,7 +143,7 @@ func (s Session) alterTablesUnderReadOnly(ctx context.Context, current state.Rec
 		for index := 0; err == nil && index < len(alterations); index++ {
 			err = alter(alterations[index])
 		}
-		err = cmp.Or(err, s.Execute(ctx, "SET sql_log_bin = 1"))
+		err = cmp.Or(err, s.Execute(ctx, enableBinlog))
 	}
 	value, readError := s.ReadVariable(ctx, trustVariable)
 	if readError != nil || value != "1" || current.Fence.DirectTriggers.TrustedFunctionCreators {

@@ -251,7 +251,7 @@ func (s Session) runWithSettings(ctx context.Context, disablesBinlog bool, run f
 		}
 		err := run()
 		if disablesBinlog {
-			err = cmp.Or(s.Execute(ctx, "SET sql_log_bin = 1"), err)
+			err = cmp.Or(s.Execute(ctx, enableBinlog), err)
 		}
 		return cmp.Or(s.Execute(ctx, "SET time_zone = @time_zone, character_set_client = @client, collation_connection = @collation"), err)
 	})

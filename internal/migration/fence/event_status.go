@@ -21,7 +21,8 @@ import (
 // If an event cannot get that status, a SchemaFence refuses its writes instead.
 
 const (
-	disableBinlog  = "SET sql_log_bin = 0"
+	disableBinlog  = "SET " + source.LogBinVariable + " = 0"
+	enableBinlog   = "SET " + source.LogBinVariable + " = 1"
 	EventFenceNote = "The source has an event that the cutover could not disable and that a restart may run, so " + schemaFenceEffect
 )
 

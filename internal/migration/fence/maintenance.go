@@ -37,10 +37,10 @@ func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) er
 		return err
 	}
 	// Without this variable, which each commit resets, ALTER TABLE in an applier drops the table's CHECK constraints.
-	setVersion := fmt.Sprintf("SET /*!80014 original_server_version = %d, */ sql_log_bin = 0; ", s.Profile().SQLVersion)
+	setVersion := fmt.Sprintf("SET /*!80014 original_server_version = %d, */ %s = 0; ", s.Profile().SQLVersion, source.LogBinVariable)
 	// The script first removes itself from the variable, so that no other applier runs it, however long it lasts.
 	marker := fmt.Sprintf("/* transload %x */ ", original)
-	script := fmt.Sprintf("%sSET GLOBAL %s = X'%x'; SET NAMES utf8mb4; SET gtid_next = AUTOMATIC; SET sql_log_bin = 0, sql_mode = '', time_zone = '+00:00', "+
+	script := fmt.Sprintf("%sSET GLOBAL %s = X'%x'; SET NAMES utf8mb4; SET gtid_next = AUTOMATIC; SET "+source.LogBinVariable+" = 0, sql_mode = '', time_zone = '+00:00', "+
 		"lock_wait_timeout = %.0f; %s", marker, applierInitVariable, marker+original, MaintenanceLockTimeout.Seconds(), setVersion+strings.Join(statements, "; "+setVersion))
 	if err := s.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = X'%x'", applierInitVariable, script)); err != nil {
 		return err

@@ -209,7 +209,7 @@ func ListSchemaRestorations(ctx context.Context, conn *source.Conn, current stat
 	if err != nil || len(statements) == 0 {
 		return nil, err
 	}
-	return slices.Concat([]string{disableBinlog}, statements, []string{"SET sql_log_bin = 1"}), nil
+	return slices.Concat([]string{disableBinlog}, statements, []string{enableBinlog}), nil
 }
 
 func formatSchemaAlteration(database string, isReadOnly bool) string {
@@ -248,7 +248,7 @@ func (s Session) setSchemaFence(ctx context.Context, current state.Record, isRea
 	}
 	defer stop()
 	// Without a binlog event, the source's GTID set stays the one that the cluster has.
-	if err := s.Execute(ctx, "SET SESSION sql_log_bin = 0"); err != nil {
+	if err := s.Execute(ctx, disableBinlog); err != nil {
 		return err
 	}
 	// This keeps the time without super_read_only short.
@@ -264,7 +264,7 @@ func (s Session) setSchemaFence(ctx context.Context, current state.Record, isRea
 		}
 		failpoint.Trigger("after-alter-schema")
 	}
-	return s.Execute(ctx, "SET SESSION sql_log_bin = 1")
+	return s.Execute(ctx, enableBinlog)
 }
 
 // lockGracePeriod is the time for which a session may keep a metadata lock that ALTER SCHEMA needs.

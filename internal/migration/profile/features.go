@@ -66,6 +66,8 @@ type Features struct {
 
 	// HasReplication means that the server can be a replica, and can filter its binlog.
 	HasReplication bool
+	// HasGTIDMode means that gtid_mode can turn GTIDs off.
+	HasGTIDMode bool
 	// HasChannelFilters means that each channel has its own filters, which the Performance Schema shows.
 	HasChannelFilters bool
 	// HasPrimaryKeyCheckOption is REQUIRE_TABLE_PRIMARY_KEY_CHECK.

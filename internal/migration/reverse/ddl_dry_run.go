@@ -77,7 +77,7 @@ func findExecutionError(ctx context.Context, conn *source.Conn, dryRun ddl.DryRu
 		return nil
 	}
 	preparation, statement := []string{
-		"SET sql_log_bin = 0, sql_mode = 'ALLOW_INVALID_DATES', time_zone = '+00:00', lock_wait_timeout = 1, explicit_defaults_for_timestamp = ON, sql_require_primary_key = OFF",
+		"SET " + source.LogBinVariable + " = 0, sql_mode = 'ALLOW_INVALID_DATES', time_zone = '+00:00', lock_wait_timeout = 1, explicit_defaults_for_timestamp = ON, sql_require_primary_key = OFF",
 		"SET /*!80030 sql_generate_invisible_primary_key = OFF, */ default_tmp_storage_engine = InnoDB", "USE " + catalog.QuoteIdentifier(dryRun.Table.Database),
 	}, dryRun.TemporarySQL
 	if statement == "" {

@@ -12,21 +12,19 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/unstreamed"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
 
 // An administrator can commit a GTID of the cluster on the old source, and the applier then skips that transaction without an error.
 // Only the source's binlog shows it: such a commit has the source's own server_id, and is logged even without log_replica_updates.
-// So the leader reads the event headers of that binlog. Such a commit, or a part that it cannot read, makes every table pending.
+// So the leader reads the event headers of that binlog. Such a commit, one without a GTID, or a part that it cannot read, makes every table pending.
 // So does an assignment to gtid_purged, which adds GTIDs without a binlog event.
 
 const (
 	errorUnreadableBinlog = 1220
-	errorBinlogDisabled   = 1381
 	eventsPerQuery        = 5000
-	// encryptionHeaderSize counts in the size of an encrypted file, and not in its offsets.
-	encryptionHeaderSize = 512
 	// maxUnrecordedBinlogBytes bounds what the next leader reads again.
 	maxUnrecordedBinlogBytes = 16 << 20
 )
@@ -37,7 +35,7 @@ var (
 )
 
 // binlogScan has the position that this leader has reached from the recorded one.
-type binlogScan struct{ recorded, reached state.BinlogPosition }
+type binlogScan struct{ recorded, reached binlog.Position }
 
 // detectManualCommits returns errBinlogScanIncomplete if it has not reached the binlog's end after timeout.
 func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, timeout time.Duration) error {
@@ -48,7 +46,7 @@ func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, tim
 	if err := s.detectPurgedGTIDs(ctx, conn, current); err != nil {
 		return err
 	}
-	fileEnds, err := listBinlogFileEnds(ctx, conn)
+	fileEnds, err := conn.ListBinlogFileEnds(ctx)
 	if err != nil || len(fileEnds) == 0 {
 		return err
 	}
@@ -62,12 +60,12 @@ func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, tim
 	}
 	var cause string
 	for deadline := time.Now().Add(timeout); cause == "" && position != end; {
-		index := slices.IndexFunc(fileEnds, func(fileEnd state.BinlogPosition) bool { return fileEnd.File == position.File })
+		index := slices.IndexFunc(fileEnds, func(fileEnd binlog.Position) bool { return fileEnd.File == position.File })
 		if index < 0 || position.Offset > fileEnds[index].Offset {
 			position, cause = end, errUnreadableBinlog.Error()
 			break
 		} else if position == fileEnds[index] {
-			position = state.BinlogPosition{File: fileEnds[index+1].File}
+			position = binlog.Position{File: fileEnds[index+1].File}
 			continue
 		} else if time.Now().After(deadline) {
 			err = errBinlogScanIncomplete
@@ -98,7 +96,8 @@ func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, tim
 	if cause != "" && position != end {
 		err = errBinlogScanIncomplete
 	}
-	if commitError := s.store.CommitEvent(nil, state.SourceBinlogChecked{Position: position, ComparisonCause: cause}); commitError != nil {
+	if commitError := s.store.CommitEvent(nil, state.SourceBinlogChecked{Position: position, ComparisonCause: cause},
+		unstreamed.ListPositionWrites(s.store.Machine.State(), position)...); commitError != nil {
 		return commitError
 	}
 	return err
@@ -156,7 +155,7 @@ func (s *Stream) filterReverseGTIDs(set gtid.Set, current state.Record) (gtid.Se
 }
 
 // recordFirstPosition starts the scan at end. What the source has of the cluster's later transactions by then is unchecked.
-func (s *Stream) recordFirstPosition(ctx context.Context, conn *source.Conn, current state.Record, end state.BinlogPosition) error {
+func (s *Stream) recordFirstPosition(ctx context.Context, conn *source.Conn, current state.Record, end binlog.Position) error {
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
 	if err != nil {
 		return err
@@ -172,27 +171,8 @@ func (s *Stream) recordFirstPosition(ctx context.Context, conn *source.Conn, cur
 	return s.store.CommitEvent(nil, event)
 }
 
-// listBinlogFileEnds returns the files in order, or none if the source has no binlog.
-func listBinlogFileEnds(ctx context.Context, conn *source.Conn) (fileEnds []state.BinlogPosition, err error) {
-	rows, err := conn.Query(ctx, "SHOW BINARY LOGS")
-	if source.GetErrorNumber(err) == errorBinlogDisabled {
-		return nil, nil
-	}
-	for _, row := range rows {
-		size, err := strconv.ParseUint(row[1], 10, 64)
-		if err != nil {
-			return nil, fmt.Errorf("parse the size of binlog file %s: %w", row[0], err)
-		}
-		if len(row) > 2 && row[2] == "Yes" {
-			size -= encryptionHeaderSize
-		}
-		fileEnds = append(fileEnds, state.BinlogPosition{File: row[0], Offset: size})
-	}
-	return fileEnds, err
-}
-
 // readManualCommits reads some events from start, and none from endOffset on. It returns the GTIDs that no applier has committed.
-func readManualCommits(ctx context.Context, conn *source.Conn, config source.Config, start state.BinlogPosition, endOffset uint64) (nextOffset uint64, manual gtid.Set, err error) {
+func readManualCommits(ctx context.Context, conn *source.Conn, config source.Config, start binlog.Position, endOffset uint64) (nextOffset uint64, manual gtid.Set, err error) {
 	const offsetColumn, typeColumn, serverIDColumn, endColumn, infoColumn = 1, 2, 3, 4, 5
 	serverID, err := conn.ReadVariable(ctx, "server_id")
 	if err != nil {
@@ -214,7 +194,9 @@ func readManualCommits(ctx context.Context, conn *source.Conn, config source.Con
 		}
 		// End_log_pos has only 32 bits.
 		nextOffset = max(nextOffset, offset+uint64(uint32(eventEnd-offset)))
-		if row[typeColumn] == "Gtid" && row[serverIDColumn] == serverID {
+		if row[typeColumn] == "Anonymous_Gtid" {
+			return 0, manual, errUnreadableBinlog
+		} else if row[typeColumn] == "Gtid" && row[serverIDColumn] == serverID {
 			_, quoted, _ := strings.Cut(row[infoColumn], "'")
 			id, err := gtid.Parse(strings.TrimSuffix(quoted, "'"))
 			if err != nil {
@@ -230,16 +212,16 @@ func readManualCommits(ctx context.Context, conn *source.Conn, config source.Con
 }
 
 // streamManualCommits is readManualCommits as a replica, which gets the events above max_allowed_packet that SHOW BINLOG EVENTS rejects.
-func streamManualCommits(ctx context.Context, config source.Config, serverID string, start state.BinlogPosition, endOffset uint64) (nextOffset uint64, manual gtid.Set, err error) {
-	eventCount := 0
+func streamManualCommits(ctx context.Context, config source.Config, serverID string, start binlog.Position, endOffset uint64) (nextOffset uint64, manual gtid.Set, err error) {
+	eventCount, isAnonymous := 0, false
 	err = source.VisitEventHeaders(ctx, config, start.File, start.Offset, func(header binlog.Header, id gtid.GTID, eventEnd uint64) bool {
 		if header.Type == binlog.EventGTID && fmt.Sprint(header.ServerID) == serverID {
 			manual.Add(id)
 		}
-		nextOffset, eventCount = eventEnd, eventCount+1
-		return nextOffset < endOffset && eventCount < eventsPerQuery
+		nextOffset, eventCount, isAnonymous = eventEnd, eventCount+1, header.Type == binlog.EventAnonymousGTID
+		return !isAnonymous && nextOffset < endOffset && eventCount < eventsPerQuery
 	})
-	if err != nil && ctx.Err() == nil {
+	if isAnonymous || err != nil && ctx.Err() == nil {
 		err = errUnreadableBinlog
 	}
 	return nextOffset, manual, err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -172,7 +173,7 @@ func (r recreation) execute(ctx context.Context, statement definitionStatement) 
 		return err
 	}
 	id := gtid.GTID{Source: gtid.Source{UUID: r.uuid}, Number: executed.FilterByUUID(r.uuid).Count() + 1}
-	script := slices.Concat(statement.unloggedStatements, []string{fmt.Sprintf("SET foreign_key_checks = OFF, sql_log_bin = %t", !r.current.Reverse.IsUnlogged)}, statement.settings,
+	script := slices.Concat(statement.unloggedStatements, []string{fmt.Sprintf("SET foreign_key_checks = OFF, %s = %t", source.LogBinVariable, !r.current.Reverse.IsUnlogged)}, statement.settings,
 		[]string{"SET gtid_next = " + catalog.QuoteString(id.String()), statement.text})
 	if err := r.session.ExecuteUnderFence(ctx, strings.Join(script, "; ")); err != nil {
 		return err

@@ -231,6 +231,9 @@ func newRowCollector(rows *[][]string) func(cells [][]byte) error {
 	}
 }
 
+// Config returns the configuration with which c has connected.
+func (c *Conn) Config() Config { return c.config }
+
 // ConnectAgain opens another session on the server of c.
 func (c *Conn) ConnectAgain(ctx context.Context) (*Conn, error) { return Connect(ctx, c.config) }
 

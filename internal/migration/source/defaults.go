@@ -94,7 +94,7 @@ func (c *Conn) ProbeHiddenDefaults(ctx context.Context, schema *Schema) error {
 	}
 	defer conn.Close()
 	// MySQL 5.7 would log the removal of the temporary tables.
-	setupError := conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", "SET SESSION sql_log_bin = 0, sql_mode = ''")
+	setupError := conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", "SET SESSION "+LogBinVariable+" = 0, sql_mode = ''")
 	if setupError != nil && !IsAccessDenied(setupError) {
 		return setupError
 	}

@@ -105,7 +105,7 @@ func (l labeledColumn) readLabels(ctx context.Context, config Config) (literals 
 	// DDL that waits for the caller's session would block this one.
 	setup := "SET lock_wait_timeout = 1"
 	if conn.Profile().LogsTemporaryTableDrops {
-		setup += ", sql_log_bin = 0"
+		setup += ", " + LogBinVariable + " = 0"
 	}
 	probe := catalog.QuoteQualifiedName(l.definition.Database, "transload_label_probe")
 	createProbe := func() error {

@@ -131,7 +131,7 @@ func (t stagingTable) formatCopy(to, from string) string {
 func (l lockedCopy) createStagingTables(ctx context.Context) ([]stagingTable, error) {
 	setup := "SET SESSION max_heap_table_size = GREATEST(@@max_heap_table_size, 16 << 20)"
 	if l.conn.Profile().LogsTemporaryTableDrops {
-		setup += ", sql_log_bin = 0"
+		setup += ", " + LogBinVariable + " = 0"
 	}
 	if err := l.conn.Execute(ctx, setup); err != nil {
 		return nil, err

@@ -175,6 +175,17 @@ func (e SourceIdentified) apply(t *transition) error {
 	return nil
 }
 
+// SourceInspected accompanies a write of package unstreamed. ComparisonCause, unless it is empty, says why the cluster may lack a write.
+type SourceInspected struct{ ComparisonCause string }
+
+func (e SourceInspected) apply(t *transition) error {
+	if !t.IsMigrating() {
+		return ErrSuperseded
+	}
+	t.effects.ComparisonCause = e.ComparisonCause
+	return nil
+}
+
 // ProxyChanged enables the proxy with Settings, or disables it if that is nil.
 type ProxyChanged struct {
 	Settings *ProxySettings

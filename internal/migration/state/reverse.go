@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
 )
@@ -28,7 +29,7 @@ type ReverseStream struct {
 	// ApplierThreadID identifies the last applier that a leader has started or seen. It is empty if that is unknown.
 	ApplierThreadID string `json:"applier_thread_id,omitempty"`
 	// CheckedPosition is where the search of the source's binlog for manual commits continues. Its File is empty before the first search.
-	CheckedPosition BinlogPosition `json:"checked_position,omitzero"`
+	CheckedPosition binlog.Position `json:"checked_position,omitzero"`
 	// PurgeAssignmentTime is the source's time of the last checked assignment to gtid_purged, or empty.
 	PurgeAssignmentTime string `json:"purge_assignment_time,omitempty"`
 	// NeedsAccountComparison means that the source may have lost changes of accounts.
@@ -53,12 +54,6 @@ type ReverseStream struct {
 	HasExactLocalAccounts bool `json:"has_exact_local_accounts,omitempty"`
 	// Failure says why the source may lack writes whose GTIDs it has, which permanently rules out a rollback.
 	Failure string `json:"failure,omitempty"`
-}
-
-// BinlogPosition is the start of an event in the old source's binlog. Offset 0 stands for the first one of File.
-type BinlogPosition struct {
-	File   string `json:"file"`
-	Offset uint64 `json:"offset"`
 }
 
 // ReverseTuning tracks the durability of the old source.

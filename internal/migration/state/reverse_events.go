@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
 
@@ -109,7 +110,7 @@ func (e ApplierThreadChanged) apply(t *transition) error {
 
 // SourceBinlogChecked advances CheckedPosition. ComparisonCause, unless it is empty, says why the source may have skipped a transaction.
 type SourceBinlogChecked struct {
-	Position        BinlogPosition
+	Position        binlog.Position
 	ComparisonCause string
 }
 

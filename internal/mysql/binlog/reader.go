@@ -26,7 +26,7 @@ const (
 	KindXACommit
 	// KindXARollback discards the prepared transaction XID, under a GTID of its own.
 	KindXARollback
-	// KindHeartbeat is no transaction and has no other field but IsIdle. It shows only that the source is
+	// KindHeartbeat is no transaction and has only IsIdle, FileName and Origin. It shows only that the source is
 	// alive: a source sends heartbeats when it is idle, but also while it skips transactions.
 	KindHeartbeat
 )
@@ -37,6 +37,10 @@ type Transaction struct {
 	GTIDEvent
 	// FileName is the binlog file that the last Rotate event named. Only the first part has it.
 	FileName string
+	// Origin is that of the stream, or nil. The stream has read every event from there to FileOffset, where the GTID event ends.
+	// Only the first part and a heartbeat have these two, and EncodeTransactions omits them.
+	Origin     *Origin
+	FileOffset uint32
 	// ServerVersion is ParseServerVersion of the server that wrote that file. Only the first part has it.
 	ServerVersion int
 	// Digest covers the first digestedSize bytes of the transaction's events, with their file offsets. Every part has it.
@@ -96,6 +100,7 @@ type Reader struct {
 	err             error
 
 	fileName  string
+	origin    *Origin
 	tableMaps map[uint64]*TableMap
 	// statementTables are the maps of the current statement. Rows events share the slice if it has more than one.
 	statementTables []*TableMap
@@ -166,10 +171,13 @@ func (r *Reader) processEvent() (*Transaction, error) {
 		}
 		previousDigest := r.heartbeatDigest
 		r.heartbeatDigest = xxhash.Sum64(body) + uint64(header.NextPosition)
-		return &Transaction{Kind: KindHeartbeat, IsIdle: r.heartbeatDigest == previousDigest}, nil
+		return &Transaction{Kind: KindHeartbeat, FileName: r.fileName, Origin: r.origin, IsIdle: r.heartbeatDigest == previousDigest}, nil
 	case EventRotate:
 		const positionSize = 8
 		r.fileName = string(body[min(positionSize, len(body)):])
+		if r.origin == nil && header.NextPosition == 0 { // A server starts its stream with an event that is in no file.
+			r.origin = &Origin{ServerID: header.ServerID, Start: Position{File: r.fileName}}
+		}
 		return nil, nil
 	case EventFormatDescription:
 		r.fileDigest = xxhash.Sum64String(r.fileName) + uint64(header.Timestamp)
@@ -207,7 +215,7 @@ func (r *Reader) startTransaction(header Header, body []byte) error {
 	if len(r.tableMaps) > maxTableMapCount {
 		clear(r.tableMaps)
 	}
-	r.current = &Transaction{GTIDEvent: event, FileName: r.fileName, ServerVersion: r.events.serverVersion}
+	r.current = &Transaction{GTIDEvent: event, FileName: r.fileName, Origin: r.origin, FileOffset: header.NextPosition, ServerVersion: r.events.serverVersion}
 	r.readSize = 0
 	r.addToDigest(header, body)
 	r.resetStatementTables()

@@ -45,7 +45,7 @@ var defaultVariables = map[string]string{
 
 // defaultRules describe an idle server.
 var defaultRules = []*rule{
-	newRule(`performance_schema\.|information_schema\.INNODB_|mysql\.(password_history|global_grants|component|func|servers)\b|information_schema\.PLUGINS|^XA RECOVER|^SHOW (REPLICA|SLAVE)|^FLUSH NO_WRITE_TO_BINLOG .*LOGS|^SET (SESSION )?sql_log_bin`, Return()),
+	newRule(`performance_schema\.|information_schema\.INNODB_|mysql\.(password_history|global_grants|component|func|servers)\b|information_schema\.PLUGINS|^XA RECOVER|^SHOW (REPLICA|SLAVE)|^FLUSH NO_WRITE_TO_BINLOG .*LOGS|^SET (SESSION )?(?i:sql_log_bin)`, Return()),
 	newRule(`^SELECT 1 FROM performance_schema\.(variables_info|setup_instruments)`, Return([]string{"1"})),
 	newRule(`^SELECT \(SELECT SET_TIME FROM performance_schema\.variables_info`, Return([]string{""})),
 	newRule(`performance_schema\.persisted_variables WHERE VARIABLE_NAME = 'super_read_only'`, Return([]string{"1", ""})),
