@@ -15,6 +15,7 @@ import (
 )
 
 // validateStatements returns an error if the source has recorded in databases, or the proxy has sampled, a statement that the cluster rejects.
+// So it does if the source has had no room to record one.
 func (c *leaderController) validateStatements(ctx context.Context, conn *source.Conn, current state.Record, databases []string) error {
 	planner, schema := c.manager.config.Engine, c.machine.State().Catalog
 	recorded, _, err := preflight.PlanRecordedStatements(ctx, conn, schema,
@@ -36,7 +37,16 @@ func (c *leaderController) validateStatements(ctx context.Context, conn *source.
 		c.pollProxies(ctx, drainCallMargin)
 		findings = append(findings, c.shadowValidation.Load().ListRejections(ctx, planner, schema, sqlMode)...)
 	}
-	return cmp.Or(context.Cause(ctx), newRejectedStatementsError(findings))
+	if err := cmp.Or(context.Cause(ctx), newRejectedStatementsError(findings)); err != nil {
+		return err
+	}
+	overflow, err := preflight.DescribeDigestOverflow(ctx, conn)
+	if overflow != "" {
+		return fmt.Errorf("cannot cut over: %s; %s, or pass --accept-refused-statements", overflow, preflight.DigestOverflowHint)
+	} else if source.IsAccessDenied(err) {
+		return nil
+	}
+	return err
 }
 
 // newRejectedStatementsError returns nil if findings is empty.

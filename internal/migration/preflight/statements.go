@@ -53,6 +53,9 @@ func (c *checker) checkRecordedStatements(ctx context.Context, schema *catalog.C
 		c.addWarning("statements", "the source's digest table cannot be read, so they are not checked", "grant SELECT ON performance_schema.* to the source account")
 		return nil
 	}
+	if err != nil {
+		return err
+	}
 	c.report.StatementCount = plannedCount
 	for _, statement := range rejected {
 		hint := "if an application sends it, change that before the cutover"
@@ -62,7 +65,28 @@ func (c *checker) checkRecordedStatements(ctx context.Context, schema *catalog.C
 		c.addWarning("statement "+statement.Statement,
 			fmt.Sprintf("the cluster refuses it with %s (executions on the source: %d)", statement.Detail, statement.ExecutionCount), hint)
 	}
+	overflow, err := DescribeDigestOverflow(ctx, c.conn)
+	if overflow != "" {
+		c.addWarning("statements", overflow, DigestOverflowHint+"; the cutover otherwise needs --accept-refused-statements")
+	}
 	return err
+}
+
+// DigestOverflowHint is the remedy for a result of DescribeDigestOverflow.
+const DigestOverflowHint = "run TRUNCATE performance_schema.events_statements_summary_by_digest on the source, or restart it with a larger " +
+	"performance_schema_digests_size, and let the applications run"
+
+// DescribeDigestOverflow returns "" unless PlanRecordedStatements misses statements because the digest table is full.
+func DescribeDigestOverflow(ctx context.Context, conn *source.Conn) (string, error) {
+	if conn.Dialect() != source.MySQL8 {
+		return "", nil
+	}
+	rows, err := conn.Query(ctx, "SELECT COUNT_STAR, @@global.performance_schema_digests_size FROM performance_schema.events_statements_summary_by_digest "+
+		"WHERE SCHEMA_NAME IS NULL AND DIGEST IS NULL AND COUNT_STAR > 0")
+	if len(rows) == 0 {
+		return "", err
+	}
+	return fmt.Sprintf("the source's digest table is full at %s rows, so %s executed statements cannot be checked", rows[0][1], rows[0][0]), nil
 }
 
 // PlanRecordedStatements plans, with options.Statements, the statements that the source has executed most often in options.Databases.

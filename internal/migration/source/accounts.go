@@ -95,7 +95,9 @@ func (c *Conn) readAccountStatements(ctx context.Context, definitions []accounts
 	var subjects []*accounts.Definition
 	for index := range definitions {
 		if account := &definitions[index]; !account.Name.IsReserved() {
-			queries = append(queries, "SHOW CREATE USER "+account.Name.Quote(), "SHOW GRANTS FOR "+account.Name.Quote())
+			// Strings, unlike identifiers, give all accounts the same digest.
+			name := catalog.QuoteString(account.Name.User) + "@" + catalog.QuoteString(account.Name.Host)
+			queries = append(queries, "SHOW CREATE USER "+name, "SHOW GRANTS FOR "+name)
 			subjects = append(subjects, account, account)
 		}
 	}

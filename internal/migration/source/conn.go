@@ -283,15 +283,28 @@ func (c *Conn) VisitRows(ctx context.Context, query string, visit func(cells [][
 	}
 }
 
+// sendQuery sends query as one command, which takes a row of the source's digest table.
 func (c *Conn) sendQuery(query string) error {
-	query = convertStringLiterals(query, lexer.Mode{}, c.convertsLiterals)
-	c.usage.queryCount.Add(1)
 	c.lastQuery.Store(&query)
+	return c.sendCommand(convertStringLiterals(query, lexer.Mode{}, c.convertsLiterals))
+}
+
+func (c *Conn) sendCommand(text string) error {
+	c.usage.queryCount.Add(1)
 	c.client.ResetSequence()
-	return c.client.WritePacket(append([]byte{0, 0, 0, 0, mysql.COM_QUERY}, query...))
+	return c.client.WritePacket(append([]byte{0, 0, 0, 0, mysql.COM_QUERY}, text...))
 }
 
 func (c *Conn) streamRows(query string, visit func(cells [][]byte) error) error {
+	c.lastQuery.Store(&query)
+	commands := c.planCommands(query)
+	if err := c.runCommands(commands, visit); len(commands) == 1 || !needsDirectQuery(err) {
+		return err
+	}
+	return c.streamRowsDirectly(query, visit)
+}
+
+func (c *Conn) streamRowsDirectly(query string, visit func(cells [][]byte) error) error {
 	if err := c.sendQuery(query); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 )
 
@@ -18,23 +19,42 @@ type QueryResult struct {
 // The returned error means that the connection is closed. c must not be compressed.
 func (c *Conn) QueryPipelined(ctx context.Context, queries []string) ([]QueryResult, error) {
 	defer context.AfterFunc(ctx, c.Close)()
+	commands := make([][]string, len(queries))
+	for index, query := range queries {
+		commands[index] = c.planCommands(query)
+	}
 	// The server reads no further query while its responses are unread.
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	sender.Go(func() {
-		for _, query := range queries {
-			if c.sendQuery(query) != nil {
+		for _, command := range slices.Concat(commands...) {
+			if c.sendCommand(command) != nil {
 				c.Close()
 				return
 			}
 		}
 	})
 	results := make([]QueryResult, len(queries))
-	for index, query := range queries {
-		if err := c.readResult(newRowCollector(&results[index].Rows)); err != nil {
-			if results[index].Err = fmt.Errorf("source query %q: %w", abbreviate(query), err); GetErrorNumber(err) == 0 {
+	setError := func(index int, err error) (connectionError error) {
+		if results[index].Err = nil; err != nil {
+			if results[index].Err = fmt.Errorf("source query %q: %w", abbreviate(queries[index]), err); GetErrorNumber(err) == 0 {
 				c.Close()
-				return nil, cmp.Or(context.Cause(ctx), results[index].Err)
+				return cmp.Or(context.Cause(ctx), results[index].Err)
+			}
+		}
+		return nil
+	}
+	for index := range queries {
+		c.lastQuery.Store(&queries[index])
+		if err := setError(index, c.readResults(len(commands[index]), newRowCollector(&results[index].Rows))); err != nil {
+			return nil, err
+		}
+	}
+	sender.Wait()
+	for index, query := range queries {
+		if len(commands[index]) > 1 && needsDirectQuery(results[index].Err) {
+			if err := setError(index, c.streamRowsDirectly(query, newRowCollector(&results[index].Rows))); err != nil {
+				return nil, err
 			}
 		}
 	}

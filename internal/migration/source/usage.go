@@ -18,6 +18,7 @@ type usage struct {
 	closedIDs  sync.Map
 	queryCount atomic.Int64
 	link       link
+	digests    digestBudget
 	throttle   *healthThrottle
 }
 
