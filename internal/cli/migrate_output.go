@@ -76,7 +76,11 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	}
 	printField("Written only on the source", status.SourceOnlyGTIDSet)
 	for _, saved := range status.SavedTables {
-		printField("Saved on the source", fmt.Sprintf("%s has the rows of %s from before they could be overwritten", saved.SavedName, saved.OriginalName))
+		format := "%s has the rows of %s from before they could be overwritten"
+		if saved.HasOnlyOverwrittenRows {
+			format = "%s has the differing rows of %s that the reverse stream has overwritten"
+		}
+		printField("Saved on the source", fmt.Sprintf(format, saved.SavedName, saved.OriginalName))
 	}
 	printField("Unchecked tables", formatShortList(status.UncheckedTables, ", "))
 	if status.ComparedRows > 0 {

@@ -332,3 +332,19 @@ func TestCutoverNamesAVersionThatCannotFollowTheCluster(t *testing.T) {
 	k.RunCLI("migrate", "cutover", "--no-reverse-stream")
 	require.Equal(t, []bool{false, true}, []bool{isSessionOpen(t, holder), isSessionOpen(t, bystander)})
 }
+
+func TestCutoverRefusesAnAccountThatCannotStoreTheFence(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		cutover := []string{"migrate", "cutover", "--no-reverse-stream", "--source-restarts-read-only"}
+		k.createLedger()
+		k.execute("CREATE USER mover IDENTIFIED BY 'mover-password'", "GRANT ALL ON *.* TO mover", "REVOKE RELOAD ON *.* FROM mover")
+		k.sourceEndpoint.User, k.sourceEndpoint.Password = "mover", "mover-password"
+		k.follow()
+		require.Contains(t, k.requireRejection("--external-fence", cutover...), "RELOAD")
+		require.Zero(t, k.Status().Migration.AttemptNumber)
+		k.requireOnlySourceWritable()
+		k.execute("GRANT RELOAD ON *.* TO mover")
+		k.RunCLI(cutover...)
+		k.requireOnlyClusterWritable()
+	})
+}

@@ -92,3 +92,32 @@ func TestSampledStatementsBlockCutover(t *testing.T) {
 	requireBlockedCutover(t, cluster)
 	cluster.RunCLI("migrate", "cutover", "--accept-refused-statements")
 }
+
+func TestMigrationLeavesRoomInTheDigestTable(t *testing.T) {
+	t.Parallel()
+	const digestTableSize, tableCount = 300, 120
+	server, cluster := mysqltest.Start(t, fmt.Sprint("--performance-schema-digests-size=", digestTableSize), "--innodb-file-per-table=OFF"), clustertest.Start(t, 1)
+	source := openClientSession(t, server.Endpoint, itemsSetup...)
+	for index := range tableCount {
+		// A query that names this column has a backslash, a quote and a character beyond ASCII.
+		clustertest.Execute(t, source, fmt.Sprintf("CREATE TABLE table%d (id INT PRIMARY KEY, `%s` INT) SELECT 1 AS id", index, []string{"n", `é\'`}[index%2]),
+			fmt.Sprint("CREATE USER user", index))
+	}
+	clustertest.Execute(t, source, "TRUNCATE performance_schema.events_statements_summary_by_digest")
+	cluster.RunCLI("migrate", "start", "--source", server.FormatURL())
+	cluster.RunCLI("migrate", "wait")
+	cluster.RunCLI("migrate", "verify")
+	clustertest.Execute(t, source, rejectedRead)
+	requireBlockedCutover(t, cluster)
+
+	// A source that can prepare no statement gets direct queries, and they fill the table.
+	clustertest.Execute(t, source, "TRUNCATE performance_schema.events_statements_summary_by_digest", "SET GLOBAL max_prepared_stmt_count = 0")
+	cluster.RunCLI("migrate", "verify")
+	for index := range digestTableSize {
+		clustertest.Execute(t, source, fmt.Sprintf("SELECT id AS column%d FROM items", index))
+	}
+	require.Contains(t, cluster.RunCLI("migrate", "check", "--source", server.FormatURL()), "digest table is full")
+	_, err := cluster.TryCLI("migrate", "cutover")
+	require.ErrorContains(t, err, "digest table is full")
+	cluster.RunCLI("migrate", "cutover", "--accept-refused-statements")
+}

@@ -128,6 +128,9 @@ func Plan(ctx context.Context, conn *source.Conn, current state.Record, isExtern
 		value, err = readLockInstrument(ctx, conn)
 		method.EnablesLockInstrument = value == "NO" || current.HasLeftoverFence && current.Fence.EnablesLockInstrument
 	}
+	if err == nil && method.Schemas == nil {
+		err = validateStoredFencePrivileges(ctx, conn)
+	}
 	// What an earlier attempt has left is not the operator's setting.
 	if leftover := current.Fence; current.HasLeftoverFence && !leftover.IsExternal {
 		method.WasReadOnly, method.WasSuperReadOnly = method.WasReadOnly && leftover.WasReadOnly, method.WasSuperReadOnly && leftover.WasSuperReadOnly

@@ -59,8 +59,10 @@ func (s mysqlServer) completeFence(ctx context.Context, session Session, current
 	if err := rejectReplicationChannels(ctx, s.conn, current.Fence.IsExternal); err != nil {
 		return err
 	}
-	if err := session.createDirectTriggers(ctx, current); err != nil {
-		return err
+	if current.Fence.DirectTriggers != nil { // An earlier release has accepted the account.
+		if err := validateStoredFencePrivileges(ctx, s.conn); err != nil {
+			return err
+		}
 	}
 	if err := session.drainXATransactions(ctx); err != nil {
 		return err

@@ -20,11 +20,6 @@ import (
 
 // storeFence returns a sentence about what it has changed, or "".
 func (s Session) storeFence(ctx context.Context, current state.Record) (note string, err error) {
-	if isComplete, err := s.hasCompleteDirectTriggers(ctx, current); err != nil {
-		return "", err
-	} else if isComplete {
-		return "The source's migrated tables keep " + triggerFenceEffect, nil
-	}
 	switch {
 	case current.Fence.IsExternal || current.Fence.RequiresSchemaFence() || !s.Profile().HasReplication:
 		return "", nil

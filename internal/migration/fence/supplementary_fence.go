@@ -21,17 +21,9 @@ import (
 const supplementaryFenceNote = "The source's migrated databases also become read-only, so that a restart with other options accepts no write. " + schemaFenceRemedy
 
 // ListSchemaFenceNotes describes the stored fence that a cutover with method leaves on the source.
-func ListSchemaFenceNotes(ctx context.Context, conn *source.Conn, method state.Fence) []string {
+func ListSchemaFenceNotes(conn *source.Conn, method state.Fence) []string {
 	if method.IsExternal || method.Schemas != nil || !conn.Profile().HasReplication {
 		return nil
-	}
-	if method.DirectTriggers != nil {
-		return []string{fmt.Sprintf("The source's account lacks REPLICATION_SLAVE_ADMIN or RELOAD, so only the tables that the freeze could alter within %s get %s",
-			directTriggerTimeout, triggerFenceEffect)}
-	}
-	// A lost connection fails the next step.
-	if access, err := conn.ReadOwnAccess(ctx); err != nil || !preflight.MayExecuteUnderFence(access) {
-		return []string{"A restart with other options could make the source writable: its account needs REPLICATION_SLAVE_ADMIN and RELOAD to make the databases read-only."}
 	}
 	if usesTriggerFence(conn, method) {
 		return []string{"The source's migrated tables also get " + triggerFenceEffect}

@@ -59,19 +59,9 @@ func (s Session) listTriggerCreations(ctx context.Context, selection source.Sele
 	if err != nil || len(databases) == 0 {
 		return nil, err
 	}
-	if !preflight.MayExecuteUnderFence(access) || !hasTriggerPrivilege(access, databases) {
+	if !preflight.MayExecuteUnderFence(access) || slices.ContainsFunc(databases, func(name string) bool { return !access.HasOnDatabase(accounts.Trigger, name) }) {
 		return nil, errMissingTriggerPrivileges
 	}
-	return s.listMissingTriggers(ctx, selection, databases)
-}
-
-// hasTriggerPrivilege reports whether the account can create triggers in all of databases, and find them again.
-func hasTriggerPrivilege(access *source.OwnAccess, databases []string) bool {
-	return !slices.ContainsFunc(databases, func(name string) bool { return !access.HasOnDatabase(accounts.Trigger, name) })
-}
-
-// listMissingTriggers is listTriggerCreations without its check of privileges.
-func (s Session) listMissingTriggers(ctx context.Context, selection source.Selection, databases []string) (alterations []tableAlteration, err error) {
 	triggers, err := s.listFenceTriggers(ctx, databases)
 	if err != nil || len(databases) == 0 {
 		return nil, err

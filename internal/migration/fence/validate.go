@@ -93,3 +93,16 @@ func checkSchemaFencePrivileges(ctx context.Context, conn *source.Conn, current 
 	}
 	return err
 }
+
+// validateStoredFencePrivileges fails if the account cannot store the fence in the source's data after the freeze.
+func validateStoredFencePrivileges(ctx context.Context, conn *source.Conn) error {
+	if !conn.Profile().HasReplication {
+		return nil
+	}
+	access, err := conn.ReadOwnAccess(ctx)
+	if err != nil || preflight.MayExecuteUnderFence(access) {
+		return err
+	}
+	return errors.New("cannot cut over: the source account cannot store the fence in the source's data, so a restart with other options would make the source writable. " +
+		conn.Dialect().Translate("Grant it REPLICATION_SLAVE_ADMIN and RELOAD") + ", or stop all writes yourself and pass --external-fence")
+}

@@ -68,7 +68,7 @@ func MayExecuteUnderFence(access *source.OwnAccess) bool {
 func (c *checker) checkStoredFencePrivileges(ctx context.Context) error {
 	access, err := c.conn.ReadOwnAccess(ctx)
 	if err == nil && !MayExecuteUnderFence(access) {
-		c.addWarning("stored fence", "the cutover may store no fence or an incomplete one in the source's data, so a restart with other options could make the source writable",
+		c.addWarning("stored fence", "the cutover cannot store the fence in the source's data, and therefore needs --external-fence",
 			c.formatGrant(c.conn.Profile().Privileges.ControlReplication+", RELOAD", "*.*"))
 	}
 	return err

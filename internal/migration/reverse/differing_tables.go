@@ -97,7 +97,7 @@ func (r *memoryResync) saveDifferingTable(ctx context.Context, expected state.Re
 		return err
 	}
 	name := catalog.QuoteQualifiedName(table.name.Database, table.name.Name)
-	if copies := slices.DeleteFunc(slices.Clone(current.SavedTables), func(saved state.SavedTable) bool { return saved.OriginalName != name }); len(copies) >= maxCopyCount {
+	if copies := slices.DeleteFunc(slices.Clone(current.SavedTables), func(saved state.SavedTable) bool { return saved.OriginalName != name || saved.HasOnlyOverwrittenRows }); len(copies) >= maxCopyCount {
 		s.saves.recordAttempt(table, errSaveIsImpossible)
 		s.store.Logger.Error("a differing table of the old source is not saved again, and the reverse stream may overwrite its rows", "table", name, "copy_count", len(copies))
 		return nil

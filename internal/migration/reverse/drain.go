@@ -40,7 +40,7 @@ func (s *Stream) WaitUntilReady(ctx context.Context, checked state.Record, timeo
 		err := s.runOnReverseSession(ctx, func(sessionContext context.Context, session fence.Session) error {
 			if _, measurementError = s.measureLag(sessionContext, session); measurementError == nil {
 				lockError = s.endRowLockHolders(sessionContext, session, false)
-				scanError = s.detectManualCommits(sessionContext, session.Conn, reverseStatusInterval)
+				scanError = cmp.Or(s.detectManualCommits(sessionContext, session.Conn, reverseStatusInterval), s.saveOverwrittenRows(sessionContext, session, true))
 			}
 			return measurementError
 		})

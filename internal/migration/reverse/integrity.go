@@ -134,6 +134,9 @@ func (s *Stream) confirmReverseStreamEnd(ctx context.Context, session fence.Sess
 	if err := s.detectSourceWrites(ctx, &memoryResync{stream: s, session: session}, current); err != nil {
 		return err
 	}
+	if err := s.completeOverwriteCheck(ctx, session); err != nil {
+		return err
+	}
 	if err := s.unmarkReplicatedAccounts(ctx, session); err != nil {
 		return err
 	}

@@ -166,18 +166,7 @@ func (s *Stream) visitOwnBinlog(ctx context.Context, current state.Record, first
 	if firstNumber > lastNumber {
 		return nil
 	}
-	applied := s.store.Machine.State()
-	var unread gtid.Set
-	last := applied.LastClientGTID()
-	unread.AddInterval(last.Source, gtid.Interval{First: firstNumber, Last: max(last.Number, lastNumber)})
-	config := source.Config{Address: s.config.SQLAddress, User: binlogserver.ReverseUser, Password: current.Reverse.Password, TLSMode: source.TLSRequired}
-	if unread.Intersects(s.config.PurgedGTIDSet()) {
-		if others := s.config.ListPeerSQLAddresses(); len(others) > 0 {
-			config.Address = others[s.reverseSource.nextIndex%len(others)]
-			s.reverseSource.nextIndex++
-		}
-	}
-	events, err := source.OpenBinlogStream(ctx, config, applied.ExecutedGTIDSet().Subtract(unread))
+	events, err := s.openOwnBinlog(ctx, current, firstNumber, lastNumber)
 	if err == nil {
 		defer events.Close()
 	}
@@ -190,4 +179,20 @@ func (s *Stream) visitOwnBinlog(ctx context.Context, current state.Record, first
 		}
 	}
 	return fmt.Errorf("read the cluster's binlog from GTID number %d: %w", firstNumber, err)
+}
+
+// openOwnBinlog requests the cluster's transactions from the GTID number firstNumber on. lastNumber is known to be committed.
+func (s *Stream) openOwnBinlog(ctx context.Context, current state.Record, firstNumber, lastNumber uint64) (*source.BinlogStream, error) {
+	applied := s.store.Machine.State()
+	var unread gtid.Set
+	last := applied.LastClientGTID()
+	unread.AddInterval(last.Source, gtid.Interval{First: firstNumber, Last: max(last.Number, lastNumber)})
+	config := source.Config{Address: s.config.SQLAddress, User: binlogserver.ReverseUser, Password: current.Reverse.Password, TLSMode: source.TLSRequired}
+	if unread.Intersects(s.config.PurgedGTIDSet()) {
+		if others := s.config.ListPeerSQLAddresses(); len(others) > 0 {
+			config.Address = others[s.reverseSource.nextIndex%len(others)]
+			s.reverseSource.nextIndex++
+		}
+	}
+	return source.OpenBinlogStream(ctx, config, applied.ExecutedGTIDSet().Subtract(unread))
 }

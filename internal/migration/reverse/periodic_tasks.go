@@ -67,6 +67,7 @@ func (s *Stream) listChannelTasks(resync *memoryResync, current state.Record) []
 			return tuner.adaptSettings(ctx, current, status)
 		}},
 		{Name: "detect manual commits", Run: func(ctx context.Context) error { return s.advanceBinlogScan(ctx, session.Conn) }},
+		{Name: "save overwritten rows", Run: func(ctx context.Context) error { return s.advanceOverwriteCheck(ctx, session) }},
 		{Name: "detect unsynced commits", Run: func(ctx context.Context) error { return s.detectUnsyncedCommits(ctx, session, current) }},
 		{Name: "save a differing table", Run: func(ctx context.Context) error { return resync.saveDifferingTable(ctx, current) }},
 		{Name: "resync tables", Run: func(ctx context.Context) error { return resync.advance(ctx, current) }},

@@ -180,7 +180,7 @@ func (r *memoryResync) copyTable(ctx context.Context, expected, current state.Re
 // saveTable records a new name first, so that a repetition neither overwrites nor forgets a saved table.
 func (r *memoryResync) saveTable(ctx context.Context, expected state.Record, rebuild recreation, key catalog.ObjectKey, mayRename bool) error {
 	name := catalog.QuoteQualifiedName(key.Database, key.Name)
-	savedName := fmt.Sprintf("%s.transload_saved_%d", savedTableDatabase, time.Now().UnixMicro())
+	savedName := newSavedTableName()
 	scripts, err := rebuild.planSave(ctx, key, savedName, mayRename)
 	if err != nil || len(scripts) == 0 {
 		return err
@@ -233,10 +233,21 @@ func (r recreation) planSave(ctx context.Context, key catalog.ObjectKey, savedNa
 	} else if isLarge {
 		return scripts, nil
 	}
+	creation, err := r.formatCopyCreation(ctx, key, partialCopyName)
+	return append(scripts, []string{copySettings, "DROP TABLE IF EXISTS " + partialCopyName, creation, "RENAME TABLE " + partialCopyName + " TO " + savedName}), err
+}
+
+// copySettings precedes the statement of formatCopyCreation.
+const copySettings = "SET /*!80013 sql_require_primary_key = OFF, */ /*!80030 sql_generate_invisible_primary_key = OFF, */ " +
+	"explicit_defaults_for_timestamp = ON, sql_mode = 'ALLOW_INVALID_DATES'"
+
+// formatCopyCreation returns a CREATE TABLE of target that ends with a SELECT of all rows of the source's table key.
+func (r recreation) formatCopyCreation(ctx context.Context, key catalog.ObjectKey, target string) (string, error) {
 	// SELECT * would omit invisible columns.
-	rows, err := r.session.Query(ctx, "SELECT COLUMN_NAME FROM information_schema.COLUMNS"+condition+" ORDER BY ORDINAL_POSITION")
+	rows, err := r.session.Query(ctx, fmt.Sprintf("SELECT COLUMN_NAME FROM information_schema.COLUMNS WHERE TABLE_SCHEMA = %s AND TABLE_NAME = %s ORDER BY ORDINAL_POSITION",
+		catalog.QuoteString(key.Database), catalog.QuoteString(key.Name)))
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	columns := make([]string, len(rows))
 	for index, row := range rows {
@@ -247,10 +258,9 @@ func (r recreation) planSave(ctx context.Context, key catalog.ObjectKey, savedNa
 	if isEncrypted || slices.ContainsFunc(r.current.Reverse.Stale.StorageOptions, func(recorded state.StorageOptions) bool { return recorded.IsEncrypted }) {
 		options += " ENCRYPTION = 'Y'"
 	}
-	return append(scripts, []string{
-		"SET /*!80013 sql_require_primary_key = OFF, */ /*!80030 sql_generate_invisible_primary_key = OFF, */ explicit_defaults_for_timestamp = ON, sql_mode = 'ALLOW_INVALID_DATES'",
-		"DROP TABLE IF EXISTS " + partialCopyName,
-		fmt.Sprintf("CREATE TABLE %s %s SELECT %s FROM %s", partialCopyName, options, strings.Join(columns, ", "), name),
-		"RENAME TABLE " + partialCopyName + " TO " + savedName,
-	}), err
+	return fmt.Sprintf("CREATE TABLE %s %s SELECT %s FROM %s", target, options, strings.Join(columns, ", "), catalog.QuoteQualifiedName(key.Database, key.Name)), err
+}
+
+func newSavedTableName() string {
+	return fmt.Sprintf("%s.transload_saved_%d", savedTableDatabase, time.Now().UnixMicro())
 }

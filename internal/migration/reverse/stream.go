@@ -73,6 +73,7 @@ type Stream struct {
 	counters        counterCache
 	rebuilds        rebuildState
 	saves           saveQueue
+	overwrites      overwriteCheck
 	binlogScan      atomic.Pointer[binlogScan]
 	sessionRequests chan func(context.Context, fence.Session) error
 }

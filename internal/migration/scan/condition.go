@@ -17,8 +17,8 @@ import (
 
 func formatColumn(column *catalog.Column) string { return "t." + catalog.QuoteIdentifier(column.Name) }
 
-// formatLiteral returns value as SQL that compares under the collation of its column.
-func formatLiteral(t *catalog.Type, value rowcodec.Value) (string, error) {
+// FormatLiteral returns value as SQL that compares under the collation of its column.
+func FormatLiteral(t *catalog.Type, value rowcodec.Value) (string, error) {
 	switch {
 	case value == nil:
 		return "NULL", nil
@@ -47,7 +47,7 @@ func formatCondition(column *catalog.Column, operator string, value rowcodec.Val
 	if value == nil {
 		return name + " <=> NULL", nil
 	}
-	literal, err := formatLiteral(&column.Type, value)
+	literal, err := FormatLiteral(&column.Type, value)
 	if err == nil && isInvalidDate(&column.Type, value) {
 		return formatInvalidDateCondition(name, operator, rowcodec.DecodeDateTime(&column.Type, value), column.Type.Kind), nil
 	}
@@ -116,7 +116,7 @@ func formatValueConditions(table *catalog.Table, columnIndexes []int, rows []row
 			continue
 		}
 		for i, columnIndex := range columnIndexes {
-			if elements[i], err = formatLiteral(&table.Columns[columnIndex].Type, row[columnIndex]); err != nil {
+			if elements[i], err = FormatLiteral(&table.Columns[columnIndex].Type, row[columnIndex]); err != nil {
 				return nil, err
 			}
 		}

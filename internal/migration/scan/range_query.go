@@ -238,7 +238,7 @@ func DescribeKey(table *catalog.Table, row rowcodec.Row) string {
 	text := []byte{'('}
 	for i, columnIndex := range columnIndexes {
 		column := &table.Columns[columnIndex]
-		literal, err := formatLiteral(&column.Type, row[columnIndex])
+		literal, err := FormatLiteral(&column.Type, row[columnIndex])
 		if err != nil {
 			literal = fmt.Sprintf("X'%x'", []byte(row[columnIndex]))
 		}

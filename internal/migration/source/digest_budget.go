@@ -45,7 +45,7 @@ func (b *digestBudget) reserve(query string) bool {
 // planCommands returns the commands that run query. Only the last one has rows.
 func (c *Conn) planCommands(query string) []string {
 	query = convertStringLiterals(query, lexer.Mode{}, c.convertsLiterals)
-	if !c.Capabilities().HasActivityStatistics || len(query) > maxPreparedQuerySize || !strings.Contains(query, "`") || !isRead(query) || c.usage.digests.reserve(query) {
+	if !c.Profile().HasActivityStatistics || len(query) > maxPreparedQuerySize || !strings.Contains(query, "`") || !isPreparable(query) || c.usage.digests.reserve(query) {
 		return []string{query}
 	}
 	// Either literal has the same value in every sql_mode and character set.
@@ -56,9 +56,10 @@ func (c *Conn) planCommands(query string) []string {
 	return []string{"SET @transload_query = _binary " + literal, "PREPARE transload_query FROM @transload_query", "EXECUTE transload_query"}
 }
 
-func isRead(query string) bool {
+// isPreparable selects the reads, and the statements on temporary tables, which are the only ones that the migration inserts into.
+func isPreparable(query string) bool {
 	cursor := lexer.NewCursor(query, lexer.Mode{})
-	return cursor.IsAt("SELECT", "SHOW", "EXPLAIN", "WITH", "CHECKSUM", "(")
+	return cursor.IsAt("SELECT", "SHOW", "EXPLAIN", "WITH", "CHECKSUM", "(", "INSERT") || cursor.Peek().Is("TEMPORARY")
 }
 
 // needsDirectQuery reports whether the commands of planCommands have failed, without a row, only because they prepare their query.

@@ -29,7 +29,7 @@ type Fence struct {
 	DisabledCreationTimes []int64 `json:"disabled_creation_times,omitempty"`
 	// Schemas is nil unless the migrated databases are made read-only too.
 	Schemas *SchemaFence `json:"schemas,omitempty"`
-	// DirectTriggers is nil unless the freeze creates fence triggers.
+	// DirectTriggers is nil unless release 89daf07a has created fence triggers in the freeze.
 	DirectTriggers *DirectTriggerFence `json:"direct_triggers,omitempty"`
 }
 

@@ -30,6 +30,8 @@ type ReverseStream struct {
 	ApplierThreadID string `json:"applier_thread_id,omitempty"`
 	// CheckedPosition is where the search of the source's binlog for manual commits continues. Its File is empty before the first search.
 	CheckedPosition binlog.Position `json:"checked_position,omitzero"`
+	// Overwrites is zero before its first commit.
+	Overwrites OverwriteCheck `json:"overwrites,omitzero"`
 	// PurgeAssignmentTime is the source's time of the last checked assignment to gtid_purged, or empty.
 	PurgeAssignmentTime string `json:"purge_assignment_time,omitempty"`
 	// NeedsAccountComparison means that the source may have lost changes of accounts.

@@ -64,6 +64,8 @@ func (e SourceRestarted) apply(t *transition) error {
 		return ErrNoChange
 	}
 	t.effects.ComparisonCause = "the old source has restarted, or an earlier release has monitored it"
+	// A restart empties the digest table, which may have shown an unlogged write.
+	reverse.Overwrites.IsActive = true
 	if tuning := reverse.Tuning; tuning != nil {
 		mayHaveLostCommits := tuning.ServerStart != "" && tuning.ServerStart != e.ServerStart
 		if mayHaveLostCommits && tuning.AccountsDigest != e.AccountsDigest {

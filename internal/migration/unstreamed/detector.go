@@ -274,8 +274,7 @@ func (d *Detector) readSource(ctx context.Context, i *inspection) error {
 	if err != nil {
 		return err
 	}
-	// A restart empties the digest table.
-	i.MayHaveUnloggedWrites = i.MayHaveUnloggedWrites || assignments != "" && assignments != i.LogBinAssignments
+	i.MayHaveUnloggedWrites = i.MayHaveUnloggedWrites || i.hasNewAssignments(assignments)
 	i.LogBinAssignments, i.ServerID, i.gtidMode = assignments, uint32(serverID), variables[2]
 	if i.ServerUUID == variables[0] && i.Position.Compare(i.getBinlogEnd()) <= 0 {
 		return nil

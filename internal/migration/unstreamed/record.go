@@ -1,9 +1,11 @@
 package unstreamed
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/store/logentry"
@@ -50,4 +52,19 @@ func ListPositionWrites(applied *statemachine.State, position binlog.Position) [
 	}
 	checked.Position = position
 	return []logentry.RecordWrite{checked.encode()}
+}
+
+// MayHaveUnloggedWrites reports whether a session on the source of conn may have had sql_log_bin off since the cutover's comparisons.
+func MayHaveUnloggedWrites(ctx context.Context, conn *source.Conn, applied *statemachine.State) (bool, error) {
+	checked, err := readRecord(applied)
+	if err != nil || checked.MayHaveUnloggedWrites {
+		return err == nil, err
+	}
+	assignments, err := conn.ReadLogBinAssignments(ctx)
+	return checked.hasNewAssignments(assignments), err
+}
+
+// hasNewAssignments takes a result of source.Conn.ReadLogBinAssignments. A restart empties the digest table.
+func (r record) hasNewAssignments(assignments string) bool {
+	return assignments != "" && assignments != r.LogBinAssignments
 }

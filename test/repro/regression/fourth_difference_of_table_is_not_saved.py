@@ -2,7 +2,6 @@
 
 Control: the table has two saved copies.
 """
-# Depends on timing.
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until
 
 
@@ -17,8 +16,10 @@ def check_scenario() -> None:
         assert cluster.run("migrate", "verify", check=False).returncode, "verify has found no difference"
         cluster.nodes[0].query(f"UPDATE d.t SET amount = 1 WHERE id = {row_id}")
         wait_until(lambda: source.query(f"SELECT 1 FROM d.t WHERE id = {row_id} AND amount = 1"), "the reverse stream")
-        names = ["d.t", *(f"mysql.{name}" for name, in source.query("SHOW TABLES FROM mysql LIKE 'transload_saved_%'"))]
-        expect(any(source.query(f"SELECT 1 FROM {name} WHERE id = {row_id} AND note = 'new'") for name in names), f"none of {names} has the note of row {row_id}")
+    cluster.run("migrate", "verify")
+    cluster.run("migrate", "rollback")
+    names = [f"mysql.{name}" for name, in source.query("SHOW TABLES FROM mysql LIKE 'transload_saved_%'")]
+    expect(any(source.query(f"SELECT 1 FROM {name} WHERE id = {row_id} AND note = 'new'") for name in names), f"none of {names} has the note of row {row_id}")
 
 
 run_scenario(check_scenario)

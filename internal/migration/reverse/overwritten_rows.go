@@ -1,0 +1,331 @@
+package reverse
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/unstreamed"
+	"github.com/transload/transload/internal/mysql/gtid"
+)
+
+// The old source's applier finds a row by its key, and overwrites values that only the source has. Its binlog keeps them as the
+// before image. So the leader compares the before images in both binlogs, and saves each of the source's that differs.
+// That reads every transaction twice more, so it begins only once the source may have rows of its own, and then goes back to
+// the last time at which it had none. See journal/bug-reverse-stream-overwrites-differing-row.md.
+
+const (
+	// suspicionInterval separates the searches for a sign of such rows, and overwriteRecordInterval the commits of the progress.
+	suspicionInterval       = 2 * time.Second
+	overwriteRecordInterval = time.Minute
+	// imageStreamTimeout closes streams that are not read, and ends the attempts to get a transaction from them.
+	imageStreamTimeout = 15 * time.Second
+	// maxSavedBatchSize bounds the statements of one save, unless a single row is larger.
+	maxSavedBatchSize = 256 << 10
+)
+
+var errOverwriteCheckIncomplete = errors.New("the leader is still checking the source's binlog for overwritten rows")
+
+// overwriteCheck is the progress of one term beyond state.OverwriteCheck.
+type overwriteCheck struct {
+	mutex sync.Mutex
+	// password identifies the reverse stream that the other fields describe.
+	password string
+	checked  gtid.Set
+	// progressTime is the last time at which checked or a reader advanced, or nothing was left to check.
+	pollTime, recordTime, progressTime time.Time
+	// The readers are nil while their streams are closed. They are in the transaction currentGTID, unless that is zero.
+	onSource, inCluster *imageReader
+	currentGTID         gtid.GTID
+	closeTimer          *time.Timer
+	// savedTables has the destination of the rows of each table definition.
+	savedTables map[*catalog.Table]*savedRows
+}
+
+// savedRows is a table of state.Record.SavedTables that has single rows.
+type savedRows struct {
+	state.SavedTable
+	rowCount int
+	// insertions are not executed yet.
+	insertions []string
+}
+
+func (c *overwriteCheck) closeStreams() {
+	for _, reader := range []*imageReader{c.onSource, c.inCluster} {
+		if reader != nil {
+			reader.stream.Close()
+		}
+	}
+	c.onSource, c.inCluster, c.currentGTID = nil, nil, gtid.GTID{}
+}
+
+// saveOverwrittenRows works for about reverseStatusInterval, and returns errOverwriteCheckIncomplete if transactions remain.
+// Unless isFinal, it may leave the last suspicionInterval to a later call.
+func (s *Stream) saveOverwrittenRows(ctx context.Context, session fence.Session, isFinal bool) error {
+	c := &s.overwrites
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current, err := s.store.Read()
+	if err != nil || current.Reverse == nil || current.Reverse.IsUnlogged || !session.Profile().HasReplication {
+		return err
+	}
+	if c.password != current.Reverse.Password {
+		c.closeStreams()
+		c.password, c.checked, c.savedTables = current.Reverse.Password, current.Reverse.Overwrites.Checked.Clone(), map[*catalog.Table]*savedRows{}
+		c.recordTime, c.progressTime = time.Now(), time.Now()
+	}
+	recorded := current.Reverse.Overwrites
+	if !recorded.IsActive && !isFinal && time.Since(c.pollTime) < suspicionInterval {
+		return nil
+	}
+	executed, err := session.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	applied, err := s.filterReverseGTIDs(executed, current)
+	isActive := recorded.IsActive
+	if err == nil && !isActive {
+		c.pollTime, c.progressTime = time.Now(), time.Now()
+		isActive, err = s.mayHaveOwnRows(ctx, session.Conn, current)
+	}
+	if err != nil {
+		return err
+	} else if isActive {
+		err = s.checkOverwrites(ctx, session, current, executed, applied)
+	} else {
+		c.checked = applied
+	}
+	if isActive != recorded.IsActive || time.Since(c.recordTime) > overwriteRecordInterval && !c.checked.Equal(recorded.Checked) && (err == nil || errors.Is(err, errOverwriteCheckIncomplete)) {
+		c.recordTime = time.Now()
+		return cmp.Or(s.store.CommitEvent(nil, state.OverwritesChecked{IsActive: isActive, Checked: c.checked.Clone()}), err)
+	}
+	return err
+}
+
+// mayHaveOwnRows reports whether anything indicates that the source has values that the cluster lacks.
+func (s *Stream) mayHaveOwnRows(ctx context.Context, conn *source.Conn, current state.Record) (bool, error) {
+	if differing, err := s.config.ListDifferingTables(&current); err != nil || len(differing) > 0 || current.SourceOnlyGTIDSet != "" {
+		return err == nil, err
+	}
+	return unstreamed.MayHaveUnloggedWrites(ctx, conn, s.store.Machine.State())
+}
+
+// checkOverwrites advances checked toward applied, the cluster's part of executed.
+func (s *Stream) checkOverwrites(ctx context.Context, session fence.Session, current state.Record, executed, applied gtid.Set) error {
+	c := &s.overwrites
+	unchecked := applied.Subtract(c.checked)
+	if unchecked.IsEmpty() {
+		c.progressTime = time.Now()
+		return nil
+	}
+	purged, err := session.ReadPurgedGTIDSet(ctx)
+	if err != nil {
+		return err
+	} else if c.onSource == nil && unchecked.Intersects(purged) {
+		s.skipOverwriteCheck(unchecked.Intersect(purged), errors.New("the source has purged them"))
+		return errOverwriteCheckIncomplete
+	}
+	readError := s.compareImages(ctx, current, executed.Subtract(unchecked), unchecked)
+	if readError != nil {
+		c.closeStreams()
+	}
+	if err := cmp.Or(context.Cause(ctx), s.writeSavedRows(ctx, session, current)); err != nil {
+		return err
+	}
+	if unchecked = unchecked.Subtract(c.checked); unchecked.IsEmpty() {
+		return nil
+	} else if time.Since(c.progressTime) > imageStreamTimeout {
+		s.skipOverwriteCheck(unchecked, cmp.Or(readError, errors.New("a binlog lacks them")))
+	}
+	return errOverwriteCheckIncomplete
+}
+
+// skipOverwriteCheck keeps a binlog that cannot be read from blocking the rollback.
+func (s *Stream) skipOverwriteCheck(skipped gtid.Set, cause error) {
+	s.store.Logger.Error("transactions of the reverse stream cannot be checked for overwritten rows", "gtid_set", skipped.String(), "error", state.DescribeError(cause))
+	s.overwrites.closeStreams()
+	s.overwrites.checked, s.overwrites.progressTime = s.overwrites.checked.Union(skipped), time.Now()
+}
+
+// compareImages reads the transactions of unchecked until reverseStatusInterval has passed, or a batch of rows is full.
+// A new stream of the source starts after position.
+func (s *Stream) compareImages(ctx context.Context, current state.Record, position, unchecked gtid.Set) error {
+	c := &s.overwrites
+	if c.onSource == nil {
+		stream, err := source.OpenBinlogStream(context.WithoutCancel(ctx), current.Source, position)
+		if err != nil {
+			return err
+		}
+		c.onSource = &imageReader{stream: stream}
+	}
+	defer c.scheduleClose()
+	defer context.AfterFunc(ctx, c.onSource.stream.Close)()
+	applied := s.store.Machine.State()
+	for deadline, batchSize := time.Now().Add(reverseStatusInterval), 0; time.Now().Before(deadline) && batchSize < maxSavedBatchSize; {
+		if c.currentGTID.Number == 0 {
+			if c.checked.ContainsSet(unchecked) {
+				return nil
+			} else if err := s.startImageTransaction(ctx, current, applied.ServerUUID); err != nil {
+				return err
+			}
+			continue
+		}
+		hasImage, err := c.onSource.readImage(applied.Catalog)
+		isEqual := true
+		if hasImage {
+			isEqual, err = c.inCluster.containsImage(applied.Catalog, c.onSource)
+		}
+		if err == nil && !isEqual {
+			var size int
+			size, err = c.addSavedRow()
+			batchSize += size
+		}
+		if err != nil {
+			return err
+		} else if c.progressTime = time.Now(); !hasImage {
+			c.checked.Add(c.currentGTID)
+			c.currentGTID = gtid.GTID{}
+		}
+	}
+	return nil
+}
+
+// scheduleClose ends the streams of a term or a reverse stream that has ended.
+func (c *overwriteCheck) scheduleClose() {
+	if c.closeTimer != nil {
+		c.closeTimer.Stop()
+	}
+	c.closeTimer = time.AfterFunc(imageStreamTimeout, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.closeStreams()
+	})
+}
+
+// startImageTransaction reads one result of the source's stream. If that begins a transaction of the cluster, it sets currentGTID
+// and advances the cluster's stream to it.
+func (s *Stream) startImageTransaction(ctx context.Context, current state.Record, clusterUUID [16]byte) error {
+	c := &s.overwrites
+	id, err := c.onSource.startTransaction()
+	if err != nil || id.UUID != clusterUUID {
+		return err
+	}
+	for isReopened := false; ; {
+		if c.inCluster == nil {
+			stream, err := s.openOwnBinlog(context.WithoutCancel(ctx), current, id.Number, id.Number)
+			if err != nil {
+				return err
+			}
+			c.inCluster, isReopened = &imageReader{stream: stream}, true
+		}
+		switch own, err := c.inCluster.startTransaction(); {
+		case err != nil || ctx.Err() != nil:
+			return cmp.Or(context.Cause(ctx), err)
+		case own == id:
+			c.currentGTID = id
+			return nil
+		case own.Number > id.Number && !isReopened: // Parallel appliers have committed in another order.
+			c.inCluster.stream.Close()
+			c.inCluster = nil
+		case own.Number > id.Number || time.Since(c.progressTime) > imageStreamTimeout:
+			return fmt.Errorf("the cluster's binlog lacks transaction %s", id)
+		}
+	}
+}
+
+// addSavedRow queues the source's current image, and returns the size of its statement.
+func (c *overwriteCheck) addSavedRow() (size int, err error) {
+	table, image := c.onSource.table, &c.onSource.decoder.Before
+	saved := c.savedTables[table]
+	if saved == nil {
+		saved = &savedRows{SavedTable: state.SavedTable{OriginalName: table.QualifiedName(), SavedName: newSavedTableName(), HasOnlyOverwrittenRows: true}}
+		c.savedTables[table] = saved
+	}
+	var assignments []string
+	for index, value := range image.Row {
+		if column := &table.Columns[index]; !column.IsVirtual() && image.IsPresent(index) {
+			literal, err := scan.FormatLiteral(&column.Type, value)
+			if err != nil {
+				return 0, err
+			}
+			assignments = append(assignments, catalog.QuoteIdentifier(column.Name)+" = "+literal)
+		}
+	}
+	insertion := "INSERT INTO " + saved.SavedName + " SET " + strings.Join(assignments, ", ")
+	saved.insertions = append(saved.insertions, insertion)
+	return len(insertion), nil
+}
+
+// writeSavedRows executes the queued insertions. It keeps them if the session is lost, and logs a rejection.
+func (s *Stream) writeSavedRows(ctx context.Context, session fence.Session, current state.Record) error {
+	for table, saved := range s.overwrites.savedTables {
+		if len(saved.insertions) == 0 {
+			continue
+		}
+		err := s.insertSavedRows(ctx, recreation{session: session, current: current}, table, saved)
+		if err != nil && (ctx.Err() != nil || source.IsTransient(err)) {
+			return err
+		} else if err != nil {
+			s.store.Logger.Error("the reverse stream has overwritten rows that only the old source's binlog still has", "table", saved.OriginalName,
+				"row_count", len(saved.insertions), "checked_gtid_set", s.overwrites.checked.String(), "error", state.DescribeError(err))
+			delete(s.overwrites.savedTables, table)
+		}
+		saved.insertions = nil
+	}
+	return nil
+}
+
+func (s *Stream) insertSavedRows(ctx context.Context, rebuild recreation, table *catalog.Table, saved *savedRows) error {
+	script := []string{copySettings}
+	if saved.rowCount == 0 {
+		creation, err := rebuild.formatCopyCreation(ctx, catalog.ObjectKey{Database: table.Database, Name: table.Name}, "IF NOT EXISTS "+saved.SavedName)
+		if err := cmp.Or(err, s.store.CommitEvent(nil, state.TableSavePlanned(saved.SavedTable))); err != nil {
+			return err
+		}
+		script = append(script, creation+" LIMIT 0")
+	}
+	script = append(append(append(script, "BEGIN"), saved.insertions...), "COMMIT")
+	if err := rebuild.session.ExecuteUnderFence(ctx, strings.Join(script, "; ")); err != nil {
+		return err
+	}
+	var rowCount int
+	row, err := rebuild.session.QueryRow(ctx, "SELECT COUNT(*) FROM "+saved.SavedName, 1)
+	if err == nil {
+		_, err = fmt.Sscan(row[0], &rowCount)
+	}
+	if err != nil || rowCount < saved.rowCount+len(saved.insertions) {
+		return cmp.Or(err, fmt.Errorf("%w the insertions into %s, as its error log says", errStatementRejected, saved.SavedName))
+	}
+	s.store.Logger.Warn("rows that the reverse stream has overwritten were saved on the old source", "table", saved.OriginalName, "saved_table", saved.SavedName, "row_count", rowCount)
+	saved.rowCount = rowCount
+	return nil
+}
+
+// advanceOverwriteCheck is the periodic task of saveOverwrittenRows.
+func (s *Stream) advanceOverwriteCheck(ctx context.Context, session fence.Session) error {
+	if err := s.saveOverwrittenRows(ctx, session, false); !errors.Is(err, errOverwriteCheckIncomplete) {
+		return err
+	}
+	return nil
+}
+
+// completeOverwriteCheck returns once every transaction that the source has applied is checked.
+func (s *Stream) completeOverwriteCheck(ctx context.Context, session fence.Session) error {
+	for {
+		if err := s.saveOverwrittenRows(ctx, session, true); !errors.Is(err, errOverwriteCheckIncomplete) {
+			return err
+		} else if err := poll.Sleep(ctx, poll.MinimumRetryDelay); err != nil {
+			return err
+		}
+	}
+}

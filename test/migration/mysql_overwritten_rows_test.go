@@ -1,0 +1,59 @@
+//go:build mysql
+
+package migration_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/testenv/clustertest"
+)
+
+func TestOverwrittenRowsAreSavedFromTheirBeforeImages(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		const values = "CONCAT_WS('|', id, amount, HEX(note), HEX(content), document, size, UNIX_TIMESTAMP(at), ratio, day, doubled)"
+		k.execute("CREATE TABLE items (id INT PRIMARY KEY, amount INT, note TEXT CHARACTER SET latin1, content BLOB, document JSON, size ENUM('s', 'm'), "+
+			"at TIMESTAMP(3) NULL, ratio DOUBLE, day DATE, doubled INT AS (amount * 2) STORED, negated INT AS (-amount))",
+			"CREATE TABLE keyless (n INT)", "INSERT INTO keyless VALUES (1)",
+			`INSERT INTO items (id, amount, note, document) VALUES (1, 0, 'a', '{"b": 1, "a": "long"}'), (2, 0, 'a', NULL), (3, 0, 'a', NULL), (4, 0, 'a', '[1.5]'), (5, 0, 'a', NULL)`,
+			`UPDATE items SET document = JSON_SET(document, '$.a', '') WHERE id = 1`)
+		k.follow()
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		requireSavedRows := func(expected ...string) {
+			t.Helper()
+			var actual []string
+			for _, saved := range k.Status().Migration.SavedTables {
+				if saved.HasOnlyOverwrittenRows {
+					rows, err := sqlclient.QueryColumn(t.Context(), k.source, "SELECT DISTINCT "+values+" FROM "+saved.SavedName)
+					require.NoError(t, err)
+					actual = append(actual, rows...)
+				}
+			}
+			require.Subset(t, actual, expected)
+			require.Subset(t, expected, actual)
+		}
+		readSourceRow := func(id string) string { return queryValue(t, k.source, "SELECT "+values+" FROM items WHERE id = "+id) }
+
+		// The update leaves row 2 as it is on the source, whose binlog then omits it.
+		k.executeUnlogged("UPDATE items SET amount = 1 WHERE id = 2")
+		k.executeUnlogged("UPDATE IGNORE items SET note = 'é; \\\\''', content = x'00ff', document = '{\"k\": [1, \"\\\\\"\"]}', "+
+			"size = 'm', at = '2024-01-02 03:04:05.678', ratio = 1e-300, day = '0000-00-00' WHERE id = 3")
+		updatedRow := readSourceRow("3")
+		clustertest.Execute(t, k.connect(k.Leader()), "UPDATE keyless SET n = 2", "UPDATE items SET amount = 1")
+		status := k.waitForStatus(func(status migration.Status) bool { return len(status.SavedTables) > 0 })
+		k.waitForCondition(k.source, "COUNT(*) FROM information_schema.TABLES WHERE CONCAT(TABLE_SCHEMA, '.', TABLE_NAME) = '"+status.SavedTables[0].SavedName+"'")
+		k.waitForCondition(k.source, "COUNT(*) FROM "+status.SavedTables[0].SavedName)
+		requireSavedRows(updatedRow)
+
+		// A rollback does not end the reverse stream before the last row is saved.
+		k.executeUnlogged("UPDATE items SET note = NULL WHERE id = 5")
+		deletedRow := readSourceRow("5")
+		clustertest.Execute(t, k.connect(k.Leader()), "DELETE FROM items WHERE id > 3")
+		require.Contains(t, k.RunCLI("migrate", "rollback"), "that the reverse stream has overwritten")
+		requireSavedRows(updatedRow, deletedRow)
+		k.requireSameData()
+	})
+}
