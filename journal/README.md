@@ -40,6 +40,8 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 
 ## Migration: stream, cutover and rollback
 
+- [Writes that the stream cannot see](unstreamed-writes.md)
+- [Staying out of the source's digest table](digest-table.md)
 - [Reading MySQL's binlog](binlog-reader.md)
 - [What MySQL really sends](stream-exactness.md)
 - [Catch-up speed](catch-up.md)

@@ -16,5 +16,10 @@ That exchanges the loss of an unlogged change for that of acknowledged ones, so 
 
 **Cost.** The applier stops during the copy, which stays on the source.
 
-**Still open.** A row that the cluster changes before a comparison has found it (`open/loss/reverse_stream_overwrites_differing_row.py`): MySQL's applier does not compare the before image of a row that has a key.
-A table over 256 MiB, or whose copy takes over 10 s, is not saved, since the report has only the first keys. After a leader's crash before the copy, only another `verify` saves the table.
+**Second fix.** That left a row that the cluster changes before a comparison has found it, and tables above 256 MiB. MySQL's applier does not compare the before image of a row that has a key, but it logs the stored row as its own before image.
+The leader reads both binlogs, matches the images of each transaction by key, and inserts each differing one into a saved table (`TestOverwrittenRowsAreSavedFromTheirBeforeImages`).
+
+Doing so always would send every transaction over the leader's link once more, and decode it twice: by calculation about 80 MB/s at 6,000 tx/s, on the node whose CPU limits the traffic.
+So it begins at the first sign of a row that only the source has: an assignment to `sql_log_bin`, a direct write, a difference or a restart. It then goes back to the last poll without one, so the delay loses nothing.
+
+**Still open.** A source without `log_replica_updates` or full row images, a table whose columns change before the check, a row above a quarter of `max_allowed_packet`, and an [assignment that no digest shows](unstreamed-writes.md).

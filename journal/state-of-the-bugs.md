@@ -28,13 +28,14 @@ The scripts are in `test/repro/open/loss`, and those for placeholders and variab
 
 | Bug | State |
 |---|---|
-| K8: after a restart without its options, the old source accepts DDL before 8.0.22, writes behind a long reader, and some writes if the account is limited | [Three attempts](bug-source-without-defaults-accepts-writes-after-finish.md) were undone. Triggers within the freeze fix a part of the last case. |
-| K16: the reverse stream overwrites a differing row | [Partly fixed](bug-reverse-stream-overwrites-differing-row.md): a comparison saves the table. A row that changes before it, or in a table that is not saved, is lost. |
+| K8: after a restart without its options, the old source accepts DDL before 8.0.22, and writes behind a long reader | [Three attempts](bug-source-without-defaults-accepts-writes-after-finish.md) were undone. An account that cannot store the fence is refused. |
+| K16: the reverse stream overwrites a differing row | [Partly fixed](bug-reverse-stream-overwrites-differing-row.md): a comparison saves the table, and an overwritten row is saved from its before image, where the source logs that. |
 | K17: a leader crash discards what it has received from a lost source and not yet replicated | [Fixed](bug-leader-change-discards-received-transactions.md) once a large transaction is copied. The last 2 s are argued to have no fix. |
 | A reused placeholder that gets a number and then a text can change other rows | [Partly fixed](bug-placeholder-keeps-type-that-mysql-forgets.md): 74 of 7,500 generated sequences differ, mostly in a stored value. |
 | After a rollback, MySQL derives the type of a proxied statement's user variable again, and can round it | [Partly fixed](bug-proxy-move-retypes-user-variable.md); not attempted for a driver's statement |
 | After `ALTER EVENT` from a latin1 session and a rollback, the event's other characters are `?` | [Not attempted](bug-rollback-after-latin1-alter-event-replaces-literals.md) |
-| `two_old_disks_with_old_peers_lose_writes.py`, K12's memory image, [K5](bug-cutover-misses-unlogged-write-during-load.md), K47's reverted setting | Argued to have no fix |
+| `two_old_disks_with_old_peers_lose_writes.py`, K12's memory image, K47's reverted setting | Argued to have no fix |
+| [K5](bug-cutover-misses-unlogged-write-during-load.md): an unlogged write after the comparison | [Detected](unstreamed-writes.md) where `performance_schema` shows the assignment |
 
 ## Remaining wrong answers
 
@@ -57,7 +58,7 @@ The scripts are in `test/repro/open/answers` and `limits`.
 - **Promises that are narrower than at `96ea947`.** CORE-5 and P9: K134's rule is withdrawn, so the cluster waits for the operator after a reboot beside an empty disk, a detected old copy, or a corrupt log that may be the newest.
   P7 needs a current `--peers`. TXN-13 and DDL-2: a transaction's first read of a table waits for the commit of DDL, as in MySQL, because DDL passed readers otherwise. A planned leader change can fail a transaction whose commit ID is old, and the archive's status notices a missing object only after 15 minutes.
 - **Promises that are stronger than the product.** A hidden default of 5.7 does not arrive, READ UNCOMMITTED is not InnoDB's, and some session state cannot move through the proxy. The README lists each.
-- **Costs of fixes for losses, which stay.** The stored fence gives error 3989 to some writes, and takes about 14 s for 500 tables on MySQL 5.7, outside the freeze. For a limited account it adds up to 3 s to the freeze. A parent with a child outside the migration cannot lose a key while the old source is down.
+- **Costs of fixes for losses, which stay.** The stored fence gives error 3989 to some writes, and takes about 14 s for 500 tables on MySQL 5.7, outside the freeze. A parent with a child outside the migration cannot lose a key while the old source is down.
   Saved tables use the old source's disk. A long event in any database delays a cutover with `--external-fence`.
 - **The way back** rebuilds what the old source has rejected. Generated DDL ended in an equal rollback for 37 seeds on 8.4, 15 on 8.0.28 and 52 on 5.7. It is refused while the source rejects an object's present definition too, or a statement on a database.
 - **Security:** parts of K56, K61, K64 and K66, and [a definer's roles](bug-definer-has-more-roles-than-in-mysql.md), where MySQL contradicts its manual.

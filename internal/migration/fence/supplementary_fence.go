@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 )

@@ -104,5 +104,5 @@ func validateStoredFencePrivileges(ctx context.Context, conn *source.Conn) error
 		return err
 	}
 	return errors.New("cannot cut over: the source account cannot store the fence in the source's data, so a restart with other options would make the source writable. " +
-		conn.Dialect().Translate("Grant it REPLICATION_SLAVE_ADMIN and RELOAD") + ", or stop all writes yourself and pass --external-fence")
+		"Grant it " + conn.Profile().Privileges.ControlReplication + " and RELOAD, or stop all writes yourself and pass --external-fence")
 }

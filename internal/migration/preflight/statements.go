@@ -78,7 +78,7 @@ const DigestOverflowHint = "run TRUNCATE performance_schema.events_statements_su
 
 // DescribeDigestOverflow returns "" unless PlanRecordedStatements misses statements because the digest table is full.
 func DescribeDigestOverflow(ctx context.Context, conn *source.Conn) (string, error) {
-	if conn.Dialect() != source.MySQL8 {
+	if !conn.Profile().HasStatementSamples {
 		return "", nil
 	}
 	rows, err := conn.Query(ctx, "SELECT COUNT_STAR, @@global.performance_schema_digests_size FROM performance_schema.events_statements_summary_by_digest "+

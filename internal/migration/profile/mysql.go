@@ -45,7 +45,7 @@ func newMySQL8(version int) *Profile {
 	p.ShowsImplicitIndexes, p.HasDefaultEncryption, p.HasUTF8MB4V9Collations, p.HasComponents = true, true, true, true
 	p.HasAccountAttributes, p.HasDynamicPrivileges, p.HasStatementSamples = true, true, true
 	p.HasPersistedVariables, p.ShowsRowLocks, p.SupportsProxy = true, true, true
-	p.HasChannelFilters, p.HasPrimaryKeyCheckOption, p.CanExtendPurgedSet = true, true, true
+	p.HasGTIDMode, p.HasChannelFilters, p.HasPrimaryKeyCheckOption, p.CanExtendPurgedSet = true, true, true, true
 	p.MayIgnoreGlobalSelect, p.ShowsStaleCounters, p.SuspendsActionsAfterRename, p.MayLogRolledBackRows = true, true, true, true
 
 	p.KeepsGTIDsInRedoLog = version >= 80017
@@ -86,7 +86,7 @@ func newMySQL57(version int) *Profile {
 		DurableScope: "GLOBAL", EventReplicaKeyword: "SLAVE", ReplicaVariablePrefix: "slave_", LogReplicaUpdatesOption: "--log-slave-updates", Replication: legacyReplicationSyntax,
 		Privileges: PrivilegeNames{SetVariables: "SUPER", ControlReplication: "SUPER", KillSessions: "SUPER", ShowRoutines: "SELECT"},
 	}
-	p.HasAutoCreateUserMode, p.HasFileRepositories = true, true
+	p.HasAutoCreateUserMode, p.HasFileRepositories, p.HasGTIDMode = true, true, true
 	p.Defects = Defects{
 		MayEndScansEarly: true, HasInexactText: true, HasLegacyJSON: true, ShowsPartlyRebuiltTables: true, CommitsXAWithoutLocks: true, MayHaveOldTemporalColumns: true,
 		HidesTimeDefaults: true, ShowsProgramHeadersInClientEncoding: true, PrintsBareGrantedColumns: true, RevokesAllOnlyGlobally: true, ComparesInSessionCollation: true,

@@ -81,7 +81,9 @@ func (d *Detector) Run(ctx context.Context, connections <-chan *source.Conn) {
 		}
 		if conn != nil {
 			err, pollTime = d.poll(ctx, conn), time.Now()
-			conn.Close()
+			if conn.Close(); !conn.Profile().HasGTIDMode {
+				return
+			}
 		}
 		if err != nil && ctx.Err() == nil { // A cutover repeats the check.
 			d.store.Logger.Debug("cannot check the source for writes that the stream lacks", "error", err)
