@@ -341,7 +341,7 @@ func TestCutoverRefusesAnAccountThatCannotStoreTheFence(t *testing.T) {
 		k.sourceEndpoint.User, k.sourceEndpoint.Password = "mover", "mover-password"
 		k.follow()
 		require.Contains(t, k.requireRejection("--external-fence", cutover...), "RELOAD")
-		require.Zero(t, k.Status().Migration.AttemptNumber)
+		require.Empty(t, k.Status().Migration.CutoverFailure, "the refusal precedes the freeze")
 		k.requireOnlySourceWritable()
 		k.execute("GRANT RELOAD ON *.* TO mover")
 		k.RunCLI(cutover...)

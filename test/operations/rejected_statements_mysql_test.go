@@ -41,7 +41,7 @@ func TestRecordedStatementsBlockCutover(t *testing.T) {
 	require.Contains(t, requireBlockedCutover(t, cluster), "XA START ?")
 
 	clustertest.Execute(t, source, "TRUNCATE performance_schema.events_statements_summary_by_digest",
-		"SET sql_log_bin = 0", "SET sql_mode = 'ANSI_QUOTES'", `SELECT "id" FROM "items"`, "SET sql_mode = 'IGNORE_SPACE'", "SELECT CAST (id AS CHAR) FROM items")
+		"SET sql_log_bin = 0", "SET sql_log_bin = 1", "SET sql_mode = 'ANSI_QUOTES'", `SELECT "id" FROM "items"`, "SET sql_mode = 'IGNORE_SPACE'", "SELECT CAST (id AS CHAR) FROM items")
 	require.NotContains(t, cluster.RunCLI("migrate", "check", "--source", server.FormatURL()), "statement SELECT")
 	cluster.RunCLI("migrate", "verify")
 	cluster.RunCLI("migrate", "cutover")
@@ -117,7 +117,8 @@ func TestMigrationLeavesRoomInTheDigestTable(t *testing.T) {
 		clustertest.Execute(t, source, fmt.Sprintf("SELECT id AS column%d FROM items", index))
 	}
 	require.Contains(t, cluster.RunCLI("migrate", "check", "--source", server.FormatURL()), "digest table is full")
-	_, err := cluster.TryCLI("migrate", "cutover")
-	require.ErrorContains(t, err, "digest table is full")
+	output, err := cluster.TryCLI("migrate", "cutover")
+	require.Error(t, err)
+	require.Contains(t, output, "digest table is full")
 	cluster.RunCLI("migrate", "cutover", "--accept-refused-statements")
 }
