@@ -1,4 +1,4 @@
-# A definer has more roles than in MySQL (open)
+# A definer has more roles than in MySQL
 
 **Found by** an independent model's test.
 
@@ -7,6 +7,6 @@
 **Cause.** `listInitialRoles` follows MySQL's manual ("Using Roles"), by which such objects have all roles of the definer. MySQL gives them only the default roles:
 `CURRENT_ROLE()` in the procedure is `NONE` after `SET GLOBAL`, after `FLUSH PRIVILEGES`, and with the option at startup, then also on 8.0.28.
 
-**Not changed,** because MySQL contradicts its manual. The definer has those roles at its own login too. To follow MySQL, `getAccess` would pass only the default roles for a definer.
+**Fix.** A definer, also an event's, has only its default roles. It was first left alone because MySQL contradicts its manual, but a cutover must not widen privileges.
 
-**Test.** `open/limits/definer_gets_all_roles_unlike_mysql.py`.
+**Test.** `definer_gets_all_roles_unlike_mysql.py`, which compares with MySQL.

@@ -28,7 +28,8 @@ An independent model's test then found that `TIMEDIFF` of two dates had become `
 
 **Stores.** An independent model's test found that `SET due = JSON_VALUE(...) + INTERVAL 1 DAY` stored another second or day. MySQL gives a temporal column all fields of such arithmetic, and so does `restoreStoredFields`.
 Of 825 statements, 74 differed and 13 do (`json_value_arithmetic_in_stores.txt`): `TIMEDIFF` of a `DATE`, and a `TIME` in a date column or the reverse, which MySQL rejects.
-`INSERT ... SELECT` still loses the fraction under `LIMIT`, `DISTINCT`, `GROUP BY`, `UNION`, a view or a derived table (`open/answers/json_value_arithmetic_is_stored_without_fraction.py`). Windows were not compared.
+Windows were not compared.
 
-**Remaining** (`open/answers/json_value_loses_fraction_in_functions.py`). `MAX`, `UNIX_TIMESTAMP` and `TIMEDIFF` of a `DATE` whose text has a time, rows, merged views, `ROLLUP`, and a table's own expressions, whose values may be in an index.
-MySQL rounds the hidden fraction of an interval's result in a temporary table.
+**Refusals.** Where the fields cannot be restored, a value that has them gets error 1235 (`binder/truncated_temporal.go`): arithmetic that `INSERT ... SELECT` stores through `LIMIT`, `DISTINCT`, `GROUP BY`, `UNION` or a derived table, such a group key, an operand from a merged view, and `TIMEDIFF` or `UNIX_TIMESTAMP` of a `DATE`.
+
+**Remaining.** `MAX`, rows, `ROLLUP`, and a table's own expressions. A refusal there would make stored rows unreadable, and stop the stream.

@@ -17,3 +17,7 @@ A stored placeholder that has had no number takes any value.
 Other rows change after a number for `CAST(? AS CHAR)` (`placeholder_keeps_type_beside_cast.py`), and after a text that is no number for a numeric column.
 
 **Tests.** `earlier_parameter_types.txt`, `repreparation_for_other_number.txt`. **Cost.** None for parameters that keep their types.
+
+**Third fix.** The harm is always one conversion: a text that is no number becomes 0 beside a text column, and matches nearly every row. Outside strict writes it now gets error 1235 if another parameter may have made MySQL resolve the statement again.
+`CAST(? AS CHAR)` and `CAST(? AS BINARY)` are predicted instead. Of 1,078 sequences (22 forms of `SET`, 49 pairs of values), 111 changed other rows than 8.4, and 16 do: 3 change more, each with a text such as `'2.5'`, and 13 fewer. 268 are refused, instead of 9.
+Refusing after any earlier text was tried first, and refused two transcripts that were right. So the history now records whether every earlier text was a number.

@@ -1,4 +1,4 @@
-# After ALTER EVENT from a latin1 session, the old source's event has other literals (open)
+# After ALTER EVENT from a latin1 session, the old source's event has other literals
 
 **Found by** an independent model's check after the last fixes. `96ea947` has it too.
 
@@ -6,6 +6,6 @@
 
 **Cause (inferred).** The cluster [keeps the event's collation](bug-alter-event-from-latin1-replaces-literals.md), but its binlog has the session's, with a client character set of utf8mb4. MySQL stores both.
 
-**Not attempted.** Logging the event's collation instead of the session's is left to try.
+**Fix.** While the old source follows, that `ALTER EVENT` gets error 1235. Logging the event's collation instead of the session's was not tried.
 
-**Test.** `open/loss/rollback_after_latin1_alter_event_replaces_literals.py`.
+**Test.** `rollback_after_latin1_alter_event_replaces_literals.py`.

@@ -29,3 +29,6 @@ It now has the assigned text's type, where MySQL declares DECIMAL. The test is i
 **A further attempt, undone.** A former NULL that became a number was read as a binary string, and a `DECIMAL` that became a number's text as a `DECIMAL`. In a matrix of 17 uses, the differences from 8.4 fell from 116 to 16.
 With more uses, 14 results that had been right became wrong or failed, among them `LEFT(s, @v)`, `@v | 1` and a strict write. MySQL reads the variable's own value wherever a function wants an integer, whatever its type.
 Each such function would have to read `Unconverted`.
+
+**Refusals in writes.** Refusing every former NULL would break each routine that reads a variable before its first assignment. So a write gets error 1235 only for a number beside text in a comparison, for a fraction that MySQL would round to its integer peers, and for a former `DECIMAL` that is ordered as text.
+Of 756 updates (36 uses, 21 pairs of values), 152 differed from 8.4, and 101 do. Most of those have a former unset variable that became text, or arithmetic that is a `DOUBLE` on one side only. 141 are refused, instead of 17.

@@ -31,9 +31,8 @@ The scripts are in `test/repro/open/loss`, and those for placeholders and variab
 | K8: after a restart without its options, the old source accepts DDL before 8.0.22, and writes behind a long reader | [Three attempts](bug-source-without-defaults-accepts-writes-after-finish.md) were undone. An account that cannot store the fence is refused. |
 | K16: the reverse stream overwrites a differing row | [Partly fixed](bug-reverse-stream-overwrites-differing-row.md): a comparison saves the table, and an overwritten row is saved from its before image, where the source logs that. |
 | K17: a leader crash discards what it has received from a lost source and not yet replicated | [Fixed](bug-leader-change-discards-received-transactions.md) once a large transaction is copied. The last 2 s are argued to have no fix. |
-| A reused placeholder that gets a number and then a text can change other rows | [Partly fixed](bug-placeholder-keeps-type-that-mysql-forgets.md): 74 of 7,500 generated sequences differ, mostly in a stored value. |
+| A reused placeholder that gets a number and then a text can change other rows | [Partly fixed](bug-placeholder-keeps-type-that-mysql-forgets.md): most sequences that changed more rows get error 1235. Of 1,078 generated ones, 3 change more rows and 13 fewer. |
 | After a rollback, MySQL derives the type of a proxied statement's user variable again, and can round it | [Partly fixed](bug-proxy-move-retypes-user-variable.md); not attempted for a driver's statement |
-| After `ALTER EVENT` from a latin1 session and a rollback, the event's other characters are `?` | [Not attempted](bug-rollback-after-latin1-alter-event-replaces-literals.md) |
 | `two_old_disks_with_old_peers_lose_writes.py`, K12's memory image, K47's reverted setting | Argued to have no fix |
 | [K5](bug-cutover-misses-unlogged-write-during-load.md): an unlogged write after the comparison | [Detected](unstreamed-writes.md) where `performance_schema` shows the assignment |
 
@@ -43,7 +42,7 @@ The scripts are in `test/repro/open/answers` and `limits`.
 
 | Bug | State |
 |---|---|
-| K28 (stored values after an upgrade), K32 (a global `SELECT`), K35, K42 (hidden defaults of 5.7), K73 (a corrupt functional index on the old source), cascades over padded keys of several columns, `LOAD DATA` into a NULL variable, the gap of `REPLACE`'s primary key | Attempted without success |
+| K28 (stored values after an upgrade), K32 (an administrator's or a role's global `SELECT`), K35, K42 (hidden defaults of 5.7), K73 (a corrupt functional index on the old source, unless an open session shows the other zone), `LOAD DATA` into a NULL variable, the gap of `REPLACE`'s primary key | Attempted without success |
 | `JSON_VALUE`'s fractions; K23; K37; K38 in groups and under `OFFSET`; K40; invalid dates; `GET_LOCK` in conditions; rejected DDL; K34's descending scans; skipped event times; K43 for result types, `sql_mode`, a database's collation and an event's definer | Partly fixed; the rest was not attempted |
 | K30, K31's 500 ms, K58 on a cut-off node, K59, READ UNCOMMITTED, `READS SQL DATA` in a replay of `96ea947` | Argued; no attempt was built |
 | K7 | A joined `DELETE` matched no plan in 10 of 6,750 cases. Three left other rows; one of those is MySQL's under a hint, and two are untraced. |
@@ -61,7 +60,7 @@ The scripts are in `test/repro/open/answers` and `limits`.
 - **Costs of fixes for losses, which stay.** The stored fence gives error 3989 to some writes, and takes about 14 s for 500 tables on MySQL 5.7, outside the freeze. A parent with a child outside the migration cannot lose a key while the old source is down.
   Saved tables use the old source's disk. A long event in any database delays a cutover with `--external-fence`.
 - **The way back** rebuilds what the old source has rejected. Generated DDL ended in an equal rollback for 37 seeds on 8.4, 15 on 8.0.28 and 52 on 5.7. It is refused while the source rejects an object's present definition too, or a statement on a database.
-- **Security:** parts of K56, K61, K64 and K66, and [a definer's roles](bug-definer-has-more-roles-than-in-mysql.md), where MySQL contradicts its manual.
+- **Security:** parts of K56, K61, K64 and K66.
 - **Progress, attempted:** [K110](bug-concurrent-spills-exceed-memory.md), [an event of 5.7 with an earlier collation](bug-event-with-earlier-collation-refuses-cutover.md), and [a false difference in letter case](bug-verify-reports-index-whose-letter-case-changes.md).
 - **Progress, not reached:** K67 to K69, K71, K72, K76, K77, K80, K82 to K85, K87, K89, K90, K96, K101 to K103, K106, three forms of `637b8e9`'s DDL in a replay, and parts of K74, K75, K81, K86, K88, K100, K104, K108, K111, K112, K114 and of the locks after the first savepoint. K113 did not reproduce.
 - **Intermittent tests.** These have fixes: K116, K117, K127, [the late runs](bug-late-runs-test-waits-for-an-outdated-set.md), [a withheld commit](bug-source-withholds-commit-during-heartbeat.md), [the relaxed source](bug-relaxed-source-test-waits-for-no-lag.md),

@@ -168,6 +168,7 @@ func newFinishCommand() *cobra.Command {
 	command := &cobra.Command{Use: "finish", Short: "End the reverse stream, take the old source offline, and forget its credentials"}
 	var request migration.FinishRequest
 	command.Flags().BoolVar(&request.KeepsSourceReadable, "keep-source-readable", false, "do not set offline_mode on the old source, whose clients then read stale rows")
+	command.Flags().BoolVar(&request.AcceptsStaleReads, "accept-stale-reads", false, "finish although accounts with a global SELECT can go on reading an old source that keeps other data")
 	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
 		return callAndPrint(ctx, session, admin.FinishMigration, request, printMigrationStatus)
 	})

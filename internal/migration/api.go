@@ -127,6 +127,8 @@ type RollbackRequest struct {
 type FinishRequest struct {
 	// KeepsSourceReadable omits offline_mode after a cutover.
 	KeepsSourceReadable bool `json:"keeps_source_readable,omitempty"`
+	// AcceptsStaleReads skips the check for accounts that keep a global SELECT on a source that cannot go offline.
+	AcceptsStaleReads bool `json:"accepts_stale_reads,omitempty"`
 }
 
 // Status describes the migration. It never contains a password.

@@ -100,3 +100,16 @@ func TestFinishDoesNotReportAnOfflineModeThatItCannotSet(t *testing.T) {
 	require.Contains(t, output, "the source stays readable")
 	require.NotContains(t, output, "now accepts only accounts")
 }
+
+func TestFinishRefusesToLeaveStaleRowsToAGlobalReader(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		const errorAccountLocked = 3118
+		k.createLedger()
+		k.execute("CREATE DATABASE other", "CREATE USER reports, app IDENTIFIED BY 'secret'", "GRANT SELECT ON *.* TO reports", "GRANT SELECT ON shop.* TO app")
+		k.follow("--databases", database)
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		k.requireRejection("stale rows to `reports`@`%`, with", "migrate", "finish")
+		k.RunCLI("migrate", "finish", "--accept-stale-reads")
+		require.Equal(t, errorAccountLocked, k.tryLoginAt(k.sourceEndpoint, "app", "secret"))
+	})
+}

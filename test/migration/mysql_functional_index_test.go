@@ -64,3 +64,16 @@ func TestIndexesOnExpressionsAreTakenOver(t *testing.T) {
 	k.RunCLI("migrate", "rollback")
 	k.requireSameData()
 }
+
+func TestReverseStreamIsRefusedForAnIndexThatSessionsWriteInAnotherZone(t *testing.T) {
+	k := newMySQLTakeover(t, 1, "--default-time-zone=+02:00")
+	k.execute("CREATE TABLE visits (id INT PRIMARY KEY, at TIMESTAMP NULL, KEY by_day ((DATE(at))))")
+	k.follow()
+	session := k.openSession(k.source)
+	_, err := session.ExecContext(t.Context(), "SET time_zone = '+05:00'")
+	require.NoError(t, err)
+	require.Contains(t, k.requireRejection("functional index `by_day`", "migrate", "cutover"), "--no-reverse-stream")
+	_, err = session.ExecContext(t.Context(), "SET time_zone = '+2:00'")
+	require.NoError(t, err)
+	k.RunCLI("migrate", "cutover")
+}

@@ -1,12 +1,16 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 )
@@ -26,6 +30,40 @@ func (s Session) lockStaleReaders(ctx context.Context, current state.Record) (no
 		note, err = s.lockAndDisconnect(ctx, query)
 	}
 	return strings.TrimSpace(note + "\n" + revocationNote), errors.Join(err, revocationError)
+}
+
+// RejectGlobalReaders fails if the source cannot go offline, and has application accounts that neither a lock nor a revocation keeps from
+// reading stale rows. A source that cannot be asked passes, because Finish must also end a migration whose source is gone.
+func RejectGlobalReaders(ctx context.Context, store *recordstore.Store, current state.Record) error {
+	const maxListedCount, timeout = 10, 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	names, cause := listGlobalReaders(ctx, store, current)
+	if len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("cannot finish: the old source stays readable because %w, and would serve stale rows to %s, with a global SELECT. Limit that privilege to other "+
+		"databases, or pass --accept-stale-reads", cause, strings.Join(names[:min(len(names), maxListedCount)], ", "))
+}
+
+// listGlobalReaders returns no names after a failure. With names, cause is the result of validateCompleteMigration.
+func listGlobalReaders(ctx context.Context, store *recordstore.Store, current state.Record) (names []string, cause error) {
+	conn, err := source.Connect(ctx, current.Source)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	session := Session{Conn: conn, store: store}
+	if !conn.Profile().HasServerOptions {
+		return nil, nil
+	} else if cause = session.validateCompleteMigration(ctx, current); cause == nil {
+		return nil, nil
+	}
+	rows, err := conn.Query(ctx, session.formatApplicationAccountsQuery(current)+" AND Select_priv = 'Y' ORDER BY 1, 2")
+	for _, row := range rows {
+		names = append(names, catalog.QuoteIdentifier(row[0])+"@"+catalog.QuoteIdentifier(row[1]))
+	}
+	return names, cmp.Or(err, cause)
 }
 
 func (s Session) lockAndDisconnect(ctx context.Context, query string) (note string, err error) {

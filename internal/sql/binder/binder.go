@@ -167,6 +167,8 @@ type binder struct {
 	isTableDefinition bool
 	// callsStoredFunction is mayCallStoredFunction for the statement. It is nil for a single expression.
 	callsStoredFunction func() bool
+	// selectedTruncations are the truncated results of date arithmetic in the queries of a write, unless it stores their hidden fields.
+	selectedTruncations []plan.Expression
 	// literalCollation, unless zero, replaces collation_connection for literals.
 	literalCollation catalog.Collation
 }

@@ -74,6 +74,7 @@ func (b *binder) restoreSelectedFields(source relation, index int, target *catal
 	if restored == selected.Value || expression.IsVolatile(restored) || expression.HasSubquery(restored) {
 		return selected.Column
 	}
+	b.selectedTruncations = slices.DeleteFunc(b.selectedTruncations, func(e plan.Expression) bool { return e == selected.Value })
 	added := b.Allocator.NewColumn(selected.Column.Name, restored.Type())
 	project.Items = append(project.Items, plan.Definition{Column: added, Value: restored})
 	return added
@@ -94,6 +95,7 @@ func (b *binder) convertCopiedColumns(source relation, targets []*column) plan.N
 			values[i] = b.convertCopiedValue(values[i], target.definition)
 		}
 	}
+	b.rejectStoredTruncations(source, targets)
 	if slices.Equal(values, originals[:len(targets)]) {
 		return source.node
 	}

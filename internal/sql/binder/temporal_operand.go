@@ -56,6 +56,8 @@ func getTemporalRead(name string, operandIndex int) temporalRead {
 // bindOperands binds the operands of the named operation or built-in function.
 func (s *scope) bindOperands(name string, trees []ast.Expression) []plan.Expression {
 	operands := s.bindExpressions(trees)
+	s.validateRetypedVariables(name, operands)
+	s.rejectHiddenFieldReads(name, operands)
 	// The keys of existing index entries must not change. ROLLUP finds its keys within other expressions.
 	if s.ctx.IsIndexKey || s.block != nil && s.block.hasRollup {
 		return operands
@@ -153,7 +155,11 @@ func (s *scope) readHiddenFields(trees []ast.Expression, bound plan.Expression) 
 	if !untruncated.Type().Kind.IsTemporal() {
 		return untruncated
 	}
-	return s.newCall("truncated temporal", untruncated, &expression.Constant{Value: sqlvalue.Value{Type: call.Type()}})
+	truncated := s.newCall("truncated temporal", untruncated, &expression.Constant{Value: sqlvalue.Value{Type: call.Type()}})
+	if s.writes && s.clause == clauseSelect && s.block != nil && s.block.isQuery && !expression.ReturnsOperand(untruncated) {
+		s.selectedTruncations = append(s.selectedTruncations, truncated)
+	}
+	return truncated
 }
 
 // restoreStoredFields returns what MySQL stores in target for value. Date arithmetic passes its hidden fields on to a temporal column.

@@ -3,6 +3,7 @@ package builtin
 import (
 	"cmp"
 	"math"
+	"strings"
 
 	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
@@ -50,6 +51,24 @@ func bindTruncatedTemporal(b *binder) *Function {
 		result, _ := convertJSONTemporal(&c.Context, c.get(0), resultType.Kind, resultType)
 		return result
 	})
+}
+
+// bindExactTemporal is bindTruncatedTemporal that fails instead of dropping a field.
+func bindExactTemporal(b *binder) *Function {
+	resultType := b.types[1]
+	return newLazy(resultType, func(c *Call) datum { return c.truncateExactly(c.get(0), resultType) })
+}
+
+func (c *Call) truncateExactly(v value, t *sqlvalue.Type) datum {
+	if v.IsNull() {
+		return nil
+	}
+	whole, _ := convertJSONTemporal(&c.Context, v, t.Kind, v.Type)
+	truncated, _ := convertJSONTemporal(&c.Context, v, t.Kind, t)
+	if truncated != whole {
+		return c.Reject("JSON_VALUE of '%s' in this position, because RETURNING %s drops a part of it; use RETURNING DATETIME(6) or TIME(6), or CAST the extracted text", c.ToUTF8(v), strings.ToUpper(t.Kind.String()))
+	}
+	return truncated
 }
 
 // getReturnedKind returns the kind in RETURNING, which decides the texts that a temporal JSON_VALUE accepts.

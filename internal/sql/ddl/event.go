@@ -32,6 +32,20 @@ func lacksCharacterOf(collation catalog.Collation, text string) bool {
 	return !isExact
 }
 
+// CheckEventLiterals fails if the old source, which stores the session's collation at every ALTER EVENT, would lose a character of a body in change.
+func CheckEventLiterals(change *catalog.Change, session *Session) error {
+	if change == nil {
+		return nil
+	}
+	for _, object := range change.PutObjects {
+		if object.Kind == catalog.ObjectEvent && object.Collation != session.Collation && lacksCharacterOf(session.Collation, object.Body) {
+			return sqlerror.NewUnsupported("ALTER EVENT in the character set %s before `transload migrate finish`, because the old source would replace characters "+
+				"of the event's body with '?'; run SET NAMES utf8mb4 first", session.Collation.CharsetName())
+		}
+	}
+	return nil
+}
+
 // putEvent plans CREATE EVENT and ALTER EVENT.
 func (p *planner) putEvent() {
 	s, name := p.statement, p.statement.Names[0]

@@ -48,7 +48,7 @@ func (s *Session) getAccess() (*accounts.Access, error) {
 		if key.isLogin {
 			access = set.GetClientAccess(s.account, s.roles, s.options.Client.Address)
 		} else {
-			access = set.GetClientAccess(s.account, s.engine.listInitialRoles(s.account), s.account.Host)
+			access = set.GetClientAccess(s.account, nil, s.account.Host) // A definer has only its default roles.
 		}
 		access = access.WithCombinedPatterns(s.values.CombinesGrantPatterns())
 		s.privileges.byAccount[key] = access
@@ -67,7 +67,7 @@ func (s *Session) refreshAccounts(ctx context.Context) error {
 }
 
 func (s *Session) describeRoles(set *accounts.Set) string {
-	return fmt.Sprintf("%#v %t %d %#v", s.roles, s.values.CombinesGrantPatterns(), s.engine.GetGlobalNumber("activate_all_roles_on_login"), set.ListWiderAccounts(s.options.Account, s.options.Client.Address))
+	return fmt.Sprintf("%#v %t %#v", s.roles, s.values.CombinesGrantPatterns(), set.ListWiderAccounts(s.options.Account, s.options.Client.Address))
 }
 
 // Roles returns the roles of the login or of SET ROLE. Nil stands for the default roles.

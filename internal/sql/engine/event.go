@@ -45,6 +45,7 @@ func (s *Session) RunEvent(ctx context.Context, event *catalog.Object, hook txn.
 	}
 	s.locks.CommitHook, s.variables.Values["time_zone"] = hook, event.Schedule.TimeZone
 	s.runningSchedule, s.counters.RowCount = event.Schedule, -1
+	s.roles, s.privileges = nil, privileges{} // activate_all_roles_on_login does not apply to a definer.
 	s.refreshSettings()
 	sqlContext := s.NewContext(ctx)
 	return s.runRecovering(func() error {

@@ -28,7 +28,7 @@ func (e *Engine) GetPasswordDefaults() accounts.PasswordDefaults {
 // GetSlowQueryThreshold returns long_query_time, or zero if it was never set.
 func (s *Session) GetSlowQueryThreshold() time.Duration { return s.settings.SlowQueryThreshold }
 
-// listInitialRoles returns the roles that are active for a new session or for a definer. It is nil for an unknown account.
+// listInitialRoles returns the roles that are active for a new session. It is nil for an unknown account.
 func (e *Engine) listInitialRoles(name accounts.Name) *[]accounts.Name {
 	if e.config.Accounts == nil {
 		return nil

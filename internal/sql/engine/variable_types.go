@@ -61,12 +61,12 @@ func (s *Session) recordPreparedTypes(query *ast.Query, statement *Statement) {
 }
 
 // GetUserVariableType implements expression.Session.
-func (s *Session) GetUserVariableType(name string) *sqlvalue.Type {
+func (s *Session) GetUserVariableType(name string) (t, firstType *sqlvalue.Type) {
 	v, currentType := &s.variableTypes, s.GetUserVariable(name).Type
 	if !s.values.DerivesParameterTypes() { // Such a version resolves the statement again for each execution.
-		return currentType
+		return currentType, currentType
 	}
-	firstType := currentType
+	firstType = currentType
 	if v.program != nil {
 		object := v.program.Program.Object
 		read := variableRead{catalog.NewObjectKey(object.Kind, object.Database, object.Name), v.plannedQuery.Offset, name}
@@ -82,7 +82,7 @@ func (s *Session) GetUserVariableType(name string) *sqlvalue.Type {
 	} else if v.prepared != nil && v.plannedQuery != nil && v.prepared.schemaVersion == s.getSchemaVersion() {
 		firstType = cmp.Or(v.prepared.types[name], currentType)
 	}
-	return generic.IfElse(keepsFirstType(firstType, currentType), firstType, currentType)
+	return generic.IfElse(keepsFirstType(firstType, currentType), firstType, currentType), firstType
 }
 
 // keepsFirstType reports whether a value of type current is converted to first. In the other cases MySQL keeps the value's own

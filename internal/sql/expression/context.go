@@ -36,7 +36,8 @@ type Session interface {
 	// GetUserVariable returns NULL of sqlvalue.TypeNull for a variable that is not set. name is in lowercase.
 	GetUserVariable(name string) sqlvalue.Value
 	// GetUserVariableType returns the type in which the statement that is being planned reads the variable.
-	GetUserVariableType(name string) *sqlvalue.Type
+	// firstType is the one that MySQL has derived for that read, which is not always kept.
+	GetUserVariableType(name string) (t, firstType *sqlvalue.Type)
 	// SetUserVariable converts and assigns value.
 	SetUserVariable(ctx *Context, name string, value sqlvalue.Value) error
 }

@@ -128,7 +128,10 @@ func (f *Properties) RecordSelectList(items []Expression) { f.recordUse(items, u
 
 // HasSameVariableTypes reports whether each user variable that the plan reads has the type that it was bound with.
 func (f *Properties) HasSameVariableTypes(ctx *Context) bool {
-	return !slices.ContainsFunc(f.variableReads, func(read *UserVariable) bool { return ctx.Session.GetUserVariableType(read.Name) != read.initialType })
+	return !slices.ContainsFunc(f.variableReads, func(read *UserVariable) bool {
+		t, firstType := ctx.Session.GetUserVariableType(read.Name)
+		return t != read.initialType || classifyRetyping(t, firstType) != read.retyping
+	})
 }
 
 // CheckDefinition returns the error that a constant in e, an expression of a new table, causes in MySQL. ctx.IsStrict applies.

@@ -22,6 +22,7 @@ type UserVariable struct {
 	valueType  *sqlvalue.Type
 	// initialType is the type of the variable when a read was bound.
 	initialType *sqlvalue.Type
+	retyping    retyping
 	// takesPeerType says that the operands beside this read decide its type; see adoptPeerTypes.
 	takesPeerType bool
 }
@@ -69,8 +70,8 @@ func GetNullVariableType(previousType, assignedType *sqlvalue.Type) *sqlvalue.Ty
 // NewVariableRead returns @name, which must be in lowercase. mayBeAssigned says that a stored function of the statement may set it.
 // assignedType is nil, or the type of an assignment of the variable that was bound before this read.
 func NewVariableRead(ctx *Context, name string, isAssigned, mayBeAssigned bool, assignedType *sqlvalue.Type) Expression {
-	t := ctx.Session.GetUserVariableType(name)
-	read := &UserVariable{Name: name, IsAssigned: isAssigned, valueType: t, initialType: t, takesPeerType: isAssigned && assignedType == nil && t == UnsetVariableType}
+	t, firstType := ctx.Session.GetUserVariableType(name)
+	read := &UserVariable{Name: name, IsAssigned: isAssigned, valueType: t, initialType: t, retyping: classifyRetyping(t, firstType), takesPeerType: isAssigned && assignedType == nil && t == UnsetVariableType}
 	if kept := keptNumberTypes[t]; kept != nil && (isAssigned || mayBeAssigned) {
 		read.valueType = kept
 	} else if isAssigned && (t == nullTextType || t == UnsetVariableType && assignedType != sqlvalue.TypeNull) {

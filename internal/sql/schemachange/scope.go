@@ -106,7 +106,7 @@ func (e *execution) checkScope(ctx context.Context, transaction *logentry.Transa
 		}
 	}
 	return cmp.Or(scope.CheckExternalReferences(e.epoch.State().Catalog, transaction.Catalog, classification.Action), scope.CheckExpressions(result, &e.Session),
-		scope.CheckExternalObjects(classification, transaction.Catalog), scope.CheckRowFormats(e.epoch.State().Catalog, transaction.Catalog),
+		ddl.CheckEventLiterals(transaction.Catalog, &e.Session), scope.CheckExternalObjects(classification, transaction.Catalog), scope.CheckRowFormats(e.epoch.State().Catalog, transaction.Catalog),
 		e.checkRowCounts(ctx, transaction.Catalog, &scope.SourceLimits))
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 const maxPacketSize = 1 << 30
@@ -127,10 +128,11 @@ func (s *Server) relayConnection(ctx context.Context, client net.Conn, targetAdd
 		defer client.Close()
 		_, _ = io.Copy(client, target) // Either side notices the end of its connection.
 	}()
+	var prepared preparedQuery
 	for reader, writer := wire.NewReader(client), wire.NewWriter(target); ; {
 		payload, err := reader.ReadPacket(maxPacketSize)
 		if isCommand := reader.Sequence == 0 && len(payload) > 0; isCommand && payload[0] == mysql.COM_QUERY {
-			payload = append([]byte{mysql.COM_QUERY}, s.replaceStatement(string(payload[1:]))...)
+			payload = append([]byte{mysql.COM_QUERY}, s.replaceStatement(prepared.resolve(string(payload[1:])))...)
 		} else if isCommand && s.sendBinlog(wire.NewWriter(client), payload) {
 			continue
 		}
@@ -138,6 +140,22 @@ func (s *Server) relayConnection(ctx context.Context, client net.Conn, targetAdd
 			return
 		}
 	}
+}
+
+// preparedQuery is the text that a session of the migration has assigned for its next EXECUTE.
+type preparedQuery struct{ text string }
+
+// resolve returns the statement to run for command, so that the rules see a prepared query as a direct one.
+func (p *preparedQuery) resolve(command string) string {
+	if literal, isAssignment := strings.CutPrefix(command, "SET @transload_query = _binary "); isAssignment {
+		p.text = lexer.NewCursor(literal, lexer.Mode{}).Token.Unquote(lexer.Mode{})
+		return "DO 0"
+	} else if strings.HasPrefix(command, "PREPARE transload_query") {
+		return "DO 0"
+	} else if command == "EXECUTE transload_query" {
+		return p.text
+	}
+	return command
 }
 
 func sendPacket(writer *wire.Writer, sequence uint8, payload []byte) error {

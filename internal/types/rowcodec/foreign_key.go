@@ -34,6 +34,8 @@ type KeySearch struct {
 	// sortKeys has, by position, the sort key that a value must have. It is without trailing spaces for those of trimmedColumns.
 	sortKeys       map[int][]byte
 	trimmedColumns []int
+	// unpadded and padded are the values of Prefixes, if there are trimmedColumns.
+	unpadded, padded []Value
 }
 
 // NewKeySearch returns the search in index of table for the values that row has in originColumns of origin. None of them may be NULL.
@@ -60,6 +62,7 @@ func NewKeySearch(table *catalog.Table, index *catalog.Index, origin *catalog.Ta
 	}
 	search.Prefixes = [][]byte{AppendIndexPrefix(nil, table, index, values...)}
 	if len(paddedParts) > 0 {
+		search.unpadded, search.padded = slices.Clone(values), values
 		for _, i := range paddedParts {
 			search.trimmedColumns = append(search.trimmedColumns, index.Parts[i].Column)
 			values[i] = PadChar(origin, originColumns[i], values[i])
@@ -104,21 +107,30 @@ func NewCascadeSearch(table *catalog.Table, index *catalog.Index, origin *catalo
 // KeyRange has the index entries from Lower up to, but not including, Upper.
 type KeyRange struct{ Lower, Upper []byte }
 
-// ListPartlyPaddedRanges returns the entries of index whose value has another number of trailing spaces than those of Prefixes. s must be the
-// result of NewKeySearch for the same arguments. A key of several columns has no such ranges, because InnoDB finds only some of those rows.
-func (s KeySearch) ListPartlyPaddedRanges(index *catalog.Index, origin *catalog.Table, originColumns []int, row Row) (ranges []KeyRange) {
-	if len(s.trimmedColumns) == 0 || len(originColumns) > 1 {
-		return nil
-	}
-	encode := func(value Value) []byte { return AppendIndexPrefix(nil, s.table, index, value) }
-	t, value := &s.table.Columns[s.trimmedColumns[0]].Type, row[originColumns[0]]
-	padded := PadChar(origin, originColumns[0], value)
-	if len(padded) > len(value) {
-		ranges = append(ranges, newRangeBetween(encode(value), encode(padded)))
-	}
-	space, _ := Transcode(nil, t.Collation, catalog.CollationDefault, []byte(" "))
-	if len(TruncateCharacters(t.Collation, slices.Concat(padded, space), t.Length)) > len(padded) {
-		ranges = append(ranges, newRangeBetween(encode(padded), encode(slices.Concat(padded, bytes.Repeat(space, t.Length)))))
+// ListPartlyPaddedRanges returns the entries of index in which a value has another number of trailing spaces than those of Prefixes.
+// s must be a result of NewKeySearch for index.
+func (s KeySearch) ListPartlyPaddedRanges(index *catalog.Index) (ranges []KeyRange) {
+	for partIndex, value := range s.unpadded {
+		if !slices.Contains(s.trimmedColumns, index.Parts[partIndex].Column) {
+			continue
+		}
+		t, padded := &s.table.Columns[index.Parts[partIndex].Column].Type, s.padded[partIndex]
+		space, _ := Transcode(nil, t.Collation, catalog.CollationDefault, []byte(" "))
+		earlierValues := [][]Value{s.unpadded[:partIndex]}
+		if index.Parts[partIndex].Column != s.trimmedColumns[0] {
+			earlierValues = append(earlierValues, s.padded[:partIndex])
+		}
+		for _, earlier := range earlierValues {
+			encode := func(value Value) []byte {
+				return AppendIndexPrefix(nil, s.table, index, append(slices.Clip(earlier), value)...)
+			}
+			if len(padded) > len(value) {
+				ranges = append(ranges, newRangeBetween(encode(value), encode(padded)))
+			}
+			if len(TruncateCharacters(t.Collation, slices.Concat(padded, space), t.Length)) > len(padded) {
+				ranges = append(ranges, newRangeBetween(encode(padded), encode(slices.Concat(padded, bytes.Repeat(space, t.Length)))))
+			}
+		}
 	}
 	return ranges
 }

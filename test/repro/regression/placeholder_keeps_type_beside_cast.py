@@ -1,4 +1,4 @@
-"""A number for CAST(? AS CHAR) makes MySQL prepare the statement again, so code = ? compares text. The cluster still compares numbers.
+"""A number for CAST(? AS CHAR) makes MySQL prepare the statement again, so code = ? compares text.
 
 Control: the cast gets a text in both executions.
 """

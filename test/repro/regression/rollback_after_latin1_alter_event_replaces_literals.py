@@ -2,8 +2,7 @@
 
 Control: the statement alters the event from a utf8mb4 session.
 """
-# Depends on timing.
-import time
+import pymysql
 
 from harness import IS_CONTROL, Cluster, MySQL, expect, run_scenario, wait_until
 
@@ -16,8 +15,12 @@ def check_scenario() -> None:
                  "CREATE EVENT d.e ON SCHEDULE EVERY 1 SECOND DO BEGIN DELETE FROM d.jobs WHERE state = '完了'; INSERT INTO d.log (note) VALUES ('完了'); END")
     cluster.follow(source)
     cluster.run("migrate", "cutover")
-    node.query(f"SET NAMES {'utf8mb4' if IS_CONTROL else 'latin1'}", "ALTER EVENT d.e COMMENT 'nightly'")
-    time.sleep(2)
+    try:
+        node.query(f"SET NAMES {'utf8mb4' if IS_CONTROL else 'latin1'}", "ALTER EVENT d.e COMMENT 'nightly'")
+    except pymysql.MySQLError as error:
+        expect(error.args[0] == 1235 and not IS_CONTROL, f"ALTER EVENT failed: {error}")
+    node.query("SET NAMES latin1", "CREATE EVENT d.plain ON SCHEDULE EVERY 1 DAY DO DO 'a'", "ALTER EVENT d.plain DISABLE")
+    wait_until(lambda: node.query("SELECT 1 FROM d.log"), "a run")
     state_query = "SELECT note, (SELECT COUNT(*) FROM d.jobs) FROM d.log ORDER BY id DESC LIMIT 1"
     before = node.query(state_query)[0]
     cluster.run("migrate", "rollback")

@@ -1,0 +1,79 @@
+package binder
+
+import (
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/sqlvalue"
+)
+
+// temporal_operand.go cannot restore the hidden fields of a JSON_VALUE everywhere that MySQL reads them. In those positions, a value
+// that has such fields gets error 1235. A value without them has the same result either way.
+
+// requireExactValue makes value fail instead of dropping a field, if it is a call that can drop one.
+func (b *binder) requireExactValue(value plan.Expression) {
+	if !isCallOf(value, "json_value", "truncated temporal") || !value.Type().Kind.IsTemporal() || value.Type().Scale == sqlvalue.MaxTemporalScale ||
+		b.isTableDefinition || b.ctx.IsIndexKey {
+		return
+	}
+	call := value.(*expression.Call)
+	untruncated := call.Operands()[0]
+	if call.Name == "json_value" {
+		untruncated = b.newCall("untruncated json_value", call.Operands()...)
+	}
+	// The plan of a view or derived table already has this pointer.
+	*call = *b.newCall("exact temporal", untruncated, &expression.Constant{Value: sqlvalue.Value{Type: call.Type()}}).(*expression.Call)
+}
+
+// dateArithmeticNames are the functions that pass the hidden fields of an operand on to their result.
+var dateArithmeticNames = []string{"+ interval", "- interval", "addtime", "subtime", "timediff", "convert_tz", "to_seconds", "time_format"}
+
+// rejectHiddenFieldReads applies requireExactValue to the operands of the named function that are merged columns, and to a DATE whose time MySQL reads.
+func (s *scope) rejectHiddenFieldReads(name string, operands []plan.Expression) {
+	for index, operand := range operands {
+		if expression.IsRow(operand) || !operand.Type().Kind.IsTemporal() {
+			continue
+		}
+		isDate := operand.Type().Kind == catalog.KindDate
+		if isDate && (name == "timediff" || name == "unix_timestamp") {
+			s.requireExactValue(operand)
+		}
+		if read := getTemporalRead(name, index); read != readStored && (!isDate || read < readFraction) || slices.Contains(dateArithmeticNames, name) {
+			s.requireExactMergedColumn(operand)
+		}
+	}
+}
+
+// requireExactMergedColumn applies requireExactValue to the definition of value, if that is a column of a merged view or derived table.
+func (s *scope) requireExactMergedColumn(value plan.Expression) {
+	for _, t := range s.visible.tables {
+		if !t.isMerged {
+			continue
+		}
+		for _, c := range t.columns {
+			if c.value != value {
+				continue
+			}
+			for c.source != nil && c.source.column != nil && c.source.column.table.isMerged {
+				c = c.source.column
+			}
+			if c.source != nil {
+				s.requireExactValue(c.source.value)
+			}
+		}
+	}
+}
+
+// rejectStoredTruncations applies requireExactValue to the date arithmetic in source, if it may reach a temporal column without its hidden fields.
+func (b *binder) rejectStoredTruncations(source relation, targets []*column) {
+	for index, target := range targets {
+		if target.definition.Type.Kind.IsTemporal() && source.columns[index].Origin.Table == nil {
+			for _, truncated := range b.selectedTruncations {
+				b.requireExactValue(truncated)
+			}
+			return
+		}
+	}
+}
