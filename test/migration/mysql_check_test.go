@@ -109,7 +109,7 @@ func TestCutoverComparesDDLThatPrecedesTheFence(t *testing.T) {
 	k.createLedger()
 	k.follow()
 	k.armFailpoint("cutover-before-fence", "")
-	waitForCutover := k.startCLI("migrate", "cutover")
+	waitForCutover := k.startCLI("migrate", "cutover", "--accept-unlogged-writes")
 	k.waitForFailpoint("cutover-before-fence")
 	k.executeUnlogged("UPDATE totals SET entry_count = 7")
 	k.execute("ALTER TABLE totals ADD note INT")
@@ -194,7 +194,7 @@ func TestCascadeFromADivergedParentIsRepaired(t *testing.T) {
 func TestRollbackComparesAlteredTables(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	k.followDivergedParent()
-	k.RunCLI("migrate", "cutover")
+	k.RunCLI("migrate", "cutover", "--accept-unlogged-writes")
 	cluster := k.connect(k.Leader())
 	clustertest.Execute(t, cluster, "ALTER TABLE parent ADD note INT", "DELETE FROM parent WHERE id = 2")
 	k.requireRejection("`shop`.`parent`: row", "migrate", "rollback")
