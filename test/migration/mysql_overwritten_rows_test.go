@@ -39,7 +39,7 @@ func TestOverwrittenRowsAreSavedFromTheirBeforeImages(t *testing.T) {
 
 		// The update leaves row 2 as it is on the source, whose binlog then omits it.
 		k.executeUnlogged("UPDATE items SET amount = 1 WHERE id = 2")
-		k.executeUnlogged("UPDATE IGNORE items SET note = 'é; \\\\''', content = x'00ff', document = '{\"k\": [1, \"\\\\\"\"]}', "+
+		k.executeUnlogged("UPDATE IGNORE items SET note = 'é; \\\\''', content = x'00ff', document = '{\"k\": [1, \"\\\\\"\"]}', " +
 			"size = 'm', at = '2024-01-02 03:04:05.678', ratio = 1e-300, day = '0000-00-00' WHERE id = 3")
 		updatedRow := readSourceRow("3")
 		clustertest.Execute(t, k.connect(k.Leader()), "UPDATE keyless SET n = 2", "UPDATE items SET amount = 1")
