@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -75,6 +76,33 @@ func TestRollbackUnfencesTheSourceOnlyOnceItHasEveryTransaction(t *testing.T) {
 			k.waitForSource(func(state *mysqlfake.State) bool { return len(state.Channels) == 0 })
 		})
 	}
+}
+
+func TestBinlogIsKeptBeyondItsRetentionUntilTheOldSourceHasIt(t *testing.T) {
+	k := newFakeTakeover(t)
+	k.cluster.config.BinlogRetention = time.Second
+	k.cluster.restart()
+	k.startFollowing()
+	k.cutOver()
+	k.commitOnCluster(2)
+	applied := queryValue(t, k.cluster.pool, "SELECT @@global.gtid_executed")
+	time.Sleep(k.cluster.config.BinlogRetention / 4) // The later transactions are in another file.
+	k.commitOnCluster(2)
+	// The position is recorded after all four transactions have expired.
+	k.setVariable("gtid_executed", applied)
+	clustertest.WaitUntil(t, func() error {
+		if purged := queryValue(t, k.cluster.pool, "SELECT @@global.gtid_purged"); purged != applied {
+			return fmt.Errorf("gtid_purged: expected %s, actual %s", applied, purged)
+		}
+		return nil
+	})
+	pins := runOperation(k.takeover, admin.GetStatus, struct{}{}).Pins
+	require.Len(t, pins, 1)
+	require.Contains(t, pins[0].Cause, "the old source may need GTID number 3 ")
+	require.Positive(t, pins[0].Bytes)
+
+	runOperation(k.takeover, admin.FinishMigration, migration.FinishRequest{})
+	require.Empty(t, runOperation(k.takeover, admin.GetStatus, struct{}{}).Pins)
 }
 
 func TestApplierErrorMakesRollbackCompareTheRows(t *testing.T) {

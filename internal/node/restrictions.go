@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/node/admin"
 	"github.com/transload/transload/internal/node/archive"
 )
@@ -85,7 +86,10 @@ func (n *node) listBinlogPins() (pins []binlogPin) {
 		return nil
 	}
 	applied := n.machine.State()
-	for _, pin := range []binlogPin{{"the archive", archive.GetFirstUnshippedNumber(applied)}} {
+	for _, pin := range []binlogPin{
+		{"the archive", archive.GetFirstUnshippedNumber(applied)},
+		{"until `transload migrate finish`, the old source", reverse.GetFirstRequiredNumber(applied)},
+	} {
 		if pin.firstNumber != math.MaxUint64 {
 			pins = append(pins, pin)
 		}

@@ -25,11 +25,14 @@ func TestReverseStreamFollowsAnotherNodeWhileTheLeaderLacksItsTransactions(t *te
 	clustertest.Execute(t, k.connect(k.Leader()), "INSERT INTO entries VALUES (1, 'a')")
 
 	purging := k.Followers()[0]
-	purging.Arguments = append(purging.Arguments, "--retention=1s")
+	// Only the size limit purges what the old source lacks, and never the active file, which the short retention ends.
+	purging.Arguments = append(purging.Arguments, "--retention=1s", "--binlog-max-size=1")
 	clustertest.Restart(t, purging)
-	pool := k.connect(purging)
+	pool, leaderPool := k.connect(purging), k.connect(k.Leader())
+	inserted := queryValue(t, leaderPool, "SELECT @@global.gtid_executed")
 	clustertest.WaitUntil(t, func() error {
-		if missing := queryValue(t, pool, "SELECT GTID_SUBTRACT(@@global.gtid_executed, @@global.gtid_purged)"); missing != "" {
+		clustertest.Execute(t, leaderPool, "UPDATE entries SET id = id + 1")
+		if missing := queryValue(t, pool, "SELECT GTID_SUBTRACT('"+inserted+"', @@global.gtid_purged)"); missing != "" {
 			return fmt.Errorf("%s is not purged", missing)
 		}
 		return nil

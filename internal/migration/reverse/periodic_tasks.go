@@ -66,6 +66,7 @@ func (s *Stream) listChannelTasks(resync *memoryResync, current state.Record) []
 			}
 			return tuner.adaptSettings(ctx, current, status)
 		}},
+		{Name: "advance the binlog's pin", Run: (&positionRecorder{store: s.store, session: session}).recordPosition},
 		{Name: "detect manual commits", Run: func(ctx context.Context) error { return s.advanceBinlogScan(ctx, session.Conn) }},
 		{Name: "save overwritten rows", Run: func(ctx context.Context) error { return s.advanceOverwriteCheck(ctx, session) }},
 		{Name: "detect unsynced commits", Run: func(ctx context.Context) error { return s.detectUnsyncedCommits(ctx, session, current) }},
