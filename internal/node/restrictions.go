@@ -30,6 +30,7 @@ func (n *node) listThrottles(status consensus.Status, migrationStatus migration.
 	if sqlServer := n.sqlServer.Load(); sqlServer != nil {
 		const format = "the processors are saturated, and %d are waiting"
 		queued := sqlServer.MeasureQueues()
+		addIf(queued.LoginCount > 0, admin.ThrottleLogins, format, queued.LoginCount)
 		addIf(queued.TransactionCount > 0, admin.ThrottleTransactions, format, queued.TransactionCount)
 		addIf(queued.StatementCount > 0, admin.ThrottleStatements, format, queued.StatementCount)
 	}

@@ -109,7 +109,7 @@ func (s *Server) serveClient(socket net.Conn) {
 		c.reply(s.rejectConnection())
 		return
 	}
-	if !c.reply(c.runLogin(c.runHandshake)) {
+	if !c.reply(c.runLogin(c.runAdmittedHandshake)) {
 		return
 	}
 	c.serveCommands()

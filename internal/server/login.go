@@ -236,8 +236,8 @@ func (c *connection) verifyCachingSHA2(account *accounts.Account, scramble []byt
 	if registry.VerifyCachedScramble(account, c.nonce, scramble) {
 		return true, c.writer.WritePacket([]byte{mysql.MORE_DATE_HEADER, fastAuthSuccess})
 	}
-	password, isComplete, err := c.requestPassword()
-	return isComplete && registry.VerifyPassword(account, password), err
+	_, isValid, err := c.verifyPassword(account)
+	return isValid, err
 }
 
 // requestPassword runs the full exchange of caching_sha2_password.
@@ -266,7 +266,10 @@ func (c *connection) receiveEncryptedPassword(message []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
-	password, _ := rsa.DecryptOAEP(sha1.New(), nil, key, message, nil)
+	var password []byte
+	if err := c.runAdmitted(func() { password, _ = rsa.DecryptOAEP(sha1.New(), nil, key, message, nil) }); err != nil {
+		return nil, err
+	}
 	for index := range password {
 		password[index] ^= c.nonce[index%len(c.nonce)]
 	}

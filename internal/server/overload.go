@@ -16,11 +16,11 @@ type TransactionLimiter interface {
 }
 
 // QueueLengths counts the work that waits for admission.
-type QueueLengths struct{ TransactionCount, StatementCount int }
+type QueueLengths struct{ LoginCount, TransactionCount, StatementCount int }
 
 // MeasureQueues returns the current QueueLengths.
 func (s *Server) MeasureQueues() QueueLengths {
-	return QueueLengths{TransactionCount: s.config.TransactionLimiter.GetWaiterCount(), StatementCount: s.config.Scheduler.GetWaiterCount()}
+	return QueueLengths{s.config.LoginLimiter.GetWaiterCount(), s.config.TransactionLimiter.GetWaiterCount(), s.config.Scheduler.GetWaiterCount()}
 }
 
 // admitTransaction precedes a transaction, or a statement outside one, that needs the leader. A rejection has error 1213, because

@@ -51,10 +51,10 @@ func (c *connection) verifyProxiedCachingSHA2(account *accounts.Account) (bool, 
 		}
 		return true, nil
 	}
-	password, isComplete, err := c.requestPassword()
+	password, isValid, err := c.verifyPassword(account)
 	c.credential.Digest = new(sha256.Sum256([]byte(password)))[:]
 	c.credential.RequestPassword = func() (string, error) { return password, nil }
-	return isComplete && c.server.config.Accounts.VerifyPassword(account, password), err
+	return isValid, err
 }
 
 // openProxiedSession completes the login of a proxied account.

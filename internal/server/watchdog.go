@@ -33,6 +33,9 @@ type watchedSocket struct {
 	wait          atomic.Uint32
 	progressCount atomic.Uint64
 
+	// handshakeSlot is nil after the handshake.
+	handshakeSlot *handshakeSlot
+
 	// observedCount and observedAt belong to the watchdog.
 	observedCount uint64
 	observedAt    time.Time
@@ -45,12 +48,18 @@ func (s *watchedSocket) setWait(wait socketWait) socketWait {
 }
 
 func (s *watchedSocket) Read(buffer []byte) (int, error) {
+	if s.handshakeSlot != nil {
+		return s.handshakeSlot.readSocket(buffer)
+	}
 	count, err := s.Socket.Read(buffer)
 	s.progressCount.Add(uint64(max(count, 0)))
 	return count, err
 }
 
 func (s *watchedSocket) Write(data []byte) (writtenSize int, err error) {
+	if s.handshakeSlot != nil {
+		s.handshakeSlot.endStage()
+	}
 	defer s.setWait(s.setWait(waitForWrite))
 	for writtenSize < len(data) && err == nil {
 		var count int

@@ -14,6 +14,7 @@ const (
 	ThrottleCommits      ThrottleTarget = "commits"
 	ThrottleTableWrites  ThrottleTarget = "table writes"
 	ThrottleBulkFiles    ThrottleTarget = "bulk files"
+	ThrottleLogins       ThrottleTarget = "logins"
 	ThrottleTransactions ThrottleTarget = "new transactions"
 	ThrottleStatements   ThrottleTarget = "long statements"
 	ThrottleSourceReads  ThrottleTarget = "source reads"
