@@ -18,14 +18,16 @@ const dependencySlotCount = 1 << 14
 type dependencyTracker struct {
 	// Barrier is the sequence number of the last transaction that conflicts with all others.
 	Barrier uint32
-	// Slots hold, by hash of a unique key, the sequence number of the last transaction that changed it.
+	// Slots hold, by hash of a unique key, the sequence number of the last transaction that changed it. A replica applies a
+	// transaction after all up to the one that it depends on, so a later number in a slot stands for the earlier ones too.
 	Slots [dependencySlotCount]uint32
 }
 
 // writeSet is what one transaction changes.
 type writeSet struct {
-	slots     []uint32
-	isBarrier bool
+	// The transaction follows the last changes of slots and readSlots, and becomes the last change of slots and overwrittenSlots.
+	slots, readSlots, overwrittenSlots []uint32
+	isBarrier                          bool
 	// freedKeys has the hashes of the secondary keys that it has freed. reusesKey says that it has taken one of them again.
 	freedKeys map[uint64]bool
 	reusesKey bool
@@ -33,19 +35,36 @@ type writeSet struct {
 }
 
 func (w *writeSet) reset() {
-	w.slots, w.isBarrier, w.freedKeys, w.reusesKey = w.slots[:0], false, nil, false
+	*w = writeSet{slots: w.slots[:0], readSlots: w.readSlots[:0], overwrittenSlots: w.overwrittenSlots[:0], keyBuffer: w.keyBuffer}
 }
 
-func (w *writeSet) addKey(key []byte) {
-	w.slots = append(w.slots, uint32(xxhash.Sum64(key)%dependencySlotCount))
+func computeSlot(key []byte) uint32 { return uint32(xxhash.Sum64(key) % dependencySlotCount) }
+
+func (w *writeSet) addKey(key []byte) { w.slots = append(w.slots, computeSlot(key)) }
+
+// hasUntrackedUniqueIndex reports whether table has a unique functional index, whose keys are not computed here.
+func hasUntrackedUniqueIndex(table *catalog.Table) bool {
+	return slices.ContainsFunc(table.DeclaredIndexes, func(index *catalog.Index) bool { return index.Unique })
+}
+
+// addTable orders the changes of a table whose conflicts no key shows. A replica scans a table without a key for each update and delete,
+// so those follow all earlier changes of the table. Inserts commute, and follow only the last update or delete.
+func (w *writeSet) addTable(table *catalog.Table, isInsert bool) {
+	const anyChangeTag, exclusiveChangeTag = 'a', 'e'
+	computeTableSlot := func(tag byte) uint32 {
+		w.keyBuffer = binary.BigEndian.AppendUint32(append(w.keyBuffer[:0], tag), table.ID)
+		return computeSlot(w.keyBuffer)
+	}
+	anyChange, exclusiveChange := computeTableSlot(anyChangeTag), computeTableSlot(exclusiveChangeTag)
+	if isInsert && !hasUntrackedUniqueIndex(table) {
+		w.readSlots, w.overwrittenSlots = append(w.readSlots, exclusiveChange), append(w.overwrittenSlots, anyChange)
+	} else {
+		w.slots = append(w.slots, anyChange, exclusiveChange)
+	}
 }
 
 // addUniqueKeys adds the secondary keys that a change frees or takes, by collation weight. An absent image is nil.
 func (w *writeSet) addUniqueKeys(table *catalog.Table, before, after rowcodec.Row) {
-	// A replica finds rows without a key by scanning, and functional indexes have no keys here.
-	if table.HasRowID() || slices.ContainsFunc(table.DeclaredIndexes, func(index *catalog.Index) bool { return index.Unique }) {
-		w.isBarrier = true
-	}
 	for _, index := range table.Indexes {
 		if !index.Unique || before != nil && after != nil && rowcodec.EqualParts(index, before, after) {
 			continue
@@ -103,10 +122,16 @@ func (d *dependencyTracker) addTransaction(sequenceNumber uint32, changed *write
 	}
 	// MySQL takes 0 for an unknown dependency and applies such a transaction alone, so all depend on the file's first.
 	lastCommitted = max(d.Barrier, min(sequenceNumber-1, 1))
+	for _, slot := range changed.readSlots {
+		lastCommitted = max(lastCommitted, d.Slots[slot])
+	}
 	for _, slot := range changed.slots {
 		if d.Slots[slot] != sequenceNumber {
 			lastCommitted, d.Slots[slot] = max(lastCommitted, d.Slots[slot]), sequenceNumber
 		}
+	}
+	for _, slot := range changed.overwrittenSlots {
+		d.Slots[slot] = sequenceNumber
 	}
 	if changed.reusesKey {
 		return sequenceNumber - 1

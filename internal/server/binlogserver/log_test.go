@@ -375,14 +375,7 @@ func TestLogicalClockOrdersConflictingTransactions(t *testing.T) {
 	n.apply(buildInsert(2, "y", startTime))
 	n.apply(&logentry.Transaction{Origin: logentry.OriginClient, CommitTime: startTime, Statement: &logentry.Statement{SQL: "CREATE DATABASE d"}})
 	n.apply(buildInsert(4, "z", startTime))
-	var actual []byte
-	for _, event := range n.requireEvents(binlog.DumpRequest{}).events {
-		if binlog.ParseHeader(event).Type == binlog.EventGTID {
-			const lastCommittedOffset = binlog.HeaderSize + 26
-			actual = append(actual, event[lastCommittedOffset])
-		}
-	}
-	require.Equal(t, []byte{0, 1, 1, 2, 4, 5}, actual)
+	require.Equal(t, []int{0, 1, 1, 2, 4, 5}, n.listDependencies())
 }
 
 func BenchmarkObserve(b *testing.B) {

@@ -101,7 +101,7 @@ func (l *Log) Observe(t *logentry.Transaction, before, after *statemachine.State
 			return err
 		}
 	}
-	writer := transactionWriter{Log: l, transaction: t, schema: after.Catalog, id: id, ordersKeyReuse: after.HasAppliedVersion11()}
+	writer := transactionWriter{Log: l, transaction: t, schema: after.Catalog, id: id, ordersKeyReuse: after.HasAppliedVersion11(), ordersTables: after.HasAppliedVersion12}
 	writer.ordersUniqueIndexes = writer.ordersKeyReuse && l.options.IsFollowedByMySQL57 != nil && l.options.IsFollowedByMySQL57(after)
 	if err := writer.writeTransaction(); err != nil {
 		return l.recordError(fmt.Errorf("transaction %s: %w", id, err))

@@ -30,6 +30,8 @@ type transactionWriter struct {
 	ordersKeyReuse bool
 	// ordersUniqueIndexes is for MySQL 5.7, whose workers can miss a deadlock with the commit order, and then never stop.
 	ordersUniqueIndexes bool
+	// ordersTables is false while a member may run release 89daf07a, for which each change of such a table is a barrier.
+	ordersTables bool
 }
 
 func (w *transactionWriter) writeTransaction() (err error) {
@@ -204,6 +206,10 @@ func (w *transactionWriter) encodeRow(change *logentry.RowChange) error {
 		return err
 	}
 	hasDetails := w.transaction.Binlog != nil
+	if table.HasRowID() || hasUntrackedUniqueIndex(table) {
+		scratch.writeSet.addTable(table, before == nil)
+		scratch.writeSet.isBarrier = scratch.writeSet.isBarrier || !w.ordersTables
+	}
 	scratch.writeSet.addUniqueKeys(table, before, after)
 	if w.ordersUniqueIndexes {
 		scratch.writeSet.addUniqueIndexes(table, before, after, change.KeyChanged)
