@@ -25,19 +25,22 @@ const (
 
 var errInvalidFile = errors.New("validation failed")
 
-// listMissingFiles returns indexes into Manifest.Files, and resets the progress.
+// listMissingFiles returns indexes into Manifest.Files, and resets the progress. The sstables come last, because those that are
+// staged can be the base of a delta only with the other files.
 func (r *Receiver) listMissingFiles() []int {
-	var missing []int
+	var missing, missingTables []int
 	var receivedBytes int64
 	for index, file := range r.staged.Manifest.Files {
 		if info, err := r.options.FS.Stat(r.formatPath(filesDirectoryName, file.Path)); err == nil && info.Size() == file.Size {
 			receivedBytes += file.Size
+		} else if storage.IsTableFile(file.Path) {
+			missingTables = append(missingTables, index)
 		} else {
 			missing = append(missing, index)
 		}
 	}
 	r.resetProgress(receivedBytes)
-	return missing
+	return append(missing, missingTables...)
 }
 
 // partitionFiles divides missing, which has missingBytes, into at least one part. The parts have about equal sizes.
@@ -146,4 +149,17 @@ func (r *Receiver) receiveContent(ctx context.Context, stream io.Reader, file io
 		}
 	}
 	return nil
+}
+
+// exciseMissingFiles turns the staged files into a database without the sstables that are missing.
+func (r *Receiver) exciseMissingFiles(ctx context.Context) error {
+	var names []string
+	for _, index := range r.listMissingFiles() {
+		name := r.staged.Manifest.Files[index].Path
+		if names = append(names, name); !storage.IsTableFile(name) {
+			return fmt.Errorf("the staged checkpoint lacks %s", name)
+		}
+	}
+	_, err := storage.ExciseMissingTables(ctx, r.options.FS, r.formatPath(filesDirectoryName), names)
+	return err
 }

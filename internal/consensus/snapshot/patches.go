@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -84,14 +85,14 @@ func (s *Sender) openCheckpoint(current *offer) (_ *delta.Checkpoint, err error)
 	return current.checkpoint, err
 }
 
-// openDeltaStream returns a stream to the staged transfer's source.
-func (r *Receiver) openDeltaStream(ctx context.Context, rangeSize int64) (*meteredStream, []delta.Range, error) {
-	stream, err := r.options.Dial(ctx, r.staged.Source, deltaService)
+// openDeltaStream returns a stream to the source of target.
+func (r *Receiver) openDeltaStream(ctx context.Context, target transfer, rangeSize int64) (*meteredStream, []delta.Range, error) {
+	stream, err := r.options.Dial(ctx, target.Source, deltaService)
 	if err != nil {
 		return nil, nil, err
 	}
 	metered := &meteredStream{ctx: ctx, receiver: r, stream: stream, close: transport.CloseWhenDone(ctx, stream)}
-	ranges, err := transport.Exchange[[]delta.Range](metered, deltaRequest{ID: r.staged.Manifest.ID, RangeSize: rangeSize})
+	ranges, err := transport.Exchange[[]delta.Range](metered, deltaRequest{ID: target.Manifest.ID, RangeSize: rangeSize})
 	if _, isRemote := errors.AsType[transport.RemoteError](err); isRemote {
 		err = fmt.Errorf("%w: %w", errDeltaUnsuitable, err)
 	}
@@ -102,19 +103,43 @@ func (r *Receiver) openDeltaStream(ctx context.Context, rangeSize int64) (*meter
 	return metered, ranges, nil
 }
 
-// prepareDelta stages the local checkpoint, and sets the ranges of the transfer.
-func (r *Receiver) prepareDelta(ctx context.Context) error {
-	rangeSize := min(maximumRangeSize, max(minimumRangeSize, r.staged.Manifest.computeSize()/targetRangeCount))
-	stream, ranges, err := r.openDeltaStream(ctx, rangeSize)
+// beginDelta replaces the staged transfer with next, whose base is the staged data if reusesStagedData, and otherwise the local checkpoint.
+func (r *Receiver) beginDelta(ctx context.Context, next transfer, reusesStagedData bool) error {
+	rangeSize := min(maximumRangeSize, max(minimumRangeSize, next.Manifest.computeSize()/targetRangeCount))
+	stream, ranges, err := r.openDeltaStream(ctx, next, rangeSize)
 	if err != nil {
 		return err
 	}
 	stream.close()
-	if _, err := r.options.Checkpoint(r.formatPath(filesDirectoryName)); err != nil {
-		return fmt.Errorf("%w: %w", errDeltaUnsuitable, err)
+	if reusesStagedData {
+		err = r.convertToBase(ctx)
+	} else if err = r.Discard(); err == nil {
+		_, err = r.options.Checkpoint(r.formatPath(filesDirectoryName))
 	}
-	r.staged.Ranges = ranges
-	return diskfile.CreateDirectory(r.options.FS, r.formatPath(patchesDirectoryName))
+	if err != nil {
+		return errors.Join(fmt.Errorf("%w: %w", errDeltaUnsuitable, err), r.Discard())
+	}
+	if err := diskfile.CreateDirectory(r.options.FS, r.formatPath(patchesDirectoryName)); err != nil {
+		return err
+	}
+	next.Ranges = ranges
+	return r.stageTransfer(next)
+}
+
+// convertToBase ends the staged transfer, and leaves a database with all that it has received in filesDirectoryName.
+func (r *Receiver) convertToBase(ctx context.Context) error {
+	// The files change, so a crash from here on must not resume.
+	err := r.removeManifest()
+	if err == nil && r.staged.Ranges == nil {
+		err = r.exciseMissingFiles(ctx)
+	} else if err == nil {
+		err = r.applyPatches(r.listMissingPatches())
+	}
+	r.forgetTransfer()
+	if err != nil {
+		return err
+	}
+	return errors.Join(r.options.FS.RemoveAll(r.formatPath(patchesDirectoryName)), diskfile.SyncDirectory(r.options.FS, r.options.Directory))
 }
 
 func (r *Receiver) formatPatchPath(index int) string {
@@ -150,7 +175,7 @@ func (r *Receiver) receivePatches(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	for worker := range min(maximumWorkerCount, max(1, runtime.GOMAXPROCS(0)/2)) {
 		group.Go(func() error {
-			stream, _, err := r.openDeltaStream(ctx, 0)
+			stream, _, err := r.openDeltaStream(ctx, r.staged, 0)
 			if err != nil {
 				return err
 			}
@@ -178,10 +203,14 @@ func (r *Receiver) receivePatches(ctx context.Context) (err error) {
 	return group.Wait()
 }
 
-func (r *Receiver) applyPatches() error {
+// applyPatches omits the ranges with missingIndexes.
+func (r *Receiver) applyPatches(missingIndexes []int) error {
+	slices.Sort(missingIndexes)
 	var paths []string
 	for index := range r.staged.Ranges {
-		paths = append(paths, r.formatPatchPath(index))
+		if _, isMissing := slices.BinarySearch(missingIndexes, index); !isMissing {
+			paths = append(paths, r.formatPatchPath(index))
+		}
 	}
 	return delta.ApplyPatches(r.options.FS, r.formatPath(filesDirectoryName), paths)
 }

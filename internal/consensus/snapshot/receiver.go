@@ -52,6 +52,13 @@ type Progress struct {
 	ReceivedBytes, TotalBytes, NetworkBytes int64
 }
 
+// IsReusable reports whether the staged data would be the base of a delta from another checkpoint.
+func (p Progress) IsReusable() bool { return p.IsDelta || isDeltaBase(p.ReceivedBytes, p.TotalBytes) }
+
+func isDeltaBase(baseSize, snapshotSize int64) bool {
+	return float64(baseSize) > (1-maximumDeltaFraction)*float64(snapshotSize)
+}
+
 type transfer struct {
 	Source   string   `json:"source"`
 	Manifest Manifest `json:"manifest"`
@@ -122,9 +129,7 @@ func (r *Receiver) addProgress(receivedBytes, networkBytes int64) {
 
 // Discard deletes the staged transfer.
 func (r *Receiver) Discard() error {
-	r.mutex.Lock()
-	r.staged, r.progress = transfer{}, Progress{}
-	r.mutex.Unlock()
+	r.forgetTransfer()
 	// The manifest goes first, so that a crash never pairs it with fewer files.
 	if err := r.removeManifest(); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -135,6 +140,12 @@ func (r *Receiver) Discard() error {
 	return diskfile.CreateDirectory(r.options.FS, r.options.Directory)
 }
 
+func (r *Receiver) forgetTransfer() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.staged, r.progress = transfer{}, Progress{}
+}
+
 func (r *Receiver) removeManifest() error {
 	if err := r.options.FS.Remove(r.formatPath(manifestName)); err != nil {
 		return err
@@ -143,12 +154,12 @@ func (r *Receiver) removeManifest() error {
 }
 
 // Download stages a snapshot of at least minimumIndex from source. It continues
-// the staged transfer if source still has that checkpoint.
+// the staged transfer if source still has that checkpoint, and otherwise uses most of a staged snapshot as the base of a delta.
 func (r *Receiver) Download(ctx context.Context, source string, minimumIndex uint64) (Manifest, error) {
 	manifest, err := r.downloadOnce(ctx, source, minimumIndex)
 	if errors.Is(err, errDeltaUnsuitable) || errors.Is(err, delta.ErrUnreadable) {
 		r.options.Logger.Info("receiving the whole snapshot", "reason", err)
-		if err = r.beginTransfer(ctx, source, manifest, false); err == nil {
+		if err = r.beginFiles(transfer{Source: source, Manifest: manifest}); err == nil {
 			manifest, err = r.downloadOnce(ctx, source, minimumIndex)
 		}
 	}
@@ -179,7 +190,7 @@ func (r *Receiver) downloadOnce(ctx context.Context, source string, minimumIndex
 	defer transport.CloseWhenDone(ctx, stream)()
 	err = manifest.validate()
 	if err == nil && manifest.ID != r.staged.Manifest.ID {
-		err = r.beginTransfer(ctx, source, manifest, float64(r.options.LocalSize()) > (1-maximumDeltaFraction)*float64(manifest.computeSize()))
+		err = r.beginTransfer(ctx, transfer{Source: source, Manifest: manifest})
 	}
 	switch {
 	case err != nil:
@@ -191,17 +202,28 @@ func (r *Receiver) downloadOnce(ctx context.Context, source string, minimumIndex
 	}
 }
 
-func (r *Receiver) beginTransfer(ctx context.Context, source string, manifest Manifest, isDelta bool) error {
-	err := r.Discard()
-	r.staged = transfer{Source: source, Manifest: manifest}
-	if err == nil && isDelta {
-		err = r.prepareDelta(ctx)
+func (r *Receiver) beginTransfer(ctx context.Context, next transfer) error {
+	switch {
+	case r.Progress().IsReusable():
+		return r.beginDelta(ctx, next, true)
+	case isDeltaBase(r.options.LocalSize(), next.Manifest.computeSize()):
+		return r.beginDelta(ctx, next, false)
+	default:
+		return r.beginFiles(next)
 	}
+}
+
+func (r *Receiver) beginFiles(next transfer) error {
+	if err := r.Discard(); err != nil {
+		return err
+	}
+	return r.stageTransfer(next)
+}
+
+func (r *Receiver) stageTransfer(next transfer) error {
+	err := diskfile.WriteJSON(r.options.FS, r.formatPath(manifestName), formatVersion, next)
 	if err == nil {
-		err = diskfile.WriteJSON(r.options.FS, r.formatPath(manifestName), formatVersion, r.staged)
-	}
-	if err != nil {
-		r.staged = transfer{}
+		r.staged = next
 	}
 	return err
 }
@@ -227,7 +249,7 @@ func (r *Receiver) Install(ctx context.Context, install func(directory string) e
 		if err := r.removeManifest(); err != nil {
 			return err
 		}
-		if err := r.applyPatches(); err != nil {
+		if err := r.applyPatches(nil); err != nil {
 			return fmt.Errorf("apply the patches: %w", err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -290,4 +291,50 @@ func TestInterruptedInstallKeepsTheStagedFiles(t *testing.T) {
 	require.Error(t, receiver.Install(ctx, func(string) error { return ctx.Err() }))
 	progress, _ := source.requireTransfer(t, options)
 	require.Zero(t, progress.NetworkBytes)
+}
+
+// downloadPart ends a transfer from s once it has staged fraction of the snapshot.
+func (s testSource) downloadPart(t *testing.T, options ReceiverOptions, fraction float64) {
+	var receiver atomic.Pointer[Receiver]
+	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if opened := receiver.Load(); opened != nil && operation.Kind == errorfs.OpRename && strings.Contains(operation.Path, partialName) {
+			if progress := opened.Progress(); float64(progress.ReceivedBytes) > fraction*float64(progress.TotalBytes) {
+				return errorfs.ErrInjected
+			}
+		}
+		return nil
+	}))
+	opened, err := OpenReceiver(options)
+	require.NoError(t, err)
+	receiver.Store(opened)
+	_, err = opened.Download(t.Context(), s.address, 10)
+	require.ErrorIs(t, err, errorfs.ErrInjected)
+}
+
+func TestTransferContinuesFromAnotherSender(t *testing.T) {
+	// The senders have other files, and later ones have newer rows.
+	startSender := func(rowsPerTable, updatedPercent int) testSource {
+		return startSource(t, createDatabase(t, vfs.NewMem(), "/", dataset{12000, 1000, rowsPerTable, updateUniformly(updatedPercent)}))
+	}
+	first, second, third := startSender(200, 0), startSender(700, 1), startSender(500, 2)
+	for name, test := range map[string]struct {
+		// fractions are staged from first and from second. A maximumFraction of zero expects the files of third.
+		fractions       []float64
+		maximumFraction float64
+	}{
+		"most files":       {[]float64{0.9}, 0.25},
+		"few files":        {[]float64{0.3}, 0},
+		"files and deltas": {[]float64{0.85, 0.9}, 0.15},
+	} {
+		t.Run(name, func(t *testing.T) {
+			local := openDatabase(t, vfs.NewMem(), "/")
+			for index, fraction := range test.fractions {
+				sender := []testSource{first, second}[index]
+				sender.downloadPart(t, sender.buildOptions(local), fraction)
+			}
+			progress, _ := third.requireTransfer(t, third.buildOptions(local))
+			require.Equal(t, test.maximumFraction > 0, progress.IsDelta)
+			require.Less(t, float64(progress.NetworkBytes)/float64(progress.TotalBytes), cmp.Or(test.maximumFraction, 1.01))
+		})
+	}
 }

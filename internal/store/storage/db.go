@@ -78,10 +78,11 @@ func Open(directory string, options Options) (*DB, error) {
 // OpenReadOnly opens an existing database for reading, with a small cache. Failures reach the caller
 // only as errors of reads.
 func OpenReadOnly(fs vfs.FS, directory string) (*DB, error) {
-	return Open(directory, Options{
-		FS: fs, MemoryBudget: 1 << 20, Logger: slog.New(slog.DiscardHandler),
-		MustExist: true, readOnly: true, OnFailure: func(error) {},
-	})
+	return Open(directory, newReadOnlyOptions(fs))
+}
+
+func newReadOnlyOptions(fs vfs.FS) Options {
+	return Options{FS: fs, MemoryBudget: 1 << 20, Logger: slog.New(slog.DiscardHandler), MustExist: true, readOnly: true, OnFailure: func(error) {}}
 }
 
 // openForOneChange opens an existing database without flushes and compactions of its own.

@@ -46,6 +46,8 @@ type Options struct {
 	disableMemtableStall bool
 	// disableBackgroundWork is for a database that is opened for one change.
 	disableBackgroundWork bool
+	// mayLackTables is for a database whose sstables are only listed.
+	mayLackTables bool
 	// BeforeFlush is called before committed batches become durable. An error fails the flush.
 	BeforeFlush func() error
 	// HasCompactionSpace, if set, is polled by compactions, which are abandoned while it is false.
@@ -82,6 +84,7 @@ func newPebbleOptions(o Options) *pebble.Options {
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 4<<10, 32<<10
 	options.Logger = pebbleLogger{logger: o.Logger, onFailure: o.OnFailure}
 	options.ErrorIfNotExists, options.ReadOnly = o.MustExist, o.readOnly
+	options.DisableConsistencyCheck = o.mayLackTables
 	options.DisableAutomaticCompactions, options.DisableTableStats = o.disableBackgroundWork, o.disableBackgroundWork
 	// The replicated log is the only write-ahead log.
 	options.DisableWAL = true

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/record"
@@ -24,8 +25,40 @@ const deletedTableTag = 6
 // ExciseCorruptTables removes the corrupt sstables from the closed database in directory, and returns the size of the rest.
 // The result is no consistent state, since older versions of their keys reappear; it serves as the base of a delta transfer.
 func ExciseCorruptTables(ctx context.Context, filesystem vfs.FS, directory string) (size int64, err error) {
+	return exciseTables(ctx, filesystem, directory, func(path string) (bool, error) {
+		if err := ValidateTable(filesystem, path); !IsCorruption(err) {
+			return false, err
+		}
+		return true, nil
+	})
+}
+
+// ExciseMissingTables is ExciseCorruptTables for a partial copy of a checkpoint, which lacks the sstables with missingNames. It reads no sstable.
+func ExciseMissingTables(ctx context.Context, filesystem vfs.FS, directory string, missingNames []string) (size int64, err error) {
+	isMissing := map[string]bool{}
+	for _, name := range missingNames {
+		// Pebble lists only tables whose files exist.
+		path := filesystem.PathJoin(directory, name)
+		placeholder, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = placeholder.Close()
+		}
+		if isMissing[path] = true; err != nil {
+			return 0, err
+		}
+	}
+	return exciseTables(ctx, filesystem, directory, func(path string) (bool, error) { return isMissing[path], nil })
+}
+
+// IsTableFile reports whether name is that of an sstable in a checkpoint.
+func IsTableFile(name string) bool { return strings.HasSuffix(name, tableSuffix) }
+
+// tableFilter reports whether to remove the sstable at path.
+type tableFilter func(path string) (bool, error)
+
+func exciseTables(ctx context.Context, filesystem vfs.FS, directory string, isUnusable tableFilter) (size int64, err error) {
 	// Pebble can only delete a key range from every level, and the range of one small file may cover all data.
-	edit, err := buildSalvageEdit(ctx, filesystem, directory)
+	edit, err := buildSalvageEdit(ctx, filesystem, directory, isUnusable)
 	if err == nil {
 		err = appendManifestRecord(filesystem, directory, edit)
 	}
@@ -39,9 +72,11 @@ func ExciseCorruptTables(ctx context.Context, filesystem vfs.FS, directory strin
 	return salvaged.GetStatistics().TableBytes, salvaged.Close()
 }
 
-// buildSalvageEdit returns the manifest record that removes the corrupt sstables.
-func buildSalvageEdit(ctx context.Context, filesystem vfs.FS, directory string) (edit []byte, err error) {
-	damaged, err := OpenReadOnly(filesystem, directory)
+// buildSalvageEdit returns the manifest record that removes the unusable sstables.
+func buildSalvageEdit(ctx context.Context, filesystem vfs.FS, directory string, isUnusable tableFilter) (edit []byte, err error) {
+	options := newReadOnlyOptions(filesystem)
+	options.mayLackTables, options.disableBackgroundWork = true, true
+	damaged, err := Open(directory, options)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +94,7 @@ func buildSalvageEdit(ctx context.Context, filesystem vfs.FS, directory string) 
 				if err := ctx.Err(); err != nil {
 					return err
 				}
-				if err := ValidateTable(filesystem, damaged.getTablePath(table)); !IsCorruption(err) {
+				if isRemoved, err := isUnusable(damaged.getTablePath(table)); !isRemoved {
 					return err
 				}
 				mutex.Lock()
