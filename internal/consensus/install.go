@@ -15,8 +15,9 @@ import (
 
 const (
 	// The source of a partial transfer is awaited for minimumSourceTimeout,
-	// plus the time that it would take to fetch the staged bytes again.
-	minimumSourceTimeout relativeDuration = 10
+	// plus the time that it would take to fetch the staged bytes again, or to compare them at comparisonBytesPerSecond.
+	minimumSourceTimeout     relativeDuration = 10
+	comparisonBytesPerSecond                  = 400 << 20
 	// maximumSourceFailureCount is how often a reachable source may fail without
 	// progress before another is tried.
 	maximumSourceFailureCount = 3
@@ -109,7 +110,11 @@ func (r *replica) selectSnapshotSource(failureCounts map[string]int, lastProgres
 		if found := slices.IndexFunc(peers, func(other reachablePeer) bool { return other.PeerAddress == staged.Source }); found >= 0 {
 			return peers[found].Member
 		}
-		refetchTime := time.Duration(staged.ReceivedBytes/node.config.SnapshotBytesPerSecond) * time.Second
+		bytesPerSecond := node.config.SnapshotBytesPerSecond
+		if staged.IsReusable() {
+			bytesPerSecond = comparisonBytesPerSecond
+		}
+		refetchTime := time.Duration(staged.ReceivedBytes/bytesPerSecond) * time.Second
 		if time.Since(lastProgressTime) < min(snapshot.Expiry, minimumSourceTimeout.scale(node.config.ElectionTimeout)+refetchTime) {
 			return Member{}
 		}
@@ -124,13 +129,7 @@ func (r *replica) selectSnapshotSource(failureCounts map[string]int, lastProgres
 		return Member{}
 	}
 	computePenalty := func(other reachablePeer) int {
-		penalty := 4 * failureCounts[other.PeerAddress]
-		if other.Zone != node.config.Zone {
-			penalty += 2
-		}
-		if other.role == RoleLeader {
-			penalty++
-		}
+		penalty := 4*failureCounts[other.PeerAddress] + node.computeTransferPenalty(other)
 		if other.diskLevel >= diskspace.LevelLow {
 			penalty += 4 * maximumSourceFailureCount
 		}
@@ -139,6 +138,27 @@ func (r *replica) selectSnapshotSource(failureCounts map[string]int, lastProgres
 	return slices.MinFunc(peers, func(a, b reachablePeer) int {
 		return cmp.Or(cmp.Compare(computePenalty(a), computePenalty(b)), cmp.Compare(b.appliedIndex, a.appliedIndex))
 	}).Member
+}
+
+// computeTransferPenalty is below 4. It prefers a source in this zone, and then a follower.
+func (n *Node) computeTransferPenalty(source reachablePeer) (penalty int) {
+	if source.Zone != n.config.Zone {
+		penalty += 2
+	}
+	if source.role == RoleLeader {
+		penalty++
+	}
+	return penalty
+}
+
+// ListTransferSources returns the other reachable members, in the order in which to ask them for much data.
+func (n *Node) ListTransferSources() (sources []Member) {
+	peers := n.listReachablePeers()
+	slices.SortStableFunc(peers, func(a, b reachablePeer) int { return n.computeTransferPenalty(a) - n.computeTransferPenalty(b) })
+	for _, peer := range peers {
+		sources = append(sources, peer.Member)
+	}
+	return sources
 }
 
 // downloadSnapshot gives up early if the source stops reporting, if its disk is full before it has sent anything, or if the log

@@ -115,7 +115,7 @@ func (c *Cluster) AppendNode(arguments ...string) *Process {
 			"--peer-listen", c.GetPeerAddress(index), "--http-listen", c.GetHTTPAddress(index), "--peers", strings.Join(peers, ","),
 			"--peer-secret-file", c.getPeerSecretPath(),
 		}, arguments...)...)
-	node.readinessURL = "http://" + c.GetHTTPAddress(index) + "/health/ready"
+	node.readinessURL = "http://" + c.GetHTTPAddress(index) + "/health/ready?binlog"
 	c.Nodes = append(c.Nodes, node)
 	return node
 }

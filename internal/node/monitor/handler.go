@@ -60,7 +60,15 @@ func NewHandler(node Node, pagePassword string, extraCollectors ...prometheus.Co
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /health/live", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	mux.Handle("GET /health/ready", newHealthCheck(node, "this node is being rebuilt: it does not vote yet, or lacks earlier binlog files", isRebuilt))
+	checkVoting := newHealthCheck(node, "this node is being rebuilt, and does not vote yet", func(status admin.Status) bool { return isRebuilt(status, false) })
+	checkBinlog := newHealthCheck(node, "this node is being rebuilt: it does not vote yet, or lacks earlier binlog files", func(status admin.Status) bool { return isRebuilt(status, true) })
+	mux.HandleFunc("GET /health/ready", func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("binlog") {
+			checkBinlog(writer, request)
+		} else {
+			checkVoting(writer, request)
+		}
+	})
 	mux.Handle("GET /health/leader", newHealthCheck(node, "this node is not the leader", admin.Status.IsFromLeader))
 	mux.Handle("GET /health/cutover", newHealthCheck(node, "the cluster has not taken over from the source",
 		func(status admin.Status) bool { return status.Migration.Phase == migration.PhaseCompleted }))
@@ -98,12 +106,12 @@ func newProfileHandler() http.Handler {
 	return mux
 }
 
-// isRebuilt reports whether the node can replace another in a quorum and as a source of the binlog. A missing member may have the
-// only copy of binlog files, and must not keep this node out of service.
-func isRebuilt(status admin.Status) bool {
+// isRebuilt reports whether the node can replace another in a quorum, and with needsBinlog also as a source of the binlog. A missing
+// member may have the only copy of binlog files, and must not keep this node out of service.
+func isRebuilt(status admin.Status, needsBinlog bool) bool {
 	isWhole := !slices.ContainsFunc(status.Nodes, func(member consensus.MemberStatus) bool { return !member.Reachable && member.HasJoined() })
 	return !slices.ContainsFunc(status.Nodes, func(member consensus.MemberStatus) bool {
-		return member.SQLAddress == status.Reporter.SQLAddress && (member.Learner && !member.NeverVotes || member.IsRestoringBinlog && isWhole)
+		return member.SQLAddress == status.Reporter.SQLAddress && (member.Learner && !member.NeverVotes || needsBinlog && member.IsRestoringBinlog && isWhole)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/node/admin"
 )
 
@@ -87,5 +88,20 @@ func TestOnlyTheFirstHealthCheckWithoutALeaderWaits(t *testing.T) {
 		require.Equal(t, expectedWaitCount, node.waitCount)
 		node.leader = "db1:4000"
 		requireCode(http.StatusOK)
+	}
+}
+
+// restoringNode votes, and lacks earlier binlog files.
+type restoringNode struct{ readyNode }
+
+func (restoringNode) GetStatus() admin.Status {
+	return admin.Status{Nodes: []consensus.MemberStatus{{Reachable: true, IsRestoringBinlog: true}}}
+}
+
+func TestReadinessWaitsForTheBinlogOnlyOnRequest(t *testing.T) {
+	for path, expectedCode := range map[string]int{"/health/ready": http.StatusOK, "/health/ready?binlog": http.StatusServiceUnavailable} {
+		response := httptest.NewRecorder()
+		NewHandler(restoringNode{}, "").ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
+		require.Equal(t, expectedCode, response.Code, path)
 	}
 }
