@@ -161,6 +161,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Server-side cursors](server-side-cursors.md)
 - [What an application sees without a quorum](no-quorum.md)
 - [Overload](overload.md)
+- [Admission of logins](login-admission.md)
 - [Equal binlog coordinates on every node](binlog-coordinates.md)
 
 ## Operations
