@@ -24,13 +24,14 @@ import (
 
 // trafficSettings apply to the measures of newWorkloadMeasure.
 type trafficSettings struct {
-	galeraPrefix, profileDirectory     string
-	leaderCoreCount, followerCoreCount int
-	nodeMebibytes                      int64
-	warehouseCount, orderCount         int
-	warmUpDuration                     time.Duration
-	skipsFinalCheck                    bool
-	sustained                          sustainedSettings
+	galeraPrefix, profileDirectory                        string
+	leaderCoreCount, followerCoreCount                    int
+	nodeMebibytes                                         int64
+	warehouseCount, orderCount                            int
+	warmUpDuration                                        time.Duration
+	linkRoundTrip                                         time.Duration
+	usesFollower, usesApplicationAccount, skipsFinalCheck bool
+	sustained                                             sustainedSettings
 }
 
 func (s *trafficSettings) registerFlags() {
@@ -43,6 +44,9 @@ func (s *trafficSettings) registerFlags() {
 	pflag.IntVar(&s.warehouseCount, "warehouses", 16, "TPC-C warehouses, of about 70 MB each")
 	pflag.IntVar(&s.orderCount, "orders", 100_000, "initial orders of the workload orders, of about 4 KB each")
 	pflag.DurationVar(&s.warmUpDuration, "warm-up", 10*time.Second, "length of the unmeasured first run of a workload")
+	pflag.DurationVar(&s.linkRoundTrip, "link-round-trip", 0, "delay that a relay adds to each round trip between Transload's nodes")
+	pflag.BoolVar(&s.usesFollower, "through-follower", false, "send the writes of the workloads to a follower of Transload")
+	pflag.BoolVar(&s.usesApplicationAccount, "application-account", false, "run the workloads on Transload as another account than root")
 	pflag.BoolVar(&s.skipsFinalCheck, "skip-final-check", false, "do not check the data after the last run of a workload")
 }
 
@@ -171,11 +175,32 @@ func (m *workloadMeasure) confineSystems(ctx context.Context, limits *confinemen
 	})
 }
 
+// selectClientEndpoints applies --through-follower and --application-account to endpoints, the first of which is the leader.
+func (m *workloadMeasure) selectClientEndpoints(ctx context.Context, t target, endpoints []sqlclient.Endpoint) (selected []sqlclient.Endpoint, err error) {
+	if _, isCluster := t.(*transloadTarget); !isCluster {
+		return endpoints, nil
+	}
+	if selected = slices.Clone(endpoints); m.usesFollower {
+		slices.Reverse(selected)
+	}
+	if !m.usesApplicationAccount {
+		return selected, nil
+	}
+	for index := range selected {
+		selected[index].User, selected[index].Password = "application", "benchmark"
+	}
+	return selected, execute(ctx, endpoints[0], "CREATE USER IF NOT EXISTS application IDENTIFIED BY 'benchmark'", "GRANT ALL ON "+m.database+".* TO application")
+}
+
 func (m *workloadMeasure) runSystem(ctx context.Context, systemName string, isWarm bool) error {
 	t, workload := m.targets[systemName], m.workloads[systemName]
 	endpoints, err := t.listEndpoints(ctx)
+	if err != nil {
+		return err
+	}
+	clientEndpoints, err := m.selectClientEndpoints(ctx, t, endpoints)
 	if err == nil && !isWarm {
-		_, err = workload.run(ctx, endpoints, m.warmUpDuration)
+		_, err = workload.run(ctx, clientEndpoints, m.warmUpDuration)
 	}
 	if err != nil {
 		return err
@@ -190,7 +215,7 @@ func (m *workloadMeasure) runSystem(ctx context.Context, systemName string, isWa
 			return cluster.saveLeaderProfile(ctx, filepath.Join(m.profileDirectory, m.name+"-"+systemName+".pprof"), m.duration)
 		})
 	}
-	report, err := workload.run(ctx, endpoints, m.duration)
+	report, err := workload.run(ctx, clientEndpoints, m.duration)
 	// The followers' backlog is part of this run's cost, and must not slow the next system.
 	if err := errors.Join(err, profiling.Wait(), waitForWriter(ctx, t, endpoints[0])); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"regexp"
 	"slices"
@@ -32,6 +33,7 @@ type transloadTarget struct {
 	cluster     *localcluster.Cluster
 	reservation *ports.Reservation
 	directory   string
+	relays      []net.Listener
 	// killedUsage is that of the processes that crashLeaderInLoad has killed.
 	killedUsage clusterUsage
 }
@@ -52,7 +54,10 @@ func (b *benchmark) startTransload(ctx context.Context, label, binaryPath string
 		endpoints: cluster.Endpoints(), admin: cluster.Admin(), isUnthrottled: label == unthrottledLabel,
 		cluster: cluster, reservation: reservation, directory: directory,
 	}
-	if err := t.cluster.Up(ctx); err != nil {
+	if err = t.delayLinks(b.linkRoundTrip); err == nil {
+		err = t.cluster.Up(ctx)
+	}
+	if err != nil {
 		t.close()
 		return nil, err
 	}
@@ -64,6 +69,9 @@ func (t *transloadTarget) close() {
 	defer cancel()
 	if err := t.cluster.Kill(ctx); err != nil {
 		log.Print(err)
+	}
+	for _, relay := range t.relays {
+		relay.Close()
 	}
 	t.reservation.Release()
 	removeDirectory(t.directory)

@@ -73,7 +73,9 @@ type readCoordinator struct {
 	probed, confirmed  []*readBatch
 	isAwaitingSnapshot bool
 	isStopped          bool
-	responses          probeResponses
+	// reachesQuorum is true if the responses of a quorum decided the last batch.
+	reachesQuorum bool
+	responses     probeResponses
 	// The holder of mutex queues its system calls and wake-ups here, for unlock.
 	effects readEffects
 }
@@ -81,7 +83,7 @@ type readCoordinator struct {
 type readEffects struct {
 	probe      controlMessage
 	recipients memberList
-	finished   []*readBatch
+	finished   []*readResult
 	tasks      []func()
 }
 
@@ -100,8 +102,8 @@ func (c *readCoordinator) unlock() {
 	for _, id := range effects.recipients.ids[:effects.recipients.count] {
 		c.send(id, effects.probe)
 	}
-	for _, batch := range effects.finished {
-		batch.wakeWaiters()
+	for _, result := range effects.finished {
+		result.wakeWaiters()
 	}
 	if len(effects.tasks) > 0 {
 		c.loop.Submit(effects.tasks...)
@@ -112,6 +114,10 @@ func (c *readCoordinator) unlock() {
 func (c *readCoordinator) joinBatch() (*readBatch, error) {
 	c.mutex.Lock()
 	defer c.unlock()
+	return c.joinBatchLocked()
+}
+
+func (c *readCoordinator) joinBatchLocked() (*readBatch, error) {
 	batch, err := c.getOpenBatch()
 	if batch != nil {
 		batch.hasWaiters = true
@@ -176,7 +182,7 @@ func (c *readCoordinator) confirmBatches() {
 	}
 	c.roundTripTime.Record(time.Since(c.probed[count-1].probeTime))
 	c.loop.SetRoundTripTime(c.roundTripTime.Get())
-	c.confirmLeadingBatches(count, c.responses.leaderCommitIndex)
+	c.confirmLeadingBatches(count, c.responses.leaderCommitIndex, c.state.term)
 }
 
 // countLeadingBatches returns how many of the first probed batches have an id that matches.
@@ -187,10 +193,11 @@ func (c *readCoordinator) countLeadingBatches(matches func(id uint64) bool) (cou
 	return count
 }
 
-// confirmLeadingBatches gives the read index to the first count probed batches.
-func (c *readCoordinator) confirmLeadingBatches(count int, index uint64) {
+// confirmLeadingBatches gives the read index to the first count probed batches. term is readBatch.term.
+func (c *readCoordinator) confirmLeadingBatches(count int, index, term uint64) {
 	for _, batch := range c.probed[:count] {
-		batch.index = index
+		batch.index, batch.term, c.reachesQuorum = index, term, term != 0
+		batch.isConfirmed, c.effects.finished = true, append(c.effects.finished, &batch.confirmation)
 		batch.deadline = batch.deadline.Add(readApplyTimeout.scale(c.electionTimeout))
 	}
 	c.confirmed = append(c.confirmed, c.probed[:count]...)
@@ -224,7 +231,10 @@ func (c *readCoordinator) finishBatches(batches []*readBatch, err error, matches
 			return false
 		}
 		c.submitTasks(batch)
-		if batch.err, c.effects.finished = err, append(c.effects.finished, batch); err == nil {
+		if !batch.isConfirmed {
+			batch.confirmation.err, c.effects.finished, c.reachesQuorum = err, append(c.effects.finished, &batch.confirmation), false
+		}
+		if batch.err, c.effects.finished = err, append(c.effects.finished, &batch.readResult); err == nil {
 			c.markSucceeded()
 		}
 		return true

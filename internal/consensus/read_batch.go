@@ -12,11 +12,20 @@ import (
 // readBatch is a set of reads that share one read index. No read joins it after
 // its first probe, so any answer to its id, or to a later one, is fresh enough.
 type readBatch struct {
-	id, index                      uint64
+	id, index uint64
+	// term is that of the quorum's responses, or zero if the leader has supplied index. It is readable after confirmation.
+	term                           uint64
 	startTime, probeTime, deadline time.Time
-	// tasks belong to pending reads, and hasWaiters is true if a goroutine waits. The coordinator's mutex guards both.
-	tasks      []func()
-	hasWaiters bool
+	// tasks belong to pending reads, and hasWaiters is true if a goroutine waits. The coordinator's mutex guards them and isConfirmed.
+	tasks                   []func()
+	hasWaiters, isConfirmed bool
+	// confirmation is set when the batch has its index, and the embedded result when that is applied. A failure sets both.
+	confirmation readResult
+	readResult
+}
+
+// readResult is set once, and wakes the goroutines that wait for it.
+type readResult struct {
 	// waiters is a stack, until finishedMarker replaces it and err becomes readable.
 	waiters atomic.Pointer[readWaiter]
 	err     error
@@ -34,7 +43,7 @@ var (
 	waiterPool     = sync.Pool{New: func() any { return &readWaiter{wake: make(chan struct{}, 1)} }}
 )
 
-func (b *readBatch) wait(ctx context.Context) error {
+func (b *readResult) wait(ctx context.Context) error {
 	if b.waiters.Load() == finishedMarker {
 		return b.err
 	}
@@ -56,7 +65,7 @@ func (b *readBatch) wait(ctx context.Context) error {
 	return b.err
 }
 
-func (b *readBatch) wakeWaiters() {
+func (b *readResult) wakeWaiters() {
 	for waiter := b.waiters.Swap(finishedMarker); waiter != nil; {
 		next := waiter.next // The waiter may be reused once it is woken.
 		waiter.wake <- struct{}{}

@@ -47,6 +47,6 @@ func (c *readCoordinator) confirmThrough(lastID, index uint64) {
 	c.mutex.Lock()
 	defer c.unlock()
 	if index >= c.state.initialCommitIndex {
-		c.confirmLeadingBatches(c.countLeadingBatches(func(id uint64) bool { return id <= lastID }), index)
+		c.confirmLeadingBatches(c.countLeadingBatches(func(id uint64) bool { return id <= lastID }), index, 0)
 	}
 }

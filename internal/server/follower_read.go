@@ -52,9 +52,14 @@ func (c *connection) canReadSharedSnapshot(ctx context.Context) bool {
 	if shared == nil || c.remote.link.ctx.Err() != nil {
 		return false
 	}
-	// The read is checked against this node's accounts.
-	if !c.session.engine.ReadsLocally() && !c.server.refreshAccounts(ctx) {
+	switch shared.Refresh = nil; {
+	case c.session.engine.ReadsLocally():
+	case shared.Index != 0 && c.mayReadWithoutQuorum():
+		shared.Refresh = c.server.refreshAccounts
+	case !c.server.refreshAccounts(ctx): // The read is checked against this node's accounts.
 		return false
+	case shared.Index == 0:
+		c.session.engine.SetReadConfirmed(true)
 	}
 	if shared.Index == 0 {
 		return true
@@ -63,6 +68,12 @@ func (c *connection) canReadSharedSnapshot(ctx context.Context) bool {
 		shared.View = c.server.config.History.OpenViewAt(ctx, shared.Index)
 	}
 	return shared.View != nil
+}
+
+// mayReadWithoutQuorum reports whether a read of stored tables in the shared snapshot may use this node's accounts as they are. As on
+// the leader, only root may: a node that is cut off cannot learn of a REVOKE. See journal/follower-round-trips.md.
+func (c *connection) mayReadWithoutQuorum() bool {
+	return c.session.isRoot() && c.proxied == nil && !c.server.lacksAnnouncedAccountChange()
 }
 
 // readSharedSnapshot reports false if the statement had no effect and must be forwarded.

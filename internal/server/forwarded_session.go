@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"io"
 	"net"
+	"slices"
 	"sync"
 
 	"github.com/transload/transload/internal/base/failpoint"
@@ -62,7 +63,7 @@ func (r *requestReceiver) interceptMessage(l *link, kind messageKind) bool {
 	r.requestMutex.Lock()
 	defer r.requestMutex.Unlock()
 	switch {
-	case kind == messageRequest && (r.requestCtx == nil || r.requestCtx.Err() != nil):
+	case (kind == messageRequest || kind == messageProvenRequest) && (r.requestCtx == nil || r.requestCtx.Err() != nil):
 		r.requestCtx, r.cancelRequest = context.WithCancel(l.ctx)
 	case kind == messageCancel && r.cancelRequest != nil:
 		r.cancelRequest()
@@ -71,12 +72,17 @@ func (r *requestReceiver) interceptMessage(l *link, kind messageKind) bool {
 }
 
 func (r *requestReceiver) receive(expected messageKind) ([]byte, error) {
+	_, body, err := r.receiveAnyOf(expected)
+	return body, err
+}
+
+func (r *requestReceiver) receiveAnyOf(expected ...messageKind) (messageKind, []byte, error) {
 	message, isOpen := <-r.link.messages
-	if !isOpen || messageKind(message[0]) != expected || r.link.ctx.Err() != nil {
+	if !isOpen || !slices.Contains(expected, messageKind(message[0])) || r.link.ctx.Err() != nil {
 		r.link.close()
-		return nil, errLinkClosed
+		return 0, nil, errLinkClosed
 	}
-	return message[1:], nil
+	return messageKind(message[0]), message[1:], nil
 }
 
 func (r *requestReceiver) getRequestContext() context.Context {
@@ -87,13 +93,15 @@ func (r *requestReceiver) getRequestContext() context.Context {
 
 // serveRequest returns an error if the link must close.
 func (f *forwardedSession) serveRequest() error {
-	body, err := f.receive(messageRequest)
+	kind, body, err := f.receiveAnyOf(messageRequest, messageProvenRequest)
 	if err != nil {
 		return err
 	}
+	proof, body := splitTermProof(kind, body)
 	if len(body) == 0 {
 		return io.EOF
 	}
+	f.session.engine.GetLockSession().SetTermProof(proof)
 	received, err := decodeRequest(body)
 	if err != nil {
 		return err

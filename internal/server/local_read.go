@@ -45,10 +45,14 @@ func (s *Server) recordAccountChange(index uint64) {
 	s.usage.accountChangeIndex.Store(max(index, s.usage.accountChangeIndex.Load()))
 }
 
+func (s *Server) lacksAnnouncedAccountChange() bool {
+	return s.usage.accountChangeIndex.Load() > s.config.Pipeline.Machine().State().AppliedIndex
+}
+
 // catchUpWithAccounts keeps a local read from using accounts that this node knows to be outdated.
 func (c *connection) catchUpWithAccounts(ctx context.Context, parsed *statement) error {
 	server := c.server
-	if !c.session.engine.ReadsLocally() || server.usage.accountChangeIndex.Load() <= server.config.Pipeline.Machine().State().AppliedIndex ||
+	if !c.session.engine.ReadsLocally() || !server.lacksAnnouncedAccountChange() ||
 		c.session.isRoot() || parsed.engine == nil || parsed.getEffects().UsesOnlyVariables() || parsed.keyword.Is("COMMIT") || parsed.keyword.Is("ROLLBACK") {
 		return nil
 	}

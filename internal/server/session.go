@@ -98,7 +98,9 @@ func (s *Server) newSession(owner *process, openLocalFile func(name string) (io.
 		RecordCompletion: created.recordCompletion, ClientLifetime: owner.getClientLifetime(),
 	}
 	if !created.isRoot() {
-		options.RefreshAccounts = s.config.Cluster.ReadIndex
+		options.RefreshAccounts = func(ctx context.Context) error {
+			return s.config.Cluster.ReadIndexWithProof(ctx, created.engine.GetLockSession().GetTermProof())
+		}
 	}
 	if wire.Capabilities(owner.Capabilities).Has(mysql.CLIENT_LOCAL_FILES) {
 		options.OpenLocalFile = openLocalFile

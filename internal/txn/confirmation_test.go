@@ -115,6 +115,21 @@ func TestLeaderDeposedDuringALockWaitDoesNotRespond(t *testing.T) {
 	require.ErrorIs(t, <-thirdResult, commit.ErrNoQuorum)
 }
 
+func TestTermProofConfirmsUntilALockWait(t *testing.T) {
+	f := newFixture(t, twoRows...)
+	session, holder := f.manager.NewSession(1), f.begin(repeatableRead)
+	reader := f.begin(txn.Options{Session: session})
+	require.NoError(t, holder.lock(20, txn.LockExclusive))
+	f.Log.SetIsolated(true)
+	session.SetTermProof(commit.TermProof{Term: f.WaitForEpoch(t).Term()})
+	_, err := reader.get(10, txn.ReadOptions{})
+	require.NoError(t, err)
+	require.NoError(t, reader.lock(10, txn.LockExclusive))
+	result := f.startBlocked(func() error { return reader.lock(20, txn.LockExclusive) })
+	holder.Rollback()
+	require.ErrorIs(t, <-result, commit.ErrNoQuorum)
+}
+
 func TestLocksOfAnEarlierTermRejectASnapshot(t *testing.T) {
 	for name, test := range map[string]struct {
 		acquireLock func(*txn.Session, *client) error

@@ -223,6 +223,7 @@ func (s *lockScope) acquireAndUnlock(ctx context.Context, l *lock, mode modeSet,
 
 func (t *lockTable) waitForGrant(ctx context.Context, w *waiter, timeout time.Duration) (err error) {
 	defer w.countWait()
+	w.scope.session.SetTermProof(commit.TermProof{})
 	admission.ReleaseSlot(ctx)
 	timer := time.NewTimer(timeout)
 	defer timer.Stop()

@@ -45,6 +45,8 @@ type Session struct {
 	readLifetime context.Context
 	// shared is the argument of UseSnapshot.
 	shared *SharedSnapshot
+	// termProof is the argument of SetTermProof.
+	termProof commit.TermProof
 	// transaction is the open transaction that DescribeTransaction reports, or nil.
 	transaction      atomic.Pointer[Transaction]
 	transactionCount uint32

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/statemachine"
 )
 
@@ -21,6 +22,8 @@ type SharedSnapshot struct {
 	StartCatalog *catalog.Catalog
 	// Lifetime ends with the reading node's link to the transaction, and so do the locks of its reads. It may be nil.
 	Lifetime context.Context
+	// Refresh is nil unless the reading node may lack commits from before the statement. It reports whether the node has caught up.
+	Refresh func(context.Context) bool
 	// UsedObjects collects the views and stored functions of the reading node's reads, for ReportSharedReads.
 	UsedObjects []catalog.ObjectKey
 }
@@ -66,6 +69,19 @@ func (s *Session) UseSnapshot(shared *SharedSnapshot) { s.shared = shared }
 
 // IsUsingSnapshot reports whether the session reads for a transaction that is open on the leader.
 func (s *Session) IsUsingSnapshot() bool { return s.shared != nil }
+
+// RefreshSharedRead precedes a statement that depends on more than its snapshot. If that needs SharedSnapshot.Refresh, it returns
+// ErrSchemaChanged so that the statement is planned again, or commit.ErrNotLeader so that it is forwarded.
+func (s *Session) RefreshSharedRead(ctx context.Context) error {
+	if s.shared == nil || s.shared.Refresh == nil {
+		return nil
+	}
+	if !s.shared.Refresh(ctx) {
+		return commit.ErrNotLeader
+	}
+	s.shared.Refresh = nil
+	return ErrSchemaChanged
+}
 
 // cloneSharedView returns nil unless the session reads a snapshot that the leader took. s may be nil.
 func (s *Session) cloneSharedView() *statemachine.View {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/base/failpoint"
+	"github.com/transload/transload/internal/cli/localcluster"
 	"github.com/transload/transload/internal/testenv/clustertest"
 )
 
@@ -32,35 +33,75 @@ func TestGrantsListDynamicPrivilegesAfterAPartialRevoke(t *testing.T) {
 	require.Contains(t, root.query("SHOW GRANTS FOR u"), "SYSTEM_USER,SYSTEM_VARIABLES_ADMIN")
 }
 
-func TestLocalReadOnALaggingFollowerWaitsForAnAcknowledgedRevoke(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.New(t, 3)
+// startWithFollowerToStall returns a new cluster, one of its followers, and a function that stops its apply at an entry that write commits.
+func startWithFollowerToStall(t *testing.T) (cluster *clustertest.Cluster, follower *localcluster.Process, stall func(write func()) (resume func())) {
+	cluster = clustertest.New(t, 3)
 	var directories []string
 	for _, node := range cluster.Nodes {
 		directories = append(directories, t.TempDir())
 		node.Environment = append(node.Environment, failpoint.DirectoryVariable+"="+directories[len(directories)-1])
 	}
 	cluster.StartNodes()
-	leader, follower := cluster.Leader(), cluster.Followers()[0]
+	follower = cluster.Followers()[0]
+	failpointPath := filepath.Join(directories[slices.Index(cluster.Nodes, follower)], "before-apply")
+	return cluster, follower, func(write func()) func() {
+		require.NoError(t, os.WriteFile(failpointPath+".new", []byte(failpoint.WaitAction), 0o600))
+		require.NoError(t, os.Rename(failpointPath+".new", failpointPath))
+		write()
+		clustertest.WaitUntil(t, func() error {
+			_, err := os.Stat(failpointPath + failpoint.WaitingSuffix)
+			return err
+		})
+		return func() { require.NoError(t, os.Remove(failpointPath+failpoint.WaitingSuffix)) }
+	}
+}
+
+func TestLocalReadOnALaggingFollowerWaitsForAnAcknowledgedRevoke(t *testing.T) {
+	t.Parallel()
+	cluster, follower, stall := startWithFollowerToStall(t)
+	leader := cluster.Leader()
 	user, database := createUser(t, follower.Endpoint, "caching_sha2_password"), createDatabase(t, leader.Endpoint, "CREATE TABLE t (a INT)")
 	root := connect(t, leader.Endpoint, database)
 	root.execute("GRANT SELECT ON t TO " + user.User)
 	reader := connect(t, user, database)
 	reader.execute("SET transload_read_consistency = 'local'", "SELECT * FROM t")
 
-	failpointPath := filepath.Join(directories[slices.Index(cluster.Nodes, follower)], "before-apply")
-	require.NoError(t, os.WriteFile(failpointPath+".new", []byte(failpoint.WaitAction), 0o600))
-	require.NoError(t, os.Rename(failpointPath+".new", failpointPath))
-	root.execute("INSERT INTO t VALUES (1)")
-	clustertest.WaitUntil(t, func() error {
-		_, err := os.Stat(failpointPath + failpoint.WaitingSuffix)
-		return err
-	})
+	resume := stall(func() { root.execute("INSERT INTO t VALUES (1)") })
 	reader.requireRows("0", "SELECT COUNT(*) FROM t")
 	root.execute("REVOKE SELECT ON t FROM " + user.User)
 	result := reader.start("SELECT a FROM t")
 	// This login waits a second for the follower's accounts, in which a read that does not wait has ended.
 	connect(t, follower.Endpoint, "")
-	require.NoError(t, os.Remove(failpointPath+failpoint.WaitingSuffix))
+	resume()
 	requireErrorNumber(t, 1142, <-result, "a local read after the REVOKE")
+}
+
+func TestReadsOfATransactionOnALaggingFollower(t *testing.T) {
+	t.Parallel()
+	cluster, follower, stall := startWithFollowerToStall(t)
+	leader := cluster.Leader()
+	user, database := createUser(t, follower.Endpoint, "caching_sha2_password"), createDatabase(t, leader.Endpoint, "CREATE TABLE t (a INT)")
+	writer := connect(t, leader.Endpoint, database)
+	writer.execute("GRANT SELECT ON t TO " + user.User)
+	root, reader := connect(t, follower.Endpoint, database), connect(t, user, database)
+	for _, session := range []client{root, reader} {
+		session.execute("BEGIN", "SELECT * FROM t")
+		connect(t, follower.Endpoint, database).execute("SELECT * FROM t") // The follower then has the snapshot's index.
+		session.execute("SELECT * FROM t")
+	}
+	defer stall(func() { writer.execute("INSERT INTO t VALUES (1)") })()
+
+	// A read that asked for a read index would time out, and then be forwarded.
+	const forwardedMetric = "transload_sql_forwarded_statements_total"
+	forwardedCount := cluster.ReadMetric(follower, forwardedMetric)
+	root.requireRows("0", "SELECT COUNT(*) FROM t")
+	require.Equal(t, forwardedCount, cluster.ReadMetric(follower, forwardedMetric))
+	reader.requireRows("0", "SELECT COUNT(*) FROM t")
+	require.Equal(t, forwardedCount+1, cluster.ReadMetric(follower, forwardedMetric), "only root may read without a quorum")
+
+	writer.execute("CREATE TABLE u (a INT)")
+	root.requireError(1412, "SELECT * FROM u")
+	root.requireRows("2", "SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE()")
+	writer.execute("REVOKE SELECT ON t FROM " + user.User)
+	reader.requireError(1142, "SELECT * FROM t")
 }

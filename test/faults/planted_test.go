@@ -159,7 +159,7 @@ func TestPlantedResumeFromReadPosition(t *testing.T) {
 }
 
 func TestPlantedReadWithoutReadIndex(t *testing.T) {
-	useMutatedBinary(t, mutation{"internal/store/commit/pipeline.go", "err := p.log.ReadIndex(ctx)", "err := p.log.ConfirmCaughtUp(ctx)"})
+	useMutatedBinary(t, mutation{"internal/store/commit/pipeline.go", "err := p.log.ReadIndexWithProof(ctx, proof)", "err := p.log.ConfirmCaughtUp(ctx)"})
 	requireViolation(t, "(?s)not linearizable.*dependency cycle", "partition two")
 }
 

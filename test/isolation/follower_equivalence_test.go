@@ -40,9 +40,9 @@ func (s followerServer) checkLateWrites(t *testing.T) {
 	}
 	assert.Regexp(t, `x,2]$`, execute(t.Context(), "SELECT REPEAT('x', 70000), add_row(id) FROM t"))
 	assert.Equal(t, "ok 0", execute(t.Context(), "COMMIT"))
-	before := s.readMetric(t, s.follower, "forwarded_statements_total")
+	before := s.ReadMetric(s.follower, "transload_sql_forwarded_statements_total")
 	assert.Equal(t, "[1; 2]", execute(t.Context(), "SELECT read_table(id) FROM t"))
-	assert.Equal(t, before, s.readMetric(t, s.follower, "forwarded_statements_total"))
+	assert.Equal(t, before, s.ReadMetric(s.follower, "transload_sql_forwarded_statements_total"))
 }
 
 func (s followerServer) checkReadOnlyLocks(t *testing.T) {

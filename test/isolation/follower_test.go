@@ -4,10 +4,6 @@ import (
 	"context"
 	"database/sql"
 	"errors"
-	"fmt"
-	"io"
-	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,20 +61,8 @@ func (s followerServer) connect(t *testing.T) func(ctx context.Context, statemen
 	return connectSession(t, clustertest.Connect(t, s.follower.Endpoint, "test"))
 }
 
-func (s followerServer) readMetric(t *testing.T, node *localcluster.Process, name string) (value int) {
-	response, err := http.Get("http://" + s.GetHTTPAddress(slices.Index(s.Nodes, node)) + "/metrics")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	_, text, _ := strings.Cut(string(body), "\ntransload_sql_"+name+" ")
-	_, err = fmt.Sscan(text, &value)
-	require.NoError(t, err)
-	return value
-}
-
 func (s followerServer) countWaitingSessions(t *testing.T) int {
-	return s.readMetric(t, s.leader, "lock_waiters")
+	return s.ReadMetric(s.leader, "transload_sql_lock_waiters")
 }
 
 func TestTransactionsThroughAFollower(t *testing.T) {
@@ -141,9 +125,9 @@ type placement struct {
 func (s followerServer) requirePlacements(t *testing.T, placements []placement) {
 	execute := s.connect(t)
 	for _, c := range placements {
-		before := s.readMetric(t, s.follower, "forwarded_statements_total")
+		before := s.ReadMetric(s.follower, "transload_sql_forwarded_statements_total")
 		require.Equal(t, c.expected, execute(t.Context(), c.statement), c.statement)
-		require.Equal(t, c.forwardedCount, s.readMetric(t, s.follower, "forwarded_statements_total")-before, c.statement)
+		require.Equal(t, c.forwardedCount, s.ReadMetric(s.follower, "transload_sql_forwarded_statements_total")-before, c.statement)
 	}
 }
 
@@ -180,9 +164,9 @@ func (s followerServer) checkSnapshotUnderWrites(t *testing.T) {
 	for localCount := 0; localCount < 100; {
 		require.Equal(t, "ok 0", execute(ctx, "BEGIN"))
 		expected := execute(ctx, "SELECT v FROM t")
-		before := s.readMetric(t, s.follower, "forwarded_statements_total")
+		before := s.ReadMetric(s.follower, "transload_sql_forwarded_statements_total")
 		require.Equal(t, expected, execute(ctx, "SELECT v FROM t"))
-		if s.readMetric(t, s.follower, "forwarded_statements_total") == before {
+		if s.ReadMetric(s.follower, "transload_sql_forwarded_statements_total") == before {
 			localCount++
 		}
 	}

@@ -73,6 +73,7 @@ func (e *environment) BindProgramVariable(name ast.Variable) expression.Expressi
 }
 
 func (e *environment) BindSystemVariable(variable *ast.Variable) (expression.Expression, error) {
+	e.markNodeStateRead()
 	return e.session.bindSystemVariable(variable)
 }
 
@@ -100,6 +101,12 @@ func (e *environment) BindFunction(name ast.Name, arguments []expression.Express
 	return call, err
 }
 
+func (e *environment) markNodeStateRead() {
+	if e.target != nil {
+		e.target.readsNodeState = true
+	}
+}
+
 // addObject accepts nil.
 func (e *environment) addObject(object *catalog.Object) {
 	if object != nil && e.target != nil && !slices.Contains(e.target.objects, object) {
@@ -125,6 +132,7 @@ func (e *environment) FindRelation(name ast.Name, isInView bool) (found binder.R
 		}
 	}
 	if lowercase := strings.ToLower(name.Database); systemtable.IsSystemDatabase(lowercase) {
+		e.markNodeStateRead()
 		found.System, err = systemtable.Find(lowercase, name.Name, s.GetNameCase())
 		return found, err
 	}

@@ -51,6 +51,8 @@ type queryPlan struct {
 	objects []*catalog.Object
 	// lockedTables lists those that a query reads FOR UPDATE.
 	lockedTables []*catalog.Table
+	// readsNodeState is true if the query reads a system variable or a system table.
+	readsNodeState bool
 	// mayReadSnapshot is the result of mayReadSnapshot for a write.
 	mayReadSnapshot bool
 	// listsWrittenTable is the result of listsStoredTableForWrite for a write or EXPLAIN.

@@ -52,6 +52,11 @@ func (s *Session) runPlan(ctx *expression.Context, f *frame, query *ast.Query, r
 		stateBeforePlan := s.engine.config.Pipeline.Machine().State()
 		planned, err := s.getPlan(ctx, f, query)
 		s.variableTypes.plannedQuery, s.variableTypes.program = nil, nil
+		if err != nil || !planned.readsOnlyStoredTables() {
+			if err := s.locks.RefreshSharedRead(ctx); err != nil {
+				return err
+			}
+		}
 		if f.selectSources != nil && s.statement.catalog != nil && f.selectSources.areOutdatedIn(s.statement.catalog) {
 			return ddlexec.ErrSelectChanged
 		}

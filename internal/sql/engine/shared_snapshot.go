@@ -47,6 +47,11 @@ func (s *Session) RunOnSnapshot(shared *txn.SharedSnapshot, execute func() error
 	return err
 }
 
+// readsOnlyStoredTables reports whether the result depends on nothing but the snapshot, the session, and definitions that metadata locks protect.
+func (p *queryPlan) readsOnlyStoredTables() bool {
+	return len(p.tables) > 0 && len(p.objects) == 0 && !p.readsNodeState
+}
+
 // GetReadOnlyTransaction returns the open transaction if it is READ ONLY, or else nil.
 func (s *Session) GetReadOnlyTransaction() *txn.Transaction {
 	return generic.IfElse(s.InTransaction() && s.current.ReadOnly, s.transaction, nil)

@@ -78,7 +78,7 @@ func (s *Session) GetTransactionState() effects.TransactionState {
 }
 
 // SetReadConfirmed states whether this node is known to have every transaction that was committed before the next statement
-// arrived, which must be an autocommit read. Its snapshot then needs no quorum.
+// arrived, which must be an autocommit read or a plain read in READ COMMITTED. Its snapshot then needs no quorum.
 func (s *Session) SetReadConfirmed(isConfirmed bool) { s.isReadConfirmed = isConfirmed }
 
 // isReadOnly returns the access mode of the open transaction, or else of the next one.

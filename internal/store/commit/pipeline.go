@@ -56,7 +56,8 @@ type Log[P Proposal] interface {
 
 type baseLog interface {
 	WaitForLeadership(ctx context.Context) (term uint64, leadership context.Context, err error)
-	ReadIndex(ctx context.Context) error
+	ReadIndexWithProof(ctx context.Context, proof TermProof) error
+	ConfirmTerm(ctx context.Context, term uint64, proof TermProof) error
 	ConfirmCaughtUp(ctx context.Context) error
 	ClusterID() string
 	GetCommonFormatVersion() byte
@@ -179,7 +180,12 @@ func (p *Pipeline) Machine() *statemachine.Machine { return p.machine }
 
 // ReadView returns a view with every transaction that was committed before the call, on any node.
 func (p *Pipeline) ReadView(ctx context.Context) (*statemachine.View, error) {
-	if err := p.log.ReadIndex(ctx); err != nil {
+	return p.ReadViewWithProof(ctx, TermProof{})
+}
+
+// ReadViewWithProof is ReadView for the time at which the statement of proof began.
+func (p *Pipeline) ReadViewWithProof(ctx context.Context, proof TermProof) (*statemachine.View, error) {
+	if err := p.log.ReadIndexWithProof(ctx, proof); err != nil {
 		return nil, err
 	}
 	return p.machine.View(), nil

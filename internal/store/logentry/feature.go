@@ -27,4 +27,6 @@ const (
 	FeatureGTIDSetDigests Feature = 12
 	// FeatureCompressedLogs: every member reads compressed Raft entries, and none returns to a release that cannot read its compressed binlog files.
 	FeatureCompressedLogs Feature = 12
+	// FeatureTermProofs: every leader accepts a forwarded request with a consensus.TermProof.
+	FeatureTermProofs Feature = 12
 )

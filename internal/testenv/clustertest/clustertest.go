@@ -5,10 +5,14 @@ package clustertest
 import (
 	"context"
 	"database/sql"
+	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -224,4 +228,17 @@ func AppendNodeFlags(t *testing.T, node *localcluster.Process, arguments ...stri
 	_, err := secret.ReadOrGenerate(node.Arguments[slices.Index(node.Arguments, "--peer-secret-file")+1])
 	require.NoError(t, err)
 	return append(arguments, node.Arguments[1:]...)
+}
+
+// ReadMetric returns the value of a metric without labels.
+func (c *Cluster) ReadMetric(node *localcluster.Process, name string) (value int) {
+	response, err := http.Get("http://" + c.GetHTTPAddress(slices.Index(c.Nodes, node)) + "/metrics")
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	_, text, _ := strings.Cut(string(body), "\n"+name+" ")
+	_, err = fmt.Sscan(text, &value)
+	require.NoError(c.t, err)
+	return value
 }

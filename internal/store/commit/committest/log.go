@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -223,14 +224,19 @@ func (l *Log) Propose(_ context.Context, term uint64, data []byte, files []logen
 	return proposal, err
 }
 
-// ReadIndex implements commit.Log.
-func (l *Log) ReadIndex(context.Context) error {
+// ReadIndexWithProof implements commit.Log. It accepts any proof of the current term.
+func (l *Log) ReadIndexWithProof(_ context.Context, proof commit.TermProof) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isIsolated {
+	if l.isIsolated && proof.Term != l.term {
 		return consensus.ErrNoQuorum
 	}
 	return nil
+}
+
+// ConfirmTerm implements commit.Log.
+func (l *Log) ConfirmTerm(ctx context.Context, _ uint64, proof commit.TermProof) error {
+	return l.ReadIndexWithProof(ctx, proof)
 }
 
 // ConfirmCaughtUp implements commit.Log.
