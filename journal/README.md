@@ -152,6 +152,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Accounts and privilege checks](accounts.md)
 - [Forwarding statements from a follower to the leader](forwarding.md)
 - [A transaction's plain reads on the client's node](follower-reads.md)
+- [Round trips of a transaction through a follower](follower-round-trips.md)
 - [What the leader spends on client traffic](leader-load.md)
 - [Mixed traffic on separate machines](traffic-on-separate-machines.md)
 - [The cost of a statement, and why linearizable point reads miss their target](point-reads.md)
