@@ -139,6 +139,9 @@ func printPreflightReport(output io.Writer, report *preflight.Report) {
 	for _, finding := range report.Findings {
 		fmt.Fprintln(output, finding)
 	}
+	if report.Rollback != nil {
+		fmt.Fprintln(output, report.Rollback)
+	}
 	if report.Err() == nil {
 		fmt.Fprintln(output, "The migration can start.")
 	}

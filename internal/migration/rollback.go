@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/server/proxy"
@@ -32,7 +34,9 @@ func (m *Manager) Rollback(ctx context.Context, request RollbackRequest) (Status
 		if err == nil && current.Phase != PhaseRolledBack {
 			return fmt.Errorf("the rollback was aborted, and the cluster accepts writes again: %s", current.AttemptFailure)
 		}
-		warnings = current.RollbackWarnings
+		if warnings = current.RollbackWarnings; current.Fence.ChannelControl == profile.ControlByOperator {
+			warnings = append(slices.Clip(warnings), reverse.OperatorRemovalNote)
+		}
 		return err
 	})
 	status.Warnings = warnings

@@ -9,15 +9,26 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 // Channel is a replication channel on the source.
 type Channel struct {
-	Conn *source.Conn
-	Name string
+	Conn    *source.Conn
+	Name    string
+	Control profile.ChannelControl
+}
+
+// NewReverseChannel returns the channel of the reverse stream that has followed a cutover with method.
+func NewReverseChannel(conn *source.Conn, method state.Fence) Channel {
+	if method.ChannelControl.IsManaged() {
+		return Channel{Conn: conn, Control: method.ChannelControl}
+	}
+	return Channel{Conn: conn, Name: ReverseChannel}
 }
 
 // Threads selects the threads of a channel.
@@ -32,6 +43,9 @@ const (
 
 // Execute runs statement for this channel.
 func (c Channel) Execute(ctx context.Context, statement string) error {
+	if err := c.RejectManaged(); err != nil {
+		return err
+	}
 	return c.Conn.Execute(ctx, statement+" FOR CHANNEL "+catalog.QuoteString(c.Name))
 }
 
@@ -62,21 +76,28 @@ func (c Channel) DiscardRelayLog(ctx context.Context) error {
 
 // Remove succeeds if the channel does not exist.
 func (c Channel) Remove(ctx context.Context) error {
+	if c.Control.IsManaged() {
+		return c.removeByProcedures(ctx)
+	}
 	if err := IgnoreMissingChannel(c.Stop(ctx, AllThreads)); err != nil {
 		return err
 	}
 	return IgnoreMissingChannel(c.control(ctx, "RESET", " ALL"))
 }
 
-// changeOptions assigns options, in which each name that starts with SOURCE_ gets the source's prefix instead.
 func (c Channel) changeOptions(ctx context.Context, options ...string) error {
+	return c.Execute(ctx, c.formatOptionChange(options))
+}
+
+// formatOptionChange assigns options, in which each name that starts with SOURCE_ gets the source's prefix instead.
+func (c Channel) formatOptionChange(options []string) string {
 	syntax := c.Conn.Profile().Replication
 	for index, option := range options {
 		if rest, hasPrefix := strings.CutPrefix(option, "SOURCE_"); hasPrefix {
 			options[index] = syntax.OptionPrefix + rest
 		}
 	}
-	return c.Execute(ctx, syntax.ChangeSource+" "+strings.Join(options, ", "))
+	return syntax.ChangeSource + " " + strings.Join(options, ", ")
 }
 
 // IgnoreMissingChannel returns nil if err says that a channel does not exist.
@@ -87,10 +108,10 @@ func IgnoreMissingChannel(err error) error {
 	return err
 }
 
-// NoPrimaryKeyCheck overrides the source's sql_require_primary_key, which would refuse tables that the cluster has created.
-const NoPrimaryKeyCheck = "REQUIRE_TABLE_PRIMARY_KEY_CHECK = OFF"
+// noPrimaryKeyCheck overrides the source's sql_require_primary_key, which would refuse tables that the cluster has created.
+const noPrimaryKeyCheck = "REQUIRE_TABLE_PRIMARY_KEY_CHECK = OFF"
 
-// DisablePrimaryKeyCheck adds NoPrimaryKeyCheck to a channel that lacks it, which stops the applier.
+// DisablePrimaryKeyCheck adds noPrimaryKeyCheck to a channel that lacks it, which stops the applier.
 func (c Channel) DisablePrimaryKeyCheck(ctx context.Context) error {
 	if !c.Conn.Profile().HasPrimaryKeyCheckOption {
 		return nil
@@ -103,7 +124,7 @@ func (c Channel) DisablePrimaryKeyCheck(ctx context.Context) error {
 	if err := c.Stop(ctx, AllThreads); err != nil {
 		return err
 	}
-	return c.changeOptions(ctx, NoPrimaryKeyCheck)
+	return c.changeOptions(ctx, noPrimaryKeyCheck)
 }
 
 // ChannelTarget is a node and the way in which a channel connects to it.
@@ -115,9 +136,26 @@ type ChannelTarget struct {
 
 // ChangeSource configures a channel whose receiver is stopped to connect to target.
 func (c Channel) ChangeSource(ctx context.Context, target ChannelTarget, options ...string) error {
-	host, port, err := net.SplitHostPort(target.Address)
+	options, err := c.listSourceOptions(target, options)
 	if err != nil {
 		return err
+	}
+	return c.changeOptions(ctx, options...)
+}
+
+// ListCreationOptions returns the options of ChangeSource for a new channel of the reverse stream.
+func (c Channel) ListCreationOptions() []string {
+	options := []string{"SOURCE_AUTO_POSITION = 1"}
+	if c.Conn.Profile().HasPrimaryKeyCheckOption {
+		options = append(options, noPrimaryKeyCheck)
+	}
+	return options
+}
+
+func (c Channel) listSourceOptions(target ChannelTarget, options []string) ([]string, error) {
+	host, port, err := net.SplitHostPort(target.Address)
+	if err != nil {
+		return nil, err
 	}
 	if target.AuthorityPath != "" {
 		options = append(options, "SOURCE_SSL_VERIFY_SERVER_CERT = 1", "SOURCE_SSL_CA = "+catalog.QuoteString(target.AuthorityPath))
@@ -129,9 +167,9 @@ func (c Channel) ChangeSource(ctx context.Context, target ChannelTarget, options
 		options = append(options, "SOURCE_SSL = 1")
 	}
 	// The password comes last: an error quotes only the start of a statement.
-	return c.changeOptions(ctx, slices.Concat(
+	return slices.Concat(
 		[]string{"SOURCE_HOST = " + catalog.QuoteString(host), "SOURCE_PORT = " + port, "SOURCE_CONNECT_RETRY = 1", "SOURCE_RETRY_COUNT = 86400", "SOURCE_HEARTBEAT_PERIOD = 1"},
-		options, []string{"SOURCE_USER = " + catalog.QuoteString(target.User), "SOURCE_PASSWORD = " + catalog.QuoteString(target.Password)})...)
+		options, []string{"SOURCE_USER = " + catalog.QuoteString(target.User), "SOURCE_PASSWORD = " + catalog.QuoteString(target.Password)}), nil
 }
 
 // ChannelState is the state of a channel's receiver and applier.
@@ -198,12 +236,12 @@ const (
 	errorSourceRejectedIOMySQL57 = "1236"
 )
 
-// ReadChannelState reads the state of ReverseChannel on a new connection.
-func ReadChannelState(ctx context.Context, config source.Config) (ChannelState, error) {
-	conn, err := source.Connect(ctx, config)
+// ReadChannelState reads the state of the reverse stream's channel on a new connection.
+func ReadChannelState(ctx context.Context, current state.Record) (ChannelState, error) {
+	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
 		return ChannelState{}, err
 	}
 	defer conn.Close()
-	return Channel{Conn: conn, Name: ReverseChannel}.ReadState(ctx)
+	return NewReverseChannel(conn, current.Fence).ReadState(ctx)
 }

@@ -17,20 +17,26 @@ import (
 type configuredChannel struct {
 	name, primaryAddress string
 	isApplying           bool
+	// isReverse means that a migration has created the channel.
+	isReverse bool
 	// unappliedGTIDs are in the relay log, which RESET REPLICA deletes.
 	unappliedGTIDs string
 }
 
-// listChannels omits ProbeChannel, which receives nothing.
+// listChannels omits the channels of a probe, which receive nothing.
 func listChannels(ctx context.Context, conn *source.Conn) (channels []configuredChannel, err error) {
-	rows, err := conn.Query(ctx, "SELECT CHANNEL_NAME, CONCAT(c.HOST, ':', c.PORT), a.SERVICE_STATE, GTID_SUBTRACT(r.RECEIVED_TRANSACTION_SET, @@global.gtid_executed) "+
+	rows, err := conn.Query(ctx, "SELECT CHANNEL_NAME, CONCAT(c.HOST, ':', c.PORT), a.SERVICE_STATE, GTID_SUBTRACT(r.RECEIVED_TRANSACTION_SET, @@global.gtid_executed), c.USER "+
 		"FROM performance_schema.replication_applier_status a LEFT JOIN performance_schema.replication_connection_configuration c USING (CHANNEL_NAME) "+
 		"LEFT JOIN performance_schema.replication_connection_status r USING (CHANNEL_NAME) WHERE CHANNEL_NAME <> "+catalog.QuoteString(ProbeChannel))
 	if source.IsAccessDenied(err) {
 		return nil, fmt.Errorf("%w; grant SELECT ON performance_schema.* to the source account", err)
 	}
 	for _, row := range rows {
-		channels = append(channels, configuredChannel{name: row[0], primaryAddress: row[1], isApplying: row[2] == "ON", unappliedGTIDs: row[3]})
+		if row[4] != ProbeUser {
+			channels = append(channels, configuredChannel{
+				name: row[0], primaryAddress: row[1], isApplying: row[2] == "ON", unappliedGTIDs: row[3], isReverse: row[0] == ReverseChannel || row[0] == "" && isOwnUser(row[4]),
+			})
+		}
 	}
 	return channels, err
 }
@@ -38,7 +44,7 @@ func listChannels(ctx context.Context, conn *source.Conn) (channels []configured
 // formatRemedy returns the ways to end the source's role as a replica that lose no write of its primary.
 func (c configuredChannel) formatRemedy(syntax profile.ReplicationSyntax) string {
 	removal := fmt.Sprintf("run STOP %s and RESET %[1]s ALL FOR CHANNEL %s on the source", syntax.Replica, catalog.QuoteString(c.name))
-	if c.name == ReverseChannel {
+	if c.isReverse {
 		return "Unless another cluster still needs it, " + removal
 	}
 	remedy := fmt.Sprintf("Migrate from its primary %s, with `transload migrate resume --source URL`. Or stop all writes on the primary for good, "+
@@ -54,7 +60,7 @@ func (c configuredChannel) formatRemedy(syntax profile.ReplicationSyntax) string
 func rejectReplicationChannels(ctx context.Context, conn *source.Conn, isFenceExternal bool) error {
 	channels, err := listChannels(ctx, conn)
 	for _, channel := range channels {
-		if channel.isApplying || channel.name != ReverseChannel && (!isFenceExternal || channel.unappliedGTIDs != "") {
+		if channel.isApplying || !channel.isReverse && (!isFenceExternal || channel.unappliedGTIDs != "") {
 			return fmt.Errorf("the source has replication channel %q, whose writes bypass super_read_only, and which a restart would start. %s",
 				channel.name, channel.formatRemedy(conn.Profile().Replication))
 		}
@@ -70,7 +76,7 @@ func RejectReplica(ctx context.Context, conn *source.Conn) error {
 	channels, err := listChannels(ctx, conn)
 	for _, channel := range channels {
 		// The members of a group get each other's writes.
-		if channel.name != ReverseChannel && !strings.HasPrefix(channel.name, "group_replication_") {
+		if !channel.isReverse && !strings.HasPrefix(channel.name, "group_replication_") {
 			return fmt.Errorf("the source is a replica, and its primary would lack the proxied writes. %s", channel.formatRemedy(conn.Profile().Replication))
 		}
 	}
@@ -81,7 +87,7 @@ func RejectReplica(ctx context.Context, conn *source.Conn) error {
 func (s Session) stopForeignChannels(ctx context.Context) error {
 	channels, err := listChannels(ctx, s.Conn)
 	for _, channel := range channels {
-		if channel.isApplying && channel.name != ReverseChannel {
+		if channel.isApplying && !channel.isReverse {
 			err = errors.Join(err, Channel{Conn: s.Conn, Name: channel.name}.Stop(ctx, AllThreads))
 		}
 	}

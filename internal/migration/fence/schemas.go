@@ -166,7 +166,7 @@ func (s Session) startUnblockingApplier(ctx context.Context, current state.Recor
 		waiters, err := conn.Query(ctx, "SELECT 1 FROM information_schema.PROCESSLIST WHERE USER = 'system user' AND STATE LIKE 'Waiting for%metadata lock'")
 		isBlocked := wasWaiting && len(waiters) > 0
 		if wasWaiting = len(waiters) > 0; isBlocked {
-			_, err = Session{conn, s.store}.endDirectSessions(ctx, current)
+			_, err = Session{conn, s.store, s.method}.endDirectSessions(ctx, current)
 		}
 		return cmp.Or(err, poll.Sleep(ctx, lockGracePeriod))
 	})

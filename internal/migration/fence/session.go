@@ -28,8 +28,12 @@ const StepTimeout = 10 * time.Second
 // kills it before it acts, so a leader that was paused at any point finds its connection closed.
 type Session struct {
 	*source.Conn
-	store *recordstore.Store
+	store  *recordstore.Store
+	method state.Fence
 }
+
+// GetReverseChannel returns the channel of the reverse stream.
+func (s Session) GetReverseChannel() Channel { return NewReverseChannel(s.Conn, s.method) }
 
 // OpenSession connects to the source of expected. It returns state.ErrSuperseded if the phase or attempt has changed.
 func OpenSession(ctx context.Context, store *recordstore.Store, expected state.Record) (Session, error) {
@@ -56,13 +60,13 @@ func StartSession(ctx context.Context, store *recordstore.Store, conn *source.Co
 		err = takeControlLock(ctx, store, conn, expected)
 	}
 	if err == nil && conn.Profile().HasReplication {
-		err = Session{conn, store}.endMaintenance(ctx)
+		err = Session{conn, store, expected.Fence}.endMaintenance(ctx)
 	}
 	if err != nil {
 		conn.Close()
 		return Session{}, err
 	}
-	return Session{conn, store}, nil
+	return Session{conn, store, expected.Fence}, nil
 }
 
 func takeControlLock(ctx context.Context, store *recordstore.Store, conn *source.Conn, expected state.Record) error {

@@ -57,6 +57,9 @@ func Validate(ctx context.Context, conn *source.Conn, request Options) ([]string
 // CheckUnfencePrivileges keeps a rollback from entering state.PhaseRestoringSource, in which neither side accepts writes, if it could not
 // leave that. It needs a new session, because an existing one keeps its login and global privileges.
 func CheckUnfencePrivileges(ctx context.Context, current state.Record) error {
+	if current.Fence.ChannelControl.IsManaged() { // A channel that remains receives nothing more.
+		return nil
+	}
 	conn, err := source.Connect(ctx, current.Source)
 	if err != nil {
 		return err

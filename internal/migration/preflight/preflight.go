@@ -57,6 +57,8 @@ type Report struct {
 	EstimatedRows    int64   `json:"estimated_rows"`
 	EstimatedBytes   int64   `json:"estimated_bytes"`
 	EstimatedSeconds float64 `json:"estimated_seconds"`
+	// Rollback is nil only for a version that cannot be migrated.
+	Rollback *Rollback `json:"rollback,omitempty"`
 	// RetentionSeconds is zero if the source never purges by age.
 	RetentionSeconds float64 `json:"retention_seconds"`
 }
@@ -142,7 +144,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	for _, check := range []func(context.Context) error{
 		c.checkVariables, c.checkBinlogFilters, c.checkReplication, c.checkConnectionLimit, c.checkClientCapacity,
 		c.checkServerState, c.checkPrivilegesAndSchema, c.checkFence, c.checkDump, c.checkReplica,
-		c.checkDifferences, c.checkLockInstrument, c.checkOldTemporalColumns, c.checkStatementSessions,
+		c.checkDifferences, c.checkRollback, c.checkLockInstrument, c.checkOldTemporalColumns, c.checkStatementSessions,
 	} {
 		if err := check(ctx); err != nil {
 			return nil, err

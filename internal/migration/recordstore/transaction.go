@@ -32,6 +32,9 @@ func addEffectsToTransaction(effects state.Effects, selection source.Selection, 
 	if effects.ReorderedGTIDSet != "" {
 		transaction.Records = append(transaction.Records, stream.NewComparisonRequests(applied.Catalog, selection, effects.ReorderedGTIDSet)...)
 	}
+	if effects.RefusesReverseChannel {
+		transaction.Records = append(transaction.Records, binlogserver.ReverseStreamEnd)
+	}
 	if effects.DropsReverseAccount {
 		return ChangeAccounts(transaction, applied, FormatDropUser(binlogserver.ReverseUser))
 	}

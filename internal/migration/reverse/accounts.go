@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
@@ -43,8 +44,15 @@ func PrepareReplica(applied *statemachine.State, user string) (convertEvent func
 	case current.SourceIsMySQL57:
 		return binlog.ConvertForMySQL57, nil
 	default:
-		marker, replacement := formatLocalMarker(current.Reverse), recordstore.FormatDropUser(ProbeUser)
-		return func(event []byte) error { return binlog.ReplaceStatement(event, marker, replacement) }, nil
+		marker, replacement := formatLocalMarker(current.Reverse), recordstore.FormatDropUser(fence.ProbeUser)
+		return func(event []byte) error {
+			if current.Fence.ChannelControl == profile.ControlByOperator {
+				if err := rejectSkippedTransaction(event, current.Reverse.Skipped); err != nil {
+					return err
+				}
+			}
+			return binlog.ReplaceStatement(event, marker, replacement)
+		}, nil
 	}
 }
 
@@ -135,7 +143,7 @@ func (s *Stream) compareAccounts(ctx context.Context, session fence.Session) err
 	onSource, _ := accounts.Import(definitions) // The cutover has refused the failures, unless they are excluded.
 	for _, account := range slices.Concat(inCluster.List(), onSource.List()) {
 		expected, actual := inCluster.Lookup(account.Name), onSource.Lookup(account.Name)
-		isReplicated := !account.IsReserved() && !account.IsLocal && account.User != binlogserver.ReverseUser && account.User != ProbeUser
+		isReplicated := !account.IsReserved() && !account.IsLocal && account.User != binlogserver.ReverseUser && account.User != fence.ProbeUser
 		if isReplicated && (expected == nil || actual == nil || !expected.HasSameAccess(actual)) {
 			return fmt.Errorf("the source has lost changes of account %s, in a restart while it did not sync its commits or because it rejected a statement; "+
 				"on the cluster, run DROP USER IF EXISTS for it, and create it again if you need it", account.Name)

@@ -86,7 +86,7 @@ func (s *Stream) WaitForSaves(ctx context.Context) {
 
 // canSaveDifferingTables is false while the source has stale objects, whose filter would also skip the copy on MySQL 5.7.
 func (s *Stream) canSaveDifferingTables(current state.Record) bool {
-	return current.Reverse != nil && !current.SourceIsCluster && !current.HasStaleObjects()
+	return current.Reverse != nil && !current.SourceIsCluster && !current.Fence.ChannelControl.IsManaged() && !current.HasStaleObjects()
 }
 
 // saveDifferingTable runs one requested save, if there is any. After an error the channel may be stopped.
@@ -102,7 +102,7 @@ func (r *memoryResync) saveDifferingTable(ctx context.Context, expected state.Re
 		s.store.Logger.Error("a differing table of the old source is not saved again, and the reverse stream may overwrite its rows", "table", name, "copy_count", len(copies))
 		return nil
 	}
-	channel := fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel}
+	channel := r.session.GetReverseChannel()
 	err = r.runSave(ctx, func(ctx context.Context) error {
 		if err := s.stopApplier(ctx, channel); err != nil {
 			return err

@@ -12,7 +12,6 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/preflight"
-	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 )
 
@@ -37,7 +36,7 @@ func (s *Stream) detectSourceRestart(ctx context.Context, session fence.Session)
 	}
 	// MySQL 5.7 recovers parallel workers from its relay log, which is not synced. A new channel needs only the GTID set.
 	if err == nil && last.GetOriginalValues()[state.WorkerCountVariable] != "" {
-		err = fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel}.Remove(ctx)
+		err = session.GetReverseChannel().Remove(ctx)
 	}
 	if err != nil {
 		return err
@@ -89,6 +88,11 @@ func (s *Stream) startApplier(ctx context.Context, channel fence.Channel, thread
 	if err := channel.Start(ctx, threads); err != nil {
 		return err
 	}
+	return s.endApplierRestart(ctx, channel)
+}
+
+// endApplierRestart follows each statement with which the leader starts the applier.
+func (s *Stream) endApplierRestart(ctx context.Context, channel fence.Channel) error {
 	err := s.recordApplierThread(ctx, channel, s.isRestartingApplier.Load())
 	if err == nil {
 		s.isRestartingApplier.Store(false)
@@ -98,6 +102,9 @@ func (s *Stream) startApplier(ctx context.Context, channel fence.Channel, thread
 
 // stopApplier returns once the applier has ended its transactions, and an error in them is recorded.
 func (s *Stream) stopApplier(ctx context.Context, channel fence.Channel) error {
+	if err := channel.RejectManaged(); err != nil {
+		return err
+	}
 	if err := s.beginApplierRestart(ctx, channel); err != nil {
 		return err
 	}
@@ -123,8 +130,8 @@ func (s *Stream) confirmReverseStreamEnd(ctx context.Context, session fence.Sess
 		return err
 	}
 	// A write to such a table records the GTID, and the applier may fail only afterward.
-	if slices.ContainsFunc(applied.Catalog.AllTables(), func(table *catalog.Table) bool { return !table.HasTransactionalEngine() }) {
-		if err := fence.IgnoreMissingChannel(s.restartApplier(ctx, fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel})); err != nil {
+	if s.hasNontransactionalTables() {
+		if err := s.getApplier(session).waitUntilIdle(ctx); err != nil {
 			return err
 		}
 	}
@@ -149,6 +156,10 @@ func (s *Stream) confirmReverseStreamEnd(ctx context.Context, session fence.Sess
 		return err
 	}
 	return restoreDurability(ctx, session, current.GetOriginalValues())
+}
+
+func (s *Stream) hasNontransactionalTables() bool {
+	return slices.ContainsFunc(s.store.Machine.State().Catalog.AllTables(), func(table *catalog.Table) bool { return !table.HasTransactionalEngine() })
 }
 
 // detectSourceWrites records the transactions that the old source has committed by itself since the cutover.
@@ -177,8 +188,8 @@ func (s *Stream) detectSourceWrites(ctx context.Context, resync *memoryResync, e
 }
 
 // listSkipRules returns the settings that make the reverse stream record GTIDs without their changes, or "".
-func listSkipRules(ctx context.Context, conn *source.Conn, isResyncing, hasStaleObjects bool) (string, error) {
-	rules, err := preflight.ListSkipRules(ctx, conn, "CHANNEL_NAME = "+catalog.QuoteString(fence.ReverseChannel))
+func listSkipRules(ctx context.Context, channel fence.Channel, isResyncing, hasStaleObjects bool) (string, error) {
+	rules, err := preflight.ListSkipRules(ctx, channel.Conn, "CHANNEL_NAME = "+catalog.QuoteString(channel.Name))
 	rules = slices.DeleteFunc(rules, func(rule string) bool {
 		return isResyncing && strings.HasSuffix(rule, "_exec_mode=IDEMPOTENT") || hasStaleObjects && strings.HasPrefix(rule, ignoreTableFilter+"=")
 	})
@@ -192,7 +203,7 @@ func (s *Stream) detectSkippedWrites(ctx context.Context, session fence.Session)
 	if err != nil {
 		return "", err
 	}
-	rules, err := listSkipRules(ctx, session.Conn, latest.NeedsResync(), latest.HasStaleObjects())
+	rules, err := listSkipRules(ctx, session.GetReverseChannel(), latest.NeedsResync(), latest.HasStaleObjects())
 	if err == nil && rules != "" {
 		err = s.store.CommitEvent(nil, state.SkipRulesDetected{Rules: rules})
 	}

@@ -132,7 +132,7 @@ func (s *Stream) checkRebuiltRowsAreApplied(ctx context.Context) error {
 type rebuilder struct{ *memoryResync }
 
 func (r *rebuilder) getChannel() fence.Channel {
-	return fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel}
+	return r.session.GetReverseChannel()
 }
 
 // advance follows each measurement of the reverse stream.

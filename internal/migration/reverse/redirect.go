@@ -7,7 +7,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
-	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -51,19 +51,20 @@ func (s *Stream) selectReverseSource(executed gtid.Set) string {
 
 // redirectReverseStream restarts the channel if it is missing, stopped or has failed at a lock, if its node has refused it, or if it should leave a node other than the leader.
 func (s *Stream) redirectReverseStream(ctx context.Context, session fence.Session, current state.Record) error {
-	if time.Since(s.reverseSource.selectionTime) < reverseRedirectInterval {
+	channel := session.GetReverseChannel()
+	if channel.Control == profile.ControlByOperator || time.Since(s.reverseSource.selectionTime) < reverseRedirectInterval {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()
-	if isDue, err := s.isRedirectDue(ctx, session.Conn); err != nil || !isDue {
+	if isDue, err := s.isRedirectDue(ctx, channel); err != nil || !isDue {
 		return err
 	}
 	return s.startChannel(ctx, session, current)
 }
 
-func (s *Stream) isRedirectDue(ctx context.Context, conn *source.Conn) (bool, error) {
-	threads, err := fence.Channel{Conn: conn, Name: fence.ReverseChannel}.ReadState(ctx)
+func (s *Stream) isRedirectDue(ctx context.Context, channel fence.Channel) (bool, error) {
+	threads, err := channel.ReadState(ctx)
 	isStopped := threads.IsReceiverStopped || !threads.IsApplying
 	if !isStopped {
 		s.reverseSource.runningTime = time.Now()
@@ -72,20 +73,21 @@ func (s *Stream) isRedirectDue(ctx context.Context, conn *source.Conn) (bool, er
 	case err != nil:
 		return false, err
 	case threads.ApplierError != "":
-		return hasLockError(ctx, conn)
+		return hasLockError(ctx, channel)
 	case !threads.IsConfigured, isStopped && (s.rollbackWaiterCount.Load() > 0 || time.Since(s.reverseSource.runningTime) > stoppedChannelTimeout):
 		return true, nil
 	case !threads.IsReceiving:
-		return s.reverseSource.isOtherNode || threads.IsRejected(), nil
+		// A receiver that procedures have configured tries again only after a minute.
+		return s.reverseSource.isOtherNode || threads.IsRejected() || channel.Control.IsManaged() && !threads.IsReceiverStopped, nil
 	case !s.reverseSource.isOtherNode:
 		return false, nil
 	}
-	executed, err := conn.ReadExecutedGTIDSet(ctx)
+	executed, err := channel.Conn.ReadExecutedGTIDSet(ctx)
 	return err == nil && executed.ContainsSet(s.config.PurgedGTIDSet()), err
 }
 
-func hasLockError(ctx context.Context, conn *source.Conn) (bool, error) {
-	rows, err := conn.Query(ctx, fmt.Sprintf("SELECT 1 FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = %s AND LAST_ERROR_NUMBER IN (%d, %d)",
-		catalog.QuoteString(fence.ReverseChannel), sqlerror.LockWaitTimeout, sqlerror.Deadlock))
+func hasLockError(ctx context.Context, channel fence.Channel) (bool, error) {
+	rows, err := channel.Conn.Query(ctx, fmt.Sprintf("SELECT 1 FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = %s AND LAST_ERROR_NUMBER IN (%d, %d)",
+		catalog.QuoteString(channel.Name), sqlerror.LockWaitTimeout, sqlerror.Deadlock))
 	return len(rows) > 0, err
 }

@@ -76,8 +76,8 @@ type tableRepair struct {
 func (r *memoryResync) planRepair(ctx context.Context, current state.Record) (*tableRepair, []uint32, error) {
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()
-	threads, err := r.stream.readReverseChannel(ctx, fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel})
-	if err != nil || threads.ApplierError == "" {
+	threads, err := r.stream.readReverseChannel(ctx, r.session.GetReverseChannel())
+	if err != nil || threads.ApplierError == "" || current.Fence.ChannelControl.IsManaged() {
 		return nil, nil, err
 	}
 	isFull := strings.Contains(threads.ApplierError, "HA_ERR_RECORD_FILE_FULL")
@@ -124,7 +124,7 @@ func (r *memoryResync) repairTables(ctx context.Context, expected state.Record) 
 		}
 		r.stream.reverseSource.attemptedRepairs = append(r.stream.reverseSource.attemptedRepairs, *repair)
 		r.stream.store.Logger.Warn("a MyISAM table has stopped the old source's applier", "remedy", repair.statement)
-		if err = r.stream.stopApplier(ctx, fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel}); err == nil {
+		if err = r.stream.stopApplier(ctx, r.session.GetReverseChannel()); err == nil {
 			err = r.session.ExecuteUnderFence(ctx, repair.statement)
 		}
 		// After --external-fence the account may lack the privileges. The applier's own error then stays in the status.

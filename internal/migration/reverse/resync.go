@@ -184,7 +184,7 @@ func (r *memoryResync) raiseHeapLimit(ctx context.Context, expected state.Record
 	}
 	err = r.stream.store.CommitEvent(&expected, state.HeapLimitIncreasePlanned{OriginalLimit: r.heapLimit})
 	if err == nil {
-		err = fence.IgnoreMissingChannel(r.stream.stopApplier(ctx, fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel}))
+		err = fence.IgnoreMissingChannel(r.stream.stopApplier(ctx, r.session.GetReverseChannel()))
 	}
 	if err == nil {
 		err = r.session.Execute(ctx, fmt.Sprintf("SET GLOBAL %s = %d", state.HeapLimitVariable, requiredLimit))
@@ -301,6 +301,8 @@ func findImplicitTruncations(ctx context.Context, config source.Config, executed
 			if text, isImplicit := parseImplicitTruncation(transaction, names); isImplicit {
 				found.Add(transaction.GTID)
 				statements = append(statements, text)
+			} else if isServiceWrite(transaction) {
+				found.Add(transaction.GTID)
 			}
 		}
 	}

@@ -160,7 +160,7 @@ type saveAttempt struct {
 // copyCrashedTable repairs the table name first, because its header may lack its last rows.
 func (r *memoryResync) copyCrashedTable(ctx context.Context, expected, current state.Record, name ddl.Name) error {
 	s := r.stream
-	if err := fence.IgnoreMissingChannel(s.stopApplier(ctx, fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel})); err != nil {
+	if err := fence.IgnoreMissingChannel(s.stopApplier(ctx, r.session.GetReverseChannel())); err != nil {
 		return err
 	}
 	repair := tableRepair{statement: "REPAIR TABLE " + catalog.QuoteQualifiedName(name.Database, name.Name), serverStart: current.Reverse.ServerStart}

@@ -27,9 +27,6 @@ import (
 	"github.com/transload/transload/internal/txn"
 )
 
-// ProbeUser is the cluster's account for ProbeChannel.
-const ProbeUser = "transload_probe"
-
 const (
 	errorTLSConnection    = "2026"
 	reverseStatusInterval = 500 * time.Millisecond
@@ -118,7 +115,15 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 	if err := s.detectUnsyncedCommits(ctx, session, current); err != nil {
 		return err
 	}
-	recorded, channel := current.Reverse, fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel}
+	if err := s.removeLimit(ctx); err != nil {
+		return err
+	}
+	return s.getApplier(session).connect(ctx, current)
+}
+
+func (a directApplier) connect(ctx context.Context, current state.Record) error {
+	s, session := a.stream, a.session
+	recorded, channel := current.Reverse, session.GetReverseChannel()
 	threads, err := s.readReverseChannel(ctx, channel)
 	if err != nil {
 		return err
@@ -128,27 +133,13 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 		// Stopping the applier too would wait a minute for the rest of a transaction that the failed node sent in part.
 		err = errors.Join(channel.Stop(ctx, fence.Receiver), channel.DisablePrimaryKeyCheck(ctx))
 	} else {
-		if options = []string{"SOURCE_AUTO_POSITION = 1"}; session.Profile().HasPrimaryKeyCheckOption {
-			options = append(options, fence.NoPrimaryKeyCheck)
-		}
+		options = channel.ListCreationOptions()
 		err = channel.Remove(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	restrictions, err := readSourceRestrictions(ctx, session.Conn, current.Selection)
-	if err != nil {
-		return err
-	}
-	logsUpdates, err := session.ReadVariable(ctx, "log_slave_updates") // MySQL has log_replica_updates only from 8.0.26.
-	if err != nil {
-		return err
-	}
-	err = s.store.CommitRecord(&current, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
-		return state.ReverseStreamConfigured{Restrictions: restrictions, IsUnlogged: logsUpdates != "1"},
-			recordstore.ChangeAccounts(transaction, applied, listCreateUserStatements(binlogserver.ReverseUser, recorded.Password, session.Profile())...)
-	})
-	if err != nil {
+	if err := s.recordConfiguration(ctx, session, current); err != nil {
 		return err
 	}
 	executed, err := session.ReadExecutedGTIDSet(ctx)
@@ -160,10 +151,7 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 			return fmt.Errorf("mark the cluster's %d transactions from before the cutover as executed on the source: %w", missing.Count(), err)
 		}
 	}
-	target := fence.ChannelTarget{
-		Address: s.selectReverseSource(executed.Union(recorded.Skipped)), User: binlogserver.ReverseUser, Password: recorded.Password, AuthorityPath: current.ReverseAuthorityPath,
-	}
-	if err := channel.ChangeSource(ctx, target, options...); err != nil {
+	if err := channel.ChangeSource(ctx, s.selectTarget(current, executed), options...); err != nil {
 		return err
 	}
 	if _, err := s.readReverseChannel(ctx, channel); err != nil {
@@ -176,6 +164,29 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 		return err
 	}
 	return waitForThreads(ctx, channel)
+}
+
+// recordConfiguration commits what the source cannot execute, and the account with which it follows the cluster.
+func (s *Stream) recordConfiguration(ctx context.Context, session fence.Session, current state.Record) error {
+	restrictions, err := readSourceRestrictions(ctx, session.Conn, current.Selection)
+	if err != nil {
+		return err
+	}
+	logsUpdates, err := session.ReadVariable(ctx, "log_slave_updates") // MySQL has log_replica_updates only from 8.0.26.
+	if err != nil {
+		return err
+	}
+	return s.store.CommitRecord(&current, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
+		return state.ReverseStreamConfigured{Restrictions: restrictions, IsUnlogged: logsUpdates != "1"},
+			recordstore.ChangeAccounts(transaction, applied, listCreateUserStatements(binlogserver.ReverseUser, current.Reverse.Password, session.Profile())...)
+	})
+}
+
+// selectTarget returns the node that a source with executed should follow.
+func (s *Stream) selectTarget(current state.Record, executed gtid.Set) fence.ChannelTarget {
+	return fence.ChannelTarget{
+		Address: s.selectReverseSource(executed.Union(current.Reverse.Skipped)), User: binlogserver.ReverseUser, Password: current.Reverse.Password, AuthorityPath: current.ReverseAuthorityPath,
+	}
 }
 
 // waitForThreads returns once the started receiver and applier of channel run, or the applier has failed.
@@ -199,7 +210,7 @@ func (s *Stream) measureLag(ctx context.Context, session fence.Session) (*Status
 	if err != nil {
 		return nil, err
 	}
-	threads, err := s.readReverseChannel(ctx, fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel})
+	threads, err := s.readReverseChannel(ctx, session.GetReverseChannel())
 	if err != nil {
 		return nil, err
 	}
@@ -214,6 +225,13 @@ func (s *Stream) measureLag(ctx context.Context, session fence.Session) (*Status
 	status := &Status{LagTransactions: required.Subtract(executed).Count(), HasExtraApplierWorkers: current.HasExtraApplierWorkers(), Error: skipCause}
 	if err := threads.GetError(); err != nil && skipCause == "" {
 		status.Error = err.Error()
+	}
+	if channel := session.GetReverseChannel(); channel.Control == profile.ControlByOperator && skipCause == "" {
+		if err := checkOperatorChannel(ctx, channel); errors.Is(err, errOperatorChannel) {
+			status.Error = err.Error()
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	status.Running = status.Error == ""
 	if err := s.checkNoObjectIsStale(current); err != nil && status.Running {

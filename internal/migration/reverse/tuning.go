@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -132,7 +133,13 @@ func (s *Stream) detectUnsyncedCommits(ctx context.Context, session fence.Sessio
 // A source with extra workers then has originalValues, except for those of its applier.
 func restoreDurability(ctx context.Context, session fence.Session, originalValues map[string]string) error {
 	if originalValues == nil {
-		return session.Execute(ctx, formatLogFlush(session.Conn))
+		err := session.Execute(ctx, formatLogFlush(session.Conn))
+		if source.IsAccessDenied(err) && session.GetReverseChannel().Control.IsManaged() {
+			if row, _ := session.QueryRow(ctx, "SELECT @@global."+redoSyncVariable+" = 1 AND @@global."+binlogSyncVariable+" = 1", 1); len(row) > 0 && row[0] == "1" {
+				return nil
+			}
+		}
+		return err
 	}
 	values := maps.Clone(originalValues)
 	for _, name := range []string{commitOrderVariable, state.WorkerCountVariable, parallelTypeVariable, workerOrderVariable} {
@@ -159,7 +166,11 @@ func formatLogFlush(conn *source.Conn) string {
 
 // EndReverseStream removes the channel, and gives a source with extra workers its originalValues.
 func EndReverseStream(ctx context.Context, session fence.Session, originalValues map[string]string) error {
-	if err := (fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel}).Remove(ctx); err != nil {
+	channel := session.GetReverseChannel()
+	if channel.Control == profile.ControlByOperator {
+		return nil
+	}
+	if err := channel.Remove(ctx); err != nil && !errors.Is(err, fence.ErrForeignDefaultChannel) {
 		return err
 	}
 	return applySettings(ctx, session, originalValues)
@@ -220,7 +231,7 @@ func (r *reverseTuner) recoverWorkers(ctx context.Context, expected, current sta
 	}
 	ctx, cancel := context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()
-	channel := fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel}
+	channel := r.session.GetReverseChannel()
 	if threads, err := r.stream.readReverseChannel(ctx, channel); err != nil || threads.ApplierError == "" {
 		return err
 	}
@@ -286,7 +297,7 @@ func (r *reverseTuner) restoreSettings(ctx context.Context, expected state.Recor
 
 // restartApplierWith may leave the applier stopped after an error, until the next startChannel.
 func (r *reverseTuner) restartApplierWith(ctx context.Context, values map[string]string) error {
-	channel := fence.Channel{Conn: r.session.Conn, Name: fence.ReverseChannel}
+	channel := r.session.GetReverseChannel()
 	if err := r.stream.stopApplier(ctx, channel); err != nil {
 		return err
 	}

@@ -55,15 +55,19 @@ func (s *Stream) OpenViewAt(ctx context.Context, openSnapshot func(context.Conte
 			err = fmt.Errorf("%w: %w", errResyncing, source.ErrRetry)
 			return nil
 		}
-		channel := fence.Channel{Conn: session.Conn, Name: fence.ReverseChannel}
-		if view, err = s.stopApplierAtView(sessionContext, channel); err != nil {
+		applier := s.getApplier(session)
+		if view, err = applier.pauseAtView(sessionContext); err != nil {
 			return err
 		}
 		failpoint.Trigger("reverse-view-applier-stopped")
-		if _, err = openSnapshot(ctx); err != nil {
+		var snapshotSet gtid.Set
+		if snapshotSet, err = openSnapshot(ctx); err == nil && session.GetReverseChannel().Control.IsManaged() {
+			err = rejectAdvancedSource(view, snapshotSet)
+		}
+		if err != nil {
 			view.Close()
 		}
-		return s.restartApplier(sessionContext, channel)
+		return applier.resume(sessionContext)
 	})
 	return view, cmp.Or(requestError, err)
 }
@@ -124,7 +128,7 @@ func (s *Stream) stopApplierAtView(ctx context.Context, channel fence.Channel) (
 	next.Number++
 	err := channel.StartApplierUntil(ctx, untilCondition+" = "+catalog.QuoteString(next.String()))
 	if err == nil {
-		err = waitUntilSourceHas(ctx, channel.Conn, view.ExecutedGTIDSet())
+		err = waitUntilSourceHas(ctx, channel, view.ExecutedGTIDSet())
 	}
 	if err != nil {
 		view.Close()
@@ -144,13 +148,13 @@ func (s *Stream) clearUntilCondition(ctx context.Context, channel fence.Channel)
 }
 
 // waitUntilSourceHas returns when the reverse stream has applied required, or its applier has failed.
-func waitUntilSourceHas(ctx context.Context, conn *source.Conn, required gtid.Set) error {
+func waitUntilSourceHas(ctx context.Context, channel fence.Channel, required gtid.Set) error {
 	backoff := poll.Backoff{Minimum: poll.MinimumRetryDelay, Maximum: reverseStatusInterval}
 	for {
-		if executed, err := conn.ReadExecutedGTIDSet(ctx); err != nil || executed.ContainsSet(required) {
+		if executed, err := channel.Conn.ReadExecutedGTIDSet(ctx); err != nil || executed.ContainsSet(required) {
 			return err
 		}
-		if threads, err := (fence.Channel{Conn: conn, Name: fence.ReverseChannel}).ReadState(ctx); err != nil {
+		if threads, err := channel.ReadState(ctx); err != nil {
 			return err
 		} else if threads.ApplierError != "" {
 			return fmt.Errorf("%w: %s", ErrApplierFailed, threads.ApplierError)
@@ -171,5 +175,5 @@ func WaitUntilSourceHasState(ctx context.Context, current state.Record, applied 
 		return err
 	}
 	defer conn.Close()
-	return waitUntilSourceHas(ctx, conn, applied.ExecutedGTIDSet())
+	return waitUntilSourceHas(ctx, fence.NewReverseChannel(conn, current.Fence), applied.ExecutedGTIDSet())
 }

@@ -99,6 +99,10 @@ func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn
 		}
 		// Conn.VisitRows speaks the protocol without these two extensions.
 		conn.UnsetCapability(mysql.CLIENT_QUERY_ATTRIBUTES | mysql.CLIENT_DEPRECATE_EOF)
+		// The procedures of a managed service return result sets.
+		if err := conn.SetCapability(mysql.CLIENT_MULTI_RESULTS); err != nil {
+			return err
+		}
 		if isCompressed {
 			return conn.SetCapability(mysql.CLIENT_ZSTD_COMPRESSION_ALGORITHM)
 		}

@@ -43,6 +43,8 @@ type Effects struct {
 	RequiresNoTables       bool
 	// DropsReverseAccount removes the account with which the old source follows the cluster.
 	DropsReverseAccount bool
+	// RefusesReverseChannel ends the stream to a channel that may stay connected, because the leader cannot always remove it.
+	RefusesReverseChannel bool
 	// ComparisonCause, unless it is empty, says why every table must be compared again.
 	ComparisonCause string
 	// ReorderedGTIDSet has transactions that the two sides may apply in different orders, which requires a comparison too.

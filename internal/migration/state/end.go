@@ -83,6 +83,11 @@ func (t *transition) forgetReverseStream() {
 		t.Cleanup.OriginalValues = t.Reverse.GetValuesBeforeResync()
 		maps.Copy(t.Cleanup.OriginalValues, t.GetOriginalValues())
 	}
+	t.dropReverseStream()
+}
+
+func (t *transition) dropReverseStream() {
+	t.effects.RefusesReverseChannel = t.Reverse != nil && t.Fence.ChannelControl.IsManaged()
 	t.Reverse, t.effects.DropsReverseAccount = nil, true
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
@@ -15,6 +16,8 @@ type Fence struct {
 	IsExternal       bool `json:"is_external,omitempty"`
 	WasReadOnly      bool `json:"was_read_only,omitempty"`
 	WasSuperReadOnly bool `json:"was_super_read_only,omitempty"`
+	// ChannelControl is managed only with IsExternal. It needs logentry.FeatureManagedReverseStream.
+	ChannelControl profile.ChannelControl `json:"channel_control,omitempty"`
 	// PersistedValue is what SET PERSIST had stored for super_read_only before the fence.
 	PersistedValue PersistedValue `json:"persisted_value,omitempty"`
 	// StopsEventScheduler means that event_scheduler was ON, and is OFF for as long as the source is fenced.

@@ -118,7 +118,7 @@ func (e Promoted) apply(t *transition) error {
 	// The external fence of an earlier cutover has ended with its rollback or abort.
 	t.Fence.IsExternal, t.HasUnfinishedRollback = false, false
 	// A reverse stream would overwrite rows that only the source has.
-	t.Reverse, t.effects.DropsReverseAccount = nil, true
+	t.dropReverseStream()
 	t.Cutover = &CutoverResult{FinalGTIDSet: t.cluster.SourceGTIDSet.String(), LostGTIDSet: e.LostGTIDSet.String(), Notes: e.Notes}
 	return nil
 }

@@ -112,7 +112,8 @@ type SourceRestored struct{ Warnings []string }
 
 func (e SourceRestored) apply(t *transition) error {
 	t.Attempt.OriginalValues, t.Attempt.Notes = t.GetOriginalValues(), e.Warnings
-	t.nextPhase, t.Reverse, t.effects.DropsReverseAccount = PhaseRolledBack, nil, true
+	t.nextPhase = PhaseRolledBack
+	t.dropReverseStream()
 	return nil
 }
 

@@ -51,6 +51,8 @@ type stream struct {
 	hasLostFile bool
 	// hasSkipped says that the replica has not been told of the position after omitted transactions.
 	hasSkipped bool
+	// expiredLimit is a value of ReverseLimitRecordName for which the stream no longer waits.
+	expiredLimit []byte
 }
 
 // fileStatus is what a stream knows about its file at one moment.
@@ -192,7 +194,7 @@ func (s *stream) sendEvents(ctx context.Context, end int64) error {
 			return err
 		}
 		if header.Type == binlog.EventGTID {
-			if isSkipped, err := s.skipKnownTransaction(header, body); err != nil || ctx.Err() != nil {
+			if isSkipped, err := s.skipKnownTransaction(ctx, header, body); err != nil || ctx.Err() != nil {
 				return cmp.Or(err, context.Cause(ctx))
 			} else if isSkipped {
 				continue
@@ -212,7 +214,7 @@ func (s *stream) sendEvents(ctx context.Context, end int64) error {
 	return s.reportSkippedPosition()
 }
 
-func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkipped bool, err error) {
+func (s *stream) skipKnownTransaction(ctx context.Context, header binlog.Header, body []byte) (isSkipped bool, err error) {
 	event, err := binlog.ParseGTIDEvent(header, body)
 	if err != nil {
 		return false, s.recordReadError(err)
@@ -230,6 +232,9 @@ func (s *stream) skipKnownTransaction(header binlog.Header, body []byte) (isSkip
 	}
 	if s.request.GTIDSet == nil || !s.request.GTIDSet.Contains(event.GTID) {
 		if err = s.checkUnloggedChange(&event); err == nil {
+			err = s.waitForReverseLimit(ctx, event.GTID)
+		}
+		if err == nil {
 			s.lastSentNumber = event.GTID.Number
 		}
 		return false, err

@@ -29,4 +29,6 @@ const (
 	FeatureCompressedLogs Feature = 12
 	// FeatureTermProofs: every leader accepts a forwarded request with a consensus.TermProof.
 	FeatureTermProofs Feature = 12
+	// FeatureManagedReverseStream: every member keeps state.Fence.ChannelControl, and obeys binlogserver.ReverseLimitRecordName.
+	FeatureManagedReverseStream Feature = 12
 )
