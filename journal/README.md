@@ -48,6 +48,8 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Copying single tables again](recopy.md)
 - [Comparing tables after DDL](comparison-after-ddl.md)
 - [Fencing the source](fencing.md)
+- [One profile for each kind of source](source-profile.md)
+- [A way back to a managed source](managed-sources.md)
 - [The rollback's fence, and a lost source](lost-source.md)
 - [A proxy in every node](proxy.md)
 - [Why MySQL could not follow the cluster](reverse-stream-speed.md)

@@ -31,7 +31,7 @@ func TestCutoverRejectsSourceThatCannotBeFencedOrFollow(t *testing.T) {
 		expectedText string
 	}{
 		{"@@global.persisted_globals_load", mysqlfake.Return([]string{"0"}), "a restart would unfence it"},
-		{"^SELECT CHANNEL_NAME", mysqlfake.Return([]string{"upstream", "primary:3306", "OFF", ""}), `replication channel "upstream"`},
+		{"^SELECT CHANNEL_NAME", mysqlfake.Return([]string{"upstream", "primary:3306", "OFF", "", "replica"}), `replication channel "upstream"`},
 		{"@@global.replica_exec_mode", mysqlfake.Return([]string{"IDEMPOTENT", "0"}), "skip the changes that fail"},
 		{"keyring_keys", mysqlfake.Return([]string{"1"}), "default_table_encryption"},
 		{"replication_applier_filters", mysqlfake.Return([]string{"REPLICATE_IGNORE_DB", "shop"}), "REPLICATE_IGNORE_DB=shop"},

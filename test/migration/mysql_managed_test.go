@@ -121,8 +121,8 @@ func TestManagedSourceFollowsByStatementsOfTheOperator(t *testing.T) {
 	k.requireRejection("repeat `transload migrate cutover`", "migrate", "rollback", "--timeout", "2s")
 
 	// The source follows a follower, which must obey the leader's limit during a comparison.
-	_, leaderPort, _ := strings.Cut(k.Leader().Endpoint.Address, ":")
-	_, followerPort, _ := strings.Cut(k.Followers()[0].Endpoint.Address, ":")
+	_, leaderPort, _ := strings.Cut(k.Leader().Address, ":")
+	_, followerPort, _ := strings.Cut(k.Followers()[0].Address, ":")
 	var statements []string
 	for _, match := range regexp.MustCompile(`(?m)^  (.*);$`).FindAllStringSubmatch(output, -1) {
 		statements = append(statements, strings.Replace(match[1], "SOURCE_PORT = "+leaderPort, "SOURCE_PORT = "+followerPort, 1))

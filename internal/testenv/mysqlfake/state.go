@@ -145,7 +145,7 @@ func (s *State) describeChannel(match []string) string {
 func (s *State) listChannels([]string) string {
 	var rows [][]string
 	for name, channel := range s.Channels {
-		rows = append(rows, []string{name, "primary:3306", formatServiceState(channel.IsApplying), ""})
+		rows = append(rows, []string{name, "primary:3306", formatServiceState(channel.IsApplying), "", "replica"})
 	}
 	return FormatRows(rows...)
 }
