@@ -13,6 +13,8 @@ The application's new statements then went to the overflow row, so the cutover's
 The first 64 distinct queries of a process go directly, so a small schema pays nothing. A source that cannot prepare a query, as at `max_prepared_stmt_count`, gets it directly.
 Account names are now strings instead of identifiers, which gives all accounts one digest.
 
+For a load and comparison of 1,500 empty tables from 8.4, alternated three times on a busy host, the table got 135 rows instead of 4,566. The source used 6.9 to 7.7 CPU-seconds instead of 5.6 to 6.6.
+
 `LOCK TABLES` cannot be prepared, so each MyISAM table still takes a row. So do the fence's `ALTER SCHEMA`, `ALTER EVENT` and `CREATE TRIGGER`, which follow the check.
 
 **A table that is full anyway** refuses the cutover. Refusing only if the overflow row has grown would not be narrower: in a full table, the migration's own statements make it grow.

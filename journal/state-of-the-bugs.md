@@ -67,7 +67,7 @@ The scripts are in `test/repro/open/answers` and `limits`.
   [`migrate wait`](bug-wait-returns-before-the-last-transaction.md), [a closing session](bug-slowly-closing-session-counts-as-direct-client.md), [a full follower](bug-dropped-table-stays-on-full-follower.md), [several late runs](bug-event-gets-several-late-runs.md), [concurrent founding](bug-init-fails-behind-slow-queries.md) and `TestLoadFromReplicaReadsNoRowOfTheSource`.
   K121, K124, K125 and K128 [did not reproduce](check-of-weakened-tests.md). K129 does on saturated cores. K120, K122, K123 and most of K130 were not tried.
   Two runs of the MySQL fault tests on saturated cores had a request without a response for 20 s. A long freeze and DDL's wait for readers are the inferred causes; both were shortened.
-  `CheckNoRepeatedRun` would flag a correct late run that starts after the event's next time. That was shown on a made-up history, and the checker is unchanged.
+  `CheckNoRepeatedRun` would flag a correct late run that starts after the event's next time. That was reproduced on MySQL 8.4, and the checker's rule is unchanged.
 - **Weakened tests and promises:** K131, K134 and K145 are fixed, and K132, K133, K136, K137, K139, K140, K143 and K146 partly. K135, K138, K141, K142 and K144 still hold.
 
 ## Changes to existing tests
@@ -105,12 +105,12 @@ The last product change is `7b5deb1d`. The checks shared 32 cores, at a load ave
 | The 347 scripts of earlier bugs and limits | 339 pass. `many_tables_prolong_cutover_freeze.py` failed in two of three runs, with a freeze of about 2 s for 8,000 tables against its limit of 1.5 s. The third, on idle cores, took 0.52 s, beside 0.55 s for `585ffff7`; the cause is untraced. Three need binaries that were not built, and `old_members_keep_serving_after_recover.py` needs the withdrawn lone start. Three of `limits` show their documented differences. |
 | The planted bugs, at `08aa1e42` | All 24 tests pass. |
 | The fault suite with the built-in upstream | 121 of the 200 seeds ran, and two failed. In seed 172, all writes of the upstream waited 2.0 to 2.2 s, as in K122. A concurrent run had a wait of 1.94 s, so the host is the inferred cause. In seed 8, a `CREATE INDEX` had no response for 20 s, across two leader crashes and the loss of a majority. |
-| Its other runs | 16 with MySQL 8.4, one with 5.7, four through the proxy and 16 of 18 extended ones pass. Both failures are of `TestExtendedMySQLTakeoverInZones`. Seed 201 reached its timeout of six minutes (K123). **Seed 202 reported a repeated run of an event, which is unresolved.** |
+| Its other runs | 16 with MySQL 8.4, one with 5.7, four through the proxy and 16 of 18 extended ones pass. Both failures are of `TestExtendedMySQLTakeoverInZones`. Seed 201 reached its timeout of six minutes (K123). Seed 202 reported a repeated run of an event; see below. |
 | `make demo` | It passes. |
 | Cost | [Measured](cost-of-the-fixes-since-96ea947.md) at `de99e2c4`, and not since |
 
 In seed 202, a rollback had interrupted the event's run, and lifting the fence took over 10 s, which is the event's interval. So two times were due when the source's scheduler started,
-and `CheckNoRepeatedRun` attributes both runs to the later one. The rows were not kept, so that explanation is unconfirmed, and no reproduction was tried.
+and `CheckNoRepeatedRun` attributes both runs to the later one. Its rows were not kept, but [a reproduction](bug-event-gets-several-late-runs.md) gives the same report for runs of two different times.
 
 Never done: all 200 seeds of `make test-faults`, real clock steps, and TLS to a store. Some new unit tests and transcripts were never seen to fail without their fix.
 Three small fixes were read by a tester and not run: column grants of 5.7, a stale virtual value in an upsert, and the `SET` clause of `LOAD DATA`.

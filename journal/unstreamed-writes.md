@@ -23,7 +23,7 @@ The position starts after the load, because the first comparison covers all earl
 
 This was recorded as having no fix. But the digest table counts the assignment, and `variables_by_thread` shows the session.
 
-- The leader polls the count every 10 s, because a restart empties that table. The freeze reads it once more. The sessions are read only outside the freeze, since MySQL builds every variable of every session for that.
+- The leader polls the count every 10 s, because a restart empties that table. The freeze reads it once more, which took 50 to 150 ms for a full table of 10,000 digests on a busy host. The sessions are read only outside the freeze, since MySQL builds every variable of every session for that.
 - A comparison in the background after each assignment would never end beside a tool that makes one each minute. So only `cutover` and `verify` request it, and `--accept-unlogged-writes` serves for such a tool.
 - The migration's own sessions set the variable too. A digest keeps the case of an identifier on 5.7, 8.0 and 8.4, so they spell it `SQL_Log_bin`.
 - An assignment in a procedure, or in a prepared statement, has no digest on those versions. It shows only while its session lasts.

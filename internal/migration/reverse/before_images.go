@@ -22,13 +22,15 @@ type imageReader struct {
 	// table is nil unless decoder has an event of it.
 	table   *catalog.Table
 	decoder binlog.RowsDecoder
+	// isIdle means that the last result of startTransaction was a heartbeat of a server with nothing more to send.
+	isIdle bool
 }
 
 // startTransaction reads one result of the stream. It returns the zero value unless that begins a transaction.
 func (r *imageReader) startTransaction() (gtid.GTID, error) {
 	r.part, r.eventIndex, r.table = nil, 0, nil
 	part, err := r.stream.Next()
-	if err != nil || part.Kind == binlog.KindHeartbeat || part.IsContinuation {
+	if r.isIdle = err == nil && part.IsIdle; err != nil || part.Kind == binlog.KindHeartbeat || part.IsContinuation {
 		return gtid.GTID{}, err
 	}
 	r.part = part

@@ -40,10 +40,11 @@ var errOverwriteCheckIncomplete = errors.New("the leader is still checking the s
 type overwriteCheck struct {
 	mutex sync.Mutex
 	// password identifies the reverse stream that the other fields describe.
-	password string
-	checked  gtid.Set
-	// progressTime is the last time at which checked or a reader advanced, or nothing was left to check.
-	pollTime, recordTime, progressTime time.Time
+	password             string
+	checked              gtid.Set
+	pollTime, recordTime time.Time
+	// stallTime is the time spent in vain since checked last advanced, in attempts that failed or found a stream idle.
+	stallTime time.Duration
 	// The readers are nil while their streams are closed. They are in the transaction currentGTID, unless that is zero.
 	onSource, inCluster *imageReader
 	currentGTID         gtid.GTID
@@ -82,7 +83,7 @@ func (s *Stream) saveOverwrittenRows(ctx context.Context, session fence.Session,
 	if c.password != current.Reverse.Password {
 		c.closeStreams()
 		c.password, c.checked, c.savedTables = current.Reverse.Password, current.Reverse.Overwrites.Checked.Clone(), map[*catalog.Table]*savedRows{}
-		c.recordTime, c.progressTime = time.Now(), time.Now()
+		c.recordTime, c.stallTime = time.Now(), 0
 	}
 	recorded := current.Reverse.Overwrites
 	if !recorded.IsActive && !isFinal && time.Since(c.pollTime) < suspicionInterval {
@@ -95,7 +96,7 @@ func (s *Stream) saveOverwrittenRows(ctx context.Context, session fence.Session,
 	applied, err := s.filterReverseGTIDs(executed, current)
 	isActive := recorded.IsActive
 	if err == nil && !isActive {
-		c.pollTime, c.progressTime = time.Now(), time.Now()
+		c.pollTime = time.Now()
 		isActive, err = s.mayHaveOwnRows(ctx, session.Conn, current)
 	}
 	if err != nil {
@@ -125,7 +126,6 @@ func (s *Stream) checkOverwrites(ctx context.Context, session fence.Session, cur
 	c := &s.overwrites
 	unchecked := applied.Subtract(c.checked)
 	if unchecked.IsEmpty() {
-		c.progressTime = time.Now()
 		return nil
 	}
 	purged, err := session.ReadPurgedGTIDSet(ctx)
@@ -135,16 +135,23 @@ func (s *Stream) checkOverwrites(ctx context.Context, session fence.Session, cur
 		s.skipOverwriteCheck(unchecked.Intersect(purged), errors.New("the source has purged them"))
 		return errOverwriteCheckIncomplete
 	}
+	startTime := time.Now()
 	readError := s.compareImages(ctx, current, executed.Subtract(unchecked), unchecked)
 	if readError != nil {
 		c.closeStreams()
+		_ = poll.Sleep(ctx, reverseStatusInterval) // The end of ctx is reported below.
+	}
+	if c.checked.Intersects(unchecked) {
+		c.stallTime = 0
+	} else if readError != nil || c.onSource.isIdle {
+		c.stallTime += time.Since(startTime)
 	}
 	if err := cmp.Or(context.Cause(ctx), s.writeSavedRows(ctx, session, current)); err != nil {
 		return err
 	}
 	if unchecked = unchecked.Subtract(c.checked); unchecked.IsEmpty() {
 		return nil
-	} else if time.Since(c.progressTime) > imageStreamTimeout {
+	} else if c.stallTime > imageStreamTimeout {
 		s.skipOverwriteCheck(unchecked, cmp.Or(readError, errors.New("a binlog lacks them")))
 	}
 	return errOverwriteCheckIncomplete
@@ -154,7 +161,7 @@ func (s *Stream) checkOverwrites(ctx context.Context, session fence.Session, cur
 func (s *Stream) skipOverwriteCheck(skipped gtid.Set, cause error) {
 	s.store.Logger.Error("transactions of the reverse stream cannot be checked for overwritten rows", "gtid_set", skipped.String(), "error", state.DescribeError(cause))
 	s.overwrites.closeStreams()
-	s.overwrites.checked, s.overwrites.progressTime = s.overwrites.checked.Union(skipped), time.Now()
+	s.overwrites.checked, s.overwrites.stallTime = s.overwrites.checked.Union(skipped), 0
 }
 
 // compareImages reads the transactions of unchecked until reverseStatusInterval has passed, or a batch of rows is full.
@@ -192,7 +199,7 @@ func (s *Stream) compareImages(ctx context.Context, current state.Record, positi
 		}
 		if err != nil {
 			return err
-		} else if c.progressTime = time.Now(); !hasImage {
+		} else if !hasImage {
 			c.checked.Add(c.currentGTID)
 			c.currentGTID = gtid.GTID{}
 		}
@@ -220,7 +227,7 @@ func (s *Stream) startImageTransaction(ctx context.Context, current state.Record
 	if err != nil || id.UUID != clusterUUID {
 		return err
 	}
-	for isReopened := false; ; {
+	for isReopened, startTime := false, time.Now(); ; {
 		if c.inCluster == nil {
 			stream, err := s.openOwnBinlog(context.WithoutCancel(ctx), current, id.Number, id.Number)
 			if err != nil {
@@ -237,7 +244,7 @@ func (s *Stream) startImageTransaction(ctx context.Context, current state.Record
 		case own.Number > id.Number && !isReopened: // Parallel appliers have committed in another order.
 			c.inCluster.stream.Close()
 			c.inCluster = nil
-		case own.Number > id.Number || time.Since(c.progressTime) > imageStreamTimeout:
+		case own.Number > id.Number || c.inCluster.isIdle && time.Since(startTime) > imageStreamTimeout:
 			return fmt.Errorf("the cluster's binlog lacks transaction %s", id)
 		}
 	}

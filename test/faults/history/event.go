@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -25,7 +26,8 @@ func (s EventSchedule) CheckNoRepeatedRun(runs []EventRun, handoverCount int) er
 	for _, run := range runs {
 		scheduledTime := max(nextTimes[run.EventIndex], s.Start+run.EventIndex)
 		if run.Time < scheduledTime {
-			return fmt.Errorf("event %d repeated a run: %+v precedes its next time, %d", run.EventIndex, run, scheduledTime)
+			ownRuns := slices.DeleteFunc(slices.Clone(runs), func(other EventRun) bool { return other.EventIndex != run.EventIndex })
+			return fmt.Errorf("event %d repeated a run: %+v precedes its next time, %d; its runs since %d are %v", run.EventIndex, run, scheduledTime, s.Start, ownRuns)
 		}
 		if run.SkipsMissedTimes {
 			scheduledTime = run.Time - (run.Time-scheduledTime)%s.EventCount
