@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/bulk"
+	"github.com/transload/transload/internal/consensus/logstore"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -23,6 +24,9 @@ const (
 	// maximumApplyReadSize bounds their stored size, unless there is only one.
 	maximumApplyReadSize = maximumApplySize / 4
 )
+
+// ErrEntriesLost means that the log no longer has an applied entry.
+var ErrEntriesLost = errors.New("the log lacks an applied entry")
 
 // applyEntries feeds the committed log to the state machine.
 func (r *replica) applyEntries() error {
@@ -104,6 +108,19 @@ func (n *Node) applyNextEntries(target uint64) (missingFiles []logentry.FileRefe
 		n.views.update(func(next *view) { next.appliedTerm = last.Term })
 	}
 	return nil, nil
+}
+
+// ReadAppliedEntries returns at least the first of the entries from firstIndex through lastIndex, which must be applied. It does not verify their
+// files. The error is ErrEntriesLost if the log does not have them intact. It works after Close too.
+func (n *Node) ReadAppliedEntries(firstIndex, lastIndex uint64) ([]logentry.Entry, error) {
+	stored, err := n.log.ReadEntries(firstIndex, lastIndex+1, maximumApplyReadSize)
+	if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) || errors.Is(err, logstore.ErrCorrupt) {
+		return nil, fmt.Errorf("%w: %w", ErrEntriesLost, err)
+	} else if err != nil {
+		return nil, err
+	}
+	entries, _, err := convertEntries(stored, n.files, func(logentry.FileReference) bool { return true })
+	return entries, err
 }
 
 // discardCorruptFiles verifies several files at once, because one entry of a load has gigabytes and all later entries wait.

@@ -41,6 +41,8 @@ func (m *discardMachine) Applied() (index, term uint64, configuration []byte) {
 	return 0, 0, nil
 }
 
+func (m *discardMachine) GetCompactableIndex() uint64 { return m.DurableIndex() }
+
 func (m *discardMachine) DurableIndex() uint64 {
 	index, _, _ := m.Applied()
 	return index

@@ -123,6 +123,8 @@ func (m *listMachine) DurableIndex() uint64 {
 	return m.durableIndex
 }
 
+func (m *listMachine) GetCompactableIndex() uint64 { return m.DurableIndex() }
+
 func (m *listMachine) Flush() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -69,7 +69,7 @@ func (r *replica) compactLog() error {
 	if len(node.Members()) > 1 && time.Since(node.startTime) < startupGracePeriod.scale(node.config.ElectionTimeout) {
 		return nil
 	}
-	index := min(r.planRetention(), node.machine.DurableIndex(), node.appliedIndex.Load())
+	index := min(r.planRetention(), node.machine.GetCompactableIndex(), node.appliedIndex.Load())
 	if index <= log.State().CompactedIndex {
 		return nil
 	}

@@ -22,6 +22,12 @@ const (
 
 func (n *node) serveBinlogExtents(ctx context.Context) {
 	n.servePeers(ctx, binlogExtentService, func(connection net.Conn) {
+		// A peer takes the response as a statement about every applied transaction.
+		waitContext, cancel := context.WithTimeout(ctx, binlogExtentTimeout)
+		defer cancel()
+		if n.machine.WaitForObserver(waitContext) != nil {
+			return
+		}
 		_ = transport.WriteJSON(transport.IdleLimitedStream{Stream: connection, Timeout: binlogExtentTimeout}, n.binlog.GetExtent()) // The peer sees a short stream.
 	})
 }

@@ -23,9 +23,16 @@ func (n *node) serveBinlogRotations(ctx context.Context) {
 // rotateClusterBinlog implements binlogserver.Options.RotateCluster.
 func (n *node) rotateClusterBinlog(ctx context.Context) error {
 	// A node that is catching up would not see its rotation, and request one more with each call.
-	if err := n.consensus.ReadIndex(ctx); err != nil {
+	if err := n.waitForCurrentBinlog(ctx); err != nil {
 		return err
 	}
+	if err := n.requestBinlogRotation(ctx); err != nil {
+		return err
+	}
+	return n.waitForCurrentBinlog(ctx)
+}
+
+func (n *node) requestBinlogRotation(ctx context.Context) error {
 	if err := n.pipeline.RotateBinlog(ctx); !errors.Is(err, consensus.ErrNotLeader) {
 		return err
 	}
@@ -40,8 +47,6 @@ func (n *node) rotateClusterBinlog(ctx context.Context) error {
 		return err
 	}
 	defer connection.Close()
-	if _, err := transport.ReadJSON[struct{}](transport.IdleLimitedStream{Stream: connection, Timeout: binlogRangeTimeout}); err != nil {
-		return err
-	}
-	return n.consensus.ReadIndex(ctx)
+	_, err = transport.ReadJSON[struct{}](transport.IdleLimitedStream{Stream: connection, Timeout: binlogRangeTimeout})
+	return err
 }

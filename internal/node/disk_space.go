@@ -125,7 +125,7 @@ func (n *node) refreshDiskSpace() {
 		n.Logger.Warn("cannot measure or reserve disk space", "error", err)
 	}
 	members := n.consensus.Status().Members
-	n.disk.spareBytes.Store(computeSpareBytes(members, n.disk.GetStatus().SpareBytes))
+	n.disk.spareBytes.Store(computeSpareBytes(members, n.getDiskStatus().SpareBytes))
 	if member, found := findLimitingMember(members); !found {
 		if n.disk.limitingMember.Swap(nil) != nil {
 			n.Logger.Info("there is disk space again; writes resume")

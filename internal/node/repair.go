@@ -62,6 +62,9 @@ func (n *node) openState() (err error) {
 	options := statemachine.Options{
 		FS: n.disk.GetFS(), HasCompactionSpace: n.disk.HasUsableSpace, MemoryBudget: n.memory.storage, Observer: n.binlog, Logger: n.Logger,
 	}
+	if n.isServer {
+		options.ReadLog = n.readAppliedEntries
+	}
 	// Pebble may block its writers forever after a failure, so there is no orderly shutdown.
 	options.OnCorruption = func(cause error) error { return n.restartIfRequired(n.scheduleRepair(quarantine, cause)) }
 	if n.canRepair() {

@@ -60,7 +60,8 @@ func (n *node) GetStatus() admin.Status {
 			SQLAddress: n.Consensus.SQLAddress, Version: n.Version, ClusterID: status.ClusterID, Role: status.Role, Term: status.Term,
 			WaitingFor: status.WaitingFor, Snapshot: status.Snapshot, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 			DataBytes: n.machine.Size(), LogBytes: status.LogBytes, BinlogBytes: binlogUsage.Bytes, BinlogLimitBytes: binlogUsage.LimitBytes,
-			IsCorrupt: n.isCorrupt.Load() || len(n.listOccupiedQuarantines()) > 0, AwaitedMembers: status.AwaitedMembers,
+			BinlogBacklogBytes: n.machine.MeasureObserverBacklog(),
+			IsCorrupt:          n.isCorrupt.Load() || len(n.listOccupiedQuarantines()) > 0, AwaitedMembers: status.AwaitedMembers,
 			MembershipVersion: status.MembershipVersion,
 		},
 	}

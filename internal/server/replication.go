@@ -106,7 +106,7 @@ func (s *session) showBinlogStatus(ctx context.Context, writer engine.ResultWrit
 	if err != nil {
 		return err
 	}
-	state := s.server.config.Pipeline.Machine().State()
+	state := s.server.config.Binlog.GetState()
 	last, executed := binlogserver.GetEndPosition(state, files[len(files)-1]), state.ExecutedGTIDSet()
 	columns := []column{
 		newTextColumn("File"), {name: "Position", valueType: wire.TypeUint64}, newTextColumn("Binlog_Do_DB"),

@@ -48,6 +48,8 @@ type Reporter struct {
 	LogBytes         int64                     `json:"log_bytes"`
 	BinlogBytes      int64                     `json:"binlog_bytes"`
 	BinlogLimitBytes int64                     `json:"binlog_limit_bytes"`
+	// BinlogBacklogBytes is the size of the applied log entries that the binlog has yet to include.
+	BinlogBacklogBytes int64 `json:"binlog_backlog_bytes"`
 	// AwaitedMembers are the silent members without which the node cannot verify its data directory.
 	AwaitedMembers []consensus.AwaitedMember `json:"awaited_members,omitempty"`
 	// LastLogTerm and LastLogIndex identify the last entry up to which the node has the log and its bulk files.

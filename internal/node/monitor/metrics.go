@@ -35,6 +35,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("raft_applied_index", "The last log index applied on this node.", float64(reporter.AppliedIndex), nil)
 	sink.addGauge("raft_log_bytes", "Disk space of the log and its bulk files.", float64(reporter.LogBytes), nil)
 	sink.addGauge("binlog_bytes", "Disk space of the binlog.", float64(reporter.BinlogBytes), nil)
+	sink.addGauge("binlog_backlog_bytes", "Applied log entries, with their files, that the binlog has yet to include.", float64(reporter.BinlogBacklogBytes), nil)
 	sink.addGauge("binlog_limit_bytes", "Size above which the binlog is purged before the end of its retention.", float64(reporter.BinlogLimitBytes), nil)
 	sink.addGauge("data_bytes", "Disk space of the database.", float64(reporter.DataBytes), nil)
 	sink.addGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(reporter.DiskFreeBytes), nil)

@@ -23,8 +23,8 @@ const unalignedNameFormat = "unaligned-%d"
 // Rotate ends the active file at state, unless it is empty or the files have later transactions from before a restart.
 func (l *Log) Rotate(state *statemachine.State) error {
 	l.selectFileFormat(state)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.lockWriter()
+	defer l.unlockWriter()
 	if l.checkReadable() != nil || l.nextNumber != state.ClientTransactionCount+1 {
 		return l.err
 	}

@@ -166,8 +166,8 @@ func (s *stream) isAutoPositioned() bool { return s.request.GTIDSet != nil && s.
 
 func (s *stream) openFirstFile(state *statemachine.State) error {
 	log := s.server.log
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
+	log.lockWriter() // findFileByName may end an idle file.
+	defer log.unlockWriter()
 	if err := log.checkReadable(); err != nil {
 		return err
 	}

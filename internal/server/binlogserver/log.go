@@ -11,7 +11,7 @@
 //     the transactions from that number on. A name and a position therefore mean
 //     the same on every node that has the file.
 //   - The manifest describes only synced bytes, and is synced before the state
-//     machine stops replaying their transactions. Recovery returns to the
+//     machine's resume point passes their transactions. Recovery returns to the
 //     manifest, and replay appends the rest again.
 package binlogserver
 
@@ -104,6 +104,9 @@ type Log struct {
 	backfillMutex sync.Mutex
 	// syncMutex serializes Sync, and is taken before mutex.
 	syncMutex sync.Mutex
+	// writerMutex is held while a transaction is written, which can take long, and for every change of the active file. It is taken
+	// after syncMutex and before mutex. Its holder may read writer, encoder, dependencies and scratch without mutex.
+	writerMutex sync.Mutex
 
 	mutex sync.Mutex
 	// err is the first failure, after which nothing is written or served.
@@ -184,8 +187,8 @@ func (l *Log) Close() error {
 	err := l.Sync()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.lockWriter()
+	defer l.unlockWriter()
 	l.retireWriter()
 	for _, writer := range l.retiredWriters {
 		err = errors.Join(err, writer.Close())
@@ -201,7 +204,18 @@ func GetServerID(serverUUID [16]byte) uint32 { return crc32.ChecksumIEEE(serverU
 
 func (l *Log) getPath(name string) string { return l.options.FS.PathJoin(l.directory, name) }
 
-// The remaining methods of this file require l.mutex.
+// lockWriter takes l.writerMutex and l.mutex.
+func (l *Log) lockWriter() {
+	l.writerMutex.Lock()
+	l.mutex.Lock()
+}
+
+func (l *Log) unlockWriter() {
+	l.mutex.Unlock()
+	l.writerMutex.Unlock()
+}
+
+// The remaining methods of this file require l.mutex, and those that change the active file also l.writerMutex.
 
 func (l *Log) getActiveFile() *file { return l.files[len(l.files)-1] }
 

@@ -84,6 +84,8 @@ func (n *node) openLog(options binlogserver.Options) {
 	n.Server = binlogserver.NewServer(n.log, func() *statemachine.State { return n.state }, func(context.Context) error { return n.readError })
 }
 
+func (n *node) PurgedGTIDSet() gtid.Set { return n.GetPurgedGTIDSet(n.state) }
+
 func buildInsert(id int64, code string, commitTime time.Time) *logentry.Transaction {
 	row := rowcodec.Row{rowcodec.AppendInt(nil, &table.Columns[0].Type, id), rowcodec.Value(code)}
 	indexKey, indexValue := rowcodec.AppendIndexEntry(nil, table, table.Indexes[0], row, rowcodec.AppendPrimaryKey(nil, table, row))

@@ -48,14 +48,14 @@ func (l *Log) Sync() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 
-	l.mutex.Lock()
+	l.lockWriter()
 	if err := l.flushBuffer(); err != nil || !l.isDirty {
-		l.mutex.Unlock()
+		l.unlockWriter()
 		return err
 	}
 	manifest, activeWriter, retiredWriters, obsoleteFiles := l.encodeManifest(), l.writer, l.retiredWriters, l.obsoleteFiles
 	l.retiredWriters, l.obsoleteFiles, l.isDirty = nil, nil, false
-	l.mutex.Unlock()
+	l.unlockWriter()
 
 	var err error
 	for _, writer := range retiredWriters {

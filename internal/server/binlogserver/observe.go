@@ -1,6 +1,7 @@
 package binlogserver
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -38,11 +39,11 @@ func (l *Log) selectFileFormat(state *statemachine.State) {
 
 // continueAt starts a new log at number, unless the files have that transaction or end just before it.
 func (l *Log) continueAt(serverUUID [16]byte, number uint64, isOnEveryNode bool) error {
-	l.mutex.Lock()
+	l.lockWriter()
 	if len(l.files) > 0 {
 		if serverUUID == l.serverUUID && number <= l.nextNumber {
 			needsSync := len(l.retiredWriters) >= maxRetiredWriterCount
-			l.mutex.Unlock()
+			l.unlockWriter()
 			if needsSync {
 				return l.Sync()
 			}
@@ -61,13 +62,13 @@ func (l *Log) continueAt(serverUUID [16]byte, number uint64, isOnEveryNode bool)
 		l.markAligned()
 	}
 	l.retireWriter()
-	l.mutex.Unlock()
+	l.unlockWriter()
 	// The old files are removed first, because under another UUID the new one may have the same name.
 	if err := l.Sync(); err != nil {
 		return err
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.lockWriter()
+	defer l.unlockWriter()
 	l.serverUUID, l.nextNumber, l.encoder = serverUUID, number, binlog.NewEncoder(GetServerID(serverUUID))
 	if number > 1 && !isOnEveryNode {
 		if err := l.markUnaligned(l.nextNumber); err != nil {
@@ -89,8 +90,8 @@ func (l *Log) Observe(t *logentry.Transaction, before, after *statemachine.State
 	if err := l.continueAt(id.UUID, id.Number, false); err != nil {
 		return err
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.lockWriter()
+	defer l.unlockWriter()
 	if l.err != nil || id.Number < l.nextNumber {
 		return l.err
 	}
@@ -102,11 +103,18 @@ func (l *Log) Observe(t *logentry.Transaction, before, after *statemachine.State
 		}
 	}
 	writer := transactionWriter{Log: l, transaction: t, schema: after.Catalog, id: id, ordersKeyReuse: after.HasAppliedVersion11(), ordersTables: after.HasAppliedVersion12}
+	writer.firstNumber, writer.position = l.getActiveFile().FirstNumber, l.getActiveFile().Size
 	writer.ordersUniqueIndexes = writer.ordersKeyReuse && l.options.IsFollowedByMySQL57 != nil && l.options.IsFollowedByMySQL57(after)
-	if err := writer.writeTransaction(); err != nil {
+	l.mutex.Unlock()
+	err := writer.writeTransaction()
+	l.mutex.Lock()
+	if errors.Is(err, statemachine.ErrInputLost) {
+		return err // Restore follows, and starts another file.
+	} else if err != nil {
 		return l.recordError(fmt.Errorf("transaction %s: %w", id, err))
 	}
 	active := l.getActiveFile()
+	l.extendActiveFile(writer.position - active.Size)
 	active.LastCommitTime, active.writeTime = max(active.LastCommitTime, commitTime), time.Now()
 	if l.nextNumber += t.CountGTIDs(); active.Size >= maxFileSize {
 		// The end of the log must fit in the 32 bits of a dump command.

@@ -45,8 +45,8 @@ func (f *file) isOlderThan(cutoff time.Time) bool {
 
 func (l *Log) dropExpiredFiles(cutoff time.Time) (count int, err error) {
 	requiredNumber := l.options.GetFirstRequiredNumber()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.lockWriter()
+	defer l.unlockWriter()
 	// isRequiredBefore reports whether a required transaction precedes the file at index, or the end of the log.
 	isRequiredBefore := func(index int) bool {
 		return requiredNumber < l.nextNumber && (index >= len(l.files) || requiredNumber < l.files[index].FirstNumber)

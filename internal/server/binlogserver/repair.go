@@ -115,8 +115,8 @@ func (l *Log) hasPeerFile(ctx context.Context, request RangeRequest) bool {
 
 // detachThrough detaches target and its predecessors, so that Backfill restores their transactions. target must have a transaction.
 func (l *Log) detachThrough(target *file) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.lockWriter()
+	defer l.unlockWriter()
 	index := slices.Index(l.files, target)
 	if l.err != nil || index < 0 {
 		return l.err

@@ -17,8 +17,8 @@ type Server struct {
 	readIndex func(context.Context) error
 }
 
-// NewServer serves log. getState returns the state of the machine that log observes. readIndex
-// returns once that machine has applied everything that was committed before the call.
+// NewServer serves log. getState returns the last state whose transactions log has. readIndex
+// returns once that state has everything that was committed before the call.
 func NewServer(log *Log, getState func() *statemachine.State, readIndex func(context.Context) error) *Server {
 	return &Server{log: log, getState: getState, readIndex: readIndex}
 }
@@ -31,10 +31,12 @@ func (s *Server) WaitUntilCurrent(ctx context.Context) error {
 	return s.log.alignActiveFile(ctx)
 }
 
-// PurgedGTIDSet returns the value of @@gtid_purged: the executed GTIDs that are not in this node's
-// files. Upstream transactions never are.
-func (s *Server) PurgedGTIDSet() gtid.Set {
-	state := s.getState()
+// GetState returns the last state whose transactions the files have.
+func (s *Server) GetState() *statemachine.State { return s.getState() }
+
+// GetPurgedGTIDSet returns the value of @@gtid_purged: the executed GTIDs of state that this node's files neither have
+// nor will have. They never have upstream transactions.
+func (s *Server) GetPurgedGTIDSet(state *statemachine.State) gtid.Set {
 	s.log.mutex.Lock()
 	defer s.log.mutex.Unlock()
 	return s.getPurgedGTIDSet(state)

@@ -14,14 +14,17 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// transactionWriter encodes one transaction of the log as one or more binlog transactions. It requires Log.mutex.
+// transactionWriter encodes one transaction of the log as one or more binlog transactions. It requires Log.writerMutex.
 //
-// The rows of RowFiles go straight into the active file, after its last transaction. Streams and the manifest cover the events only
-// once all are written.
+// The events go into the active file, after its last transaction, and those of RowFiles in parts. Streams and the manifest cover
+// them only once all are written.
 type transactionWriter struct {
 	*Log
 	transaction *logentry.Transaction
 	schema      *catalog.Catalog
+	// firstNumber is that of the active file, and position is the start of the open binlog transaction, or else of the next.
+	firstNumber uint64
+	position    int64
 	// id is the GTID of the open binlog transaction, or else of the next.
 	id             gtid.GTID
 	isOpen         bool
@@ -76,19 +79,18 @@ func (w *transactionWriter) endGTID() error {
 	if !w.isOpen {
 		return nil
 	}
-	active, changed, isLarge := w.getActiveFile(), &w.scratch.writeSet, w.transaction.RowFiles != nil
+	changed, isLarge := &w.scratch.writeSet, w.transaction.RowFiles != nil
 	changed.isBarrier = changed.isBarrier || isLarge
-	sequenceNumber := w.id.Number - active.FirstNumber + 1
+	sequenceNumber := w.id.Number - w.firstNumber + 1
 	clock := binlog.LogicalClock{SequenceNumber: sequenceNumber, LastCommitted: uint64(w.dependencies.addTransaction(uint32(sequenceNumber), changed))}
 	if w.isOpen, w.id.Number = false, w.id.Number+1; !isLarge {
-		return w.appendBytes(w.encoder.Commit(clock, active.Size))
-	}
-	size, err := w.encoder.CommitTo(w.writer, clock, active.Size)
-	if err != nil {
+		byteCount, err := w.writer.WriteAt(w.encoder.Commit(clock, w.position), w.position)
+		w.position += int64(byteCount)
 		return err
 	}
-	w.extendActiveFile(size)
-	return nil
+	size, err := w.encoder.CommitTo(w.writer, clock, w.position)
+	w.position += size
+	return err
 }
 
 // encodeRun is the visitor of logentry.Transaction.VisitRowGroups.
@@ -189,7 +191,7 @@ func (w *transactionWriter) encodeRows(rows []logentry.RowChange) error {
 		return nil
 	}
 	changed.reset()
-	return w.encoder.WriteFinishedEvents(w.writer, w.getActiveFile().Size)
+	return w.encoder.WriteFinishedEvents(w.writer, w.position)
 }
 
 func (w *transactionWriter) encodeRow(change *logentry.RowChange) error {

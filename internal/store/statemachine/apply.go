@@ -52,6 +52,9 @@ type applier struct {
 	ingestedSpans []logentry.Span
 	compressor    storage.RowCompressor
 	receiptBuffer []byte
+	// isObserved is true if a transaction concerns the Observer. observedFileBytes is the size of the files of those transactions.
+	isObserved        bool
+	observedFileBytes int64
 }
 
 // applyPrefix applies the first entries as one batch, or the first entry as one ingestion, and
@@ -59,7 +62,7 @@ type applier struct {
 func (a *applier) applyPrefix(entries []logentry.Entry) (entryCount int, err error) {
 	m := a.machine
 	before := m.State()
-	a.state = before
+	a.state, a.isObserved, a.observedFileBytes = before, false, 0
 	if len(entries[0].FilePaths) > 0 {
 		entryCount, err = 1, a.ingestEntry(entries[0])
 	} else {
@@ -75,7 +78,10 @@ func (a *applier) applyPrefix(entries []logentry.Entry) (entryCount int, err err
 	if a.state.HashRequestCount != before.HashRequestCount {
 		m.startHash(before.HashRequestCount + 1)
 	}
-	return entryCount, nil
+	if m.feed != nil {
+		err = m.feed.addEntries(entries[:entryCount], a.observedFileBytes, a.isObserved, a.state)
+	}
+	return entryCount, err
 }
 
 func (a *applier) commitEntries(entries []logentry.Entry) (entryCount int, err error) {
@@ -102,12 +108,9 @@ func (a *applier) commitEntries(entries []logentry.Entry) (entryCount int, err e
 	return entryCount, db.Commit(a.batch)
 }
 
-// addEntry advances a.state past entry, and returns the number of transactions that it accepted.
-func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) {
-	if entry.Index != a.state.AppliedIndex+1 && a.state.AppliedIndex != 0 {
-		return 0, fmt.Errorf("entry %d does not follow applied index %d", entry.Index, a.state.AppliedIndex)
-	}
-	next := *a.state
+// beginEntry returns the state before the first transaction of entry.
+func (s *State) beginEntry(entry logentry.Entry) *State {
+	next := *s
 	next.AppliedIndex, next.AppliedTerm = entry.Index, entry.Term
 	if len(entry.Data) > 0 && entry.Data[0] >= logentry.CompressedRowsFormatVersion {
 		next.CompressesRows = true
@@ -116,9 +119,18 @@ func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) 
 	}
 	if entry.Configuration != nil {
 		next.Configuration = bytes.Clone(entry.Configuration)
-		a.metadata[configurationKey] = next.Configuration
 	}
-	a.state = &next
+	return &next
+}
+
+// addEntry advances a.state past entry, and returns the number of transactions that it accepted.
+func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) {
+	if entry.Index != a.state.AppliedIndex+1 && a.state.AppliedIndex != 0 {
+		return 0, fmt.Errorf("entry %d does not follow applied index %d", entry.Index, a.state.AppliedIndex)
+	}
+	if a.state = a.state.beginEntry(entry); entry.Configuration != nil {
+		a.metadata[configurationKey] = a.state.Configuration
+	}
 
 	t, decoder := &a.transaction, &a.decoder
 	decoder.Reset(entry.Data)
@@ -131,7 +143,7 @@ func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) 
 			if t.RowFiles.FileCount > len(t.Files) {
 				return 0, fmt.Errorf("entry %d has %d files, but %d row files", entry.Index, len(t.Files), t.RowFiles.FileCount)
 			}
-			t.RowFiles.VisitRows = a.newRowSource(entry.FilePaths[len(t.Files)-t.RowFiles.FileCount:])
+			t.RowFiles.VisitRows = a.machine.newRowSource(t, entry)
 		}
 		after, rejection := a.state.Advance(t)
 		if rejection != nil {
@@ -148,10 +160,11 @@ func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) 
 	return acceptedCount, decoder.Err()
 }
 
-// newRowSource returns the rows in the row files at paths.
-func (a *applier) newRowSource(paths []string) logentry.RowSource {
+// newRowSource returns the rows in the row files of t, which is the transaction of entry.
+func (m *Machine) newRowSource(t *logentry.Transaction, entry logentry.Entry) logentry.RowSource {
+	paths := entry.FilePaths[len(t.Files)-t.RowFiles.FileCount:]
 	return func(visit func([]logentry.RowChange) error) error {
-		return storage.VisitTables(a.machine.options.FS, paths, nil, nil, func(_, chunk []byte) error {
+		return storage.VisitTables(m.options.FS, paths, nil, nil, func(_, chunk []byte) error {
 			rows, err := logentry.DecodeRows(chunk)
 			if err != nil {
 				return err
@@ -161,22 +174,12 @@ func (a *applier) newRowSource(paths []string) logentry.RowSource {
 	}
 }
 
-func (a *applier) notifyObserver(t *logentry.Transaction, after *State) error {
-	switch observer := a.machine.options.Observer; {
-	case observer == nil:
-	case after.Identity != a.state.Identity:
-		return observer.Restore(after)
-	case t.CountGTIDs() > 0:
-		return observer.Observe(t, a.state, after)
-	case isRotation(t):
-		return observer.Rotate(after)
-	}
-	return nil
-}
-
 func (a *applier) addTransaction(t *logentry.Transaction, after *State, entryFormat byte) error {
-	if err := a.notifyObserver(t, after); err != nil {
-		return err
+	if selectObserverCall(t, a.state, after) != nil {
+		a.isObserved = true
+		for _, file := range t.Files {
+			a.observedFileBytes += file.Size
+		}
 	}
 	if watcher := a.machine.watcher; watcher != nil && t.CountGTIDs() > 0 {
 		(*watcher)(t, after)
@@ -280,12 +283,6 @@ func (a *applier) ingestEntry(entry logentry.Entry) error {
 			if err := vfs.LinkOrCopy(m.options.FS, path, addPath()); err != nil {
 				return err
 			}
-		}
-	}
-	// An ingestion is durable at once, without a flush that would sync the observer.
-	if m.options.Observer != nil && a.transaction.Origin == logentry.OriginClient {
-		if err := m.options.Observer.Sync(); err != nil {
-			return err
 		}
 	}
 	if a.state.AccessPolicy.Mode == logentry.AccessLoading {

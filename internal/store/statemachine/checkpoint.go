@@ -97,7 +97,10 @@ func (m *Machine) Install(directory string) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("install snapshot: %w", err), fs.RemoveAll(m.getGenerationPath(number)))
 	}
-	if err := m.activateGeneration(number, true); err != nil {
+	if err = m.activateGeneration(number, true); err == nil && m.feed != nil {
+		err = m.feed.addSnapshot(m.State())
+	}
+	if err != nil {
 		return m.reportFailure(fmt.Errorf("install snapshot: %w", err))
 	}
 	return nil

@@ -23,14 +23,18 @@ type crashImage struct {
 	fs          *vfs.MemFS
 	// durableIndex is what the machine had promised, and syncedCount what the observer had synced.
 	durableIndex, syncedCount uint64
+	// compactedIndex is what the machine had released of the log.
+	compactedIndex uint64
+	hasObserver    bool
 }
 
 // crashRecorder takes crash images before each operation that changes the file system.
 type crashRecorder struct {
-	fs           *vfs.MemFS
-	observer     countingObserver
-	durableIndex atomic.Uint64
-	isEnabled    atomic.Bool
+	fs             *vfs.MemFS
+	observer       countingObserver
+	durableIndex   atomic.Uint64
+	compactedIndex atomic.Uint64
+	isEnabled      atomic.Bool
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -65,6 +69,7 @@ func (r *crashRecorder) takeImages(description string) {
 	defer r.mutex.Unlock()
 	for _, percent := range []int{0, 50, 100} {
 		image := crashImage{description: fmt.Sprintf("before %s with %d%% of unsynced data", description, percent), durableIndex: r.durableIndex.Load()}
+		image.compactedIndex, image.hasObserver = r.compactedIndex.Load(), r.observer.script != nil
 		image.fs = r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: r.random})
 		image.syncedCount = r.observer.syncedCount.Load()
 		r.images = append(r.images, image)
@@ -75,8 +80,14 @@ func (r *crashRecorder) takeImages(description string) {
 // of the log leads to the final state. It returns the recovered state.
 func checkRecovery(t *testing.T, s *script, image crashImage) *statemachine.State {
 	t.Helper()
-	machine := openMachine(t, image.fs, statemachine.Options{Observer: &countingObserver{}})
+	observer := &countingObserver{script: s}
+	machine := openMachine(t, image.fs, statemachine.Options{Observer: observer, ReadLog: s.newLogReader(image.compactedIndex)})
 	state := machine.State()
+	if image.hasObserver {
+		require.NoError(t, machine.WaitForObserver(t.Context()))
+		require.LessOrEqual(t, observer.restoredCount.Load(), image.syncedCount, "the observer lost transactions %s", image.description)
+		require.Equal(t, state.ClientTransactionCount, observer.observedCount.Load(), image.description)
+	}
 	require.GreaterOrEqual(t, state.AppliedIndex, image.durableIndex, image.description)
 	require.Equal(t, s.hashes[state.AppliedIndex], computeHash(t, machine), image.description)
 	require.NoError(t, machine.Apply(s.entries), image.description)
@@ -90,14 +101,17 @@ func TestCrashAtEveryStepOfApplyAndIngestLeavesAPrefixOfTheLog(t *testing.T) {
 	s := newScript(t, 1, 16)
 	recorder, fs := newCrashRecorder(s.cloneFS())
 	recorder.isEnabled.Store(true)
-	machine := openMachine(t, fs, statemachine.Options{Observer: &recorder.observer})
+	recorder.observer.script = s
+	options := statemachine.Options{Observer: &recorder.observer, ReadLog: s.newLogReader(0)}
+	machine := openMachine(t, fs, options)
 	for entries := range slices.Chunk(s.entries, 3) {
 		require.NoError(t, machine.Apply(entries))
 		recorder.durableIndex.Store(machine.DurableIndex())
+		recorder.compactedIndex.Store(machine.GetCompactableIndex())
 		recorder.takeImages("the next apply")
 		if machine.State().AppliedIndex == 9 {
 			require.NoError(t, machine.Close())
-			machine = openMachine(t, fs, statemachine.Options{Observer: &recorder.observer})
+			machine = openMachine(t, fs, options)
 		}
 	}
 	require.NoError(t, machine.Flush())
@@ -108,9 +122,7 @@ func TestCrashAtEveryStepOfApplyAndIngestLeavesAPrefixOfTheLog(t *testing.T) {
 
 	recoveredIndexes := map[uint64]bool{}
 	for _, image := range recorder.images {
-		state := checkRecovery(t, s, image)
-		require.LessOrEqual(t, state.ClientTransactionCount, image.syncedCount, "the observer lost transactions %s", image.description)
-		recoveredIndexes[state.AppliedIndex] = true
+		recoveredIndexes[checkRecovery(t, s, image).AppliedIndex] = true
 	}
 	require.GreaterOrEqual(t, len(recoveredIndexes), 6)
 	t.Logf("%d crash images recovered to %d distinct indexes", len(recorder.images), len(recoveredIndexes))

@@ -107,9 +107,6 @@ func (m *Machine) activateGeneration(number int, mustExist bool) error {
 	if err == nil {
 		err = storage.WriteMarker(m.options.FS, m.directory, generationMarker, strconv.Itoa(number))
 	}
-	if err == nil && m.options.Observer != nil {
-		err = m.options.Observer.Restore(state)
-	}
 	if err != nil {
 		return errors.Join(err, db.Close())
 	}
@@ -135,8 +132,8 @@ func (m *Machine) getStorageOptions() storage.Options {
 		FS: m.options.FS, MemoryBudget: m.options.MemoryBudget, CachesRows: true, ShrinksCache: true, Logger: m.options.Logger,
 		OnFailure: func(err error) { _ = m.reportFailure(err) }, HasCompactionSpace: m.options.HasCompactionSpace,
 	}
-	if m.options.Observer != nil {
-		options.BeforeFlush = m.options.Observer.Sync
+	if m.feed != nil {
+		options.BeforeFlush = m.feed.resumePoint.requestUpdate
 	}
 	return options
 }

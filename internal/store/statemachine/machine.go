@@ -29,30 +29,15 @@ const DefaultMemoryBudget = 512 << 20
 // ErrClosed means that the Machine was closed.
 var ErrClosed = errors.New("the state machine is closed")
 
-// Observer derives other durable data, the binlog, from applied client transactions. An error of
-// any method stops the Machine.
-type Observer interface {
-	// Restore is called by Open, after the installation of a snapshot, and when the Identity
-	// changes. The next transaction observed follows state.LastClientGTID(). After a restart the
-	// observer may already have it; after an installation the observer has missed those before it.
-	Restore(state *State) error
-	// Observe is called in log order for each committed transaction of OriginClient, with the
-	// states around it. Its last GTID is after.LastClientGTID(). t is valid only during the call.
-	Observe(t *logentry.Transaction, before, after *State) error
-	// Rotate is called in log order for each transaction of NewRotation, with the state after it.
-	Rotate(state *State) error
-	// Sync makes all observed transactions durable. It is called before they become durable in
-	// storage, after which they are not replayed. It may run concurrently with the other methods.
-	Sync() error
-}
-
 // Options configure a Machine. Every field is optional.
 type Options struct {
 	// MemoryBudget bounds the block cache and the memtables together, in bytes.
 	MemoryBudget int64
 	FS           vfs.FS
 	Observer     Observer
-	Logger       *slog.Logger
+	// ReadLog lets the Observer fall behind. Without it Apply waits for the Observer, which misses what it has not synced at a crash.
+	ReadLog LogReader
+	Logger  *slog.Logger
 	// HasCompactionSpace is storage.Options.HasCompactionSpace.
 	HasCompactionSpace func() bool
 	// OnFailure is called once, after the first failed write or detected corruption has stopped
@@ -77,6 +62,9 @@ type Machine struct {
 	rejectedCount atomic.Uint64
 	hashes        hashResults
 	prefetches    *semaphore.Weighted
+
+	// feed is nil without an Observer.
+	feed *observerFeed
 
 	// writeMutex serializes Apply, Install and Close, and protects the fields below.
 	writeMutex sync.Mutex
@@ -127,11 +115,20 @@ func Open(directory string, options Options) (*Machine, error) {
 	m := &Machine{directory: directory, options: options, prefetches: semaphore.NewWeighted(maxPrefetchCount)}
 	m.lifetime, m.stop = context.WithCancelCause(context.Background())
 	m.applier = applier{machine: m, metadata: metadataChanges{}}
+	if options.Observer != nil {
+		m.feed = newObserverFeed(m)
+	}
 	if err := m.recoverDirectory(); err != nil {
 		if m.directoryLock != nil {
 			_ = m.directoryLock.Close()
 		}
 		return nil, fmt.Errorf("open state in %s: %w", directory, err)
+	}
+	if m.feed != nil {
+		if err := m.startFeed(); err != nil {
+			m.stop(err)
+			return nil, errors.Join(fmt.Errorf("open state in %s: %w", directory, err), m.Close())
+		}
 	}
 	return m, nil
 }
@@ -146,6 +143,9 @@ func (m *Machine) Close() error {
 	var err error
 	if m.Err() == nil {
 		err = m.generation.db.Flush()
+	}
+	if m.feed != nil {
+		err = errors.Join(err, m.feed.close())
 	}
 	m.stop(ErrClosed)
 	m.hashes.workers.Wait()

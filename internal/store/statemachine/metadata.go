@@ -142,17 +142,22 @@ func loadState(reader storage.Reader) (*State, error) {
 
 // loadSpan loads the metadata keys from start to before end.
 func (s *State) loadSpan(reader storage.Reader, start, end string) error {
+	if err := visitSpan(reader, start, end, func(key, value []byte) error { return s.loadKey(string(key), bytes.Clone(value)) }); err != nil {
+		return fmt.Errorf("load replicated state: %w", err)
+	}
+	return nil
+}
+
+// visitSpan visits the keys from start to before end. The arguments of visit are valid only during the call.
+func visitSpan(reader storage.Reader, start, end string, visit func(key, value []byte) error) error {
 	iterator, err := reader.NewIterator([]byte(start), []byte(end))
 	if err != nil {
 		return err
 	}
 	for err == nil && iterator.Next() {
-		err = s.loadKey(string(iterator.Key()), bytes.Clone(iterator.Value()))
+		err = visit(iterator.Key(), iterator.Value())
 	}
-	if err := errors.Join(iterator.Close(), err); err != nil {
-		return fmt.Errorf("load replicated state: %w", err)
-	}
-	return nil
+	return errors.Join(iterator.Close(), err)
 }
 
 func (s *State) loadKey(key string, value []byte) (err error) {

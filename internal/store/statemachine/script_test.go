@@ -1,11 +1,13 @@
 package statemachine_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,6 +74,7 @@ type script struct {
 	entries []logentry.Entry
 	// hashes holds the expected hash at each applied index.
 	hashes []statemachine.Hash
+	states []*statemachine.State
 }
 
 func (s *script) cloneFS() *vfs.MemFS { return s.fs.CrashClone(vfs.CrashCloneCfg{}) }
@@ -147,25 +150,52 @@ func newScript(t testing.TB, seed uint64, entryCount int) *script {
 	}
 
 	machine := openMachine(t, s.cloneFS(), statemachine.Options{})
-	s.hashes = append(s.hashes, computeHash(t, machine))
+	s.hashes, s.states = append(s.hashes, computeHash(t, machine)), append(s.states, machine.State())
 	for entry := range slices.Chunk(s.entries, 1) {
 		require.NoError(t, machine.Apply(entry))
-		s.hashes = append(s.hashes, computeHash(t, machine))
+		s.hashes, s.states = append(s.hashes, computeHash(t, machine)), append(s.states, machine.State())
 	}
 	require.Zero(t, machine.RejectedCount())
 	require.NoError(t, machine.Close())
 	return s
 }
 
+// newLogReader reads one entry at a time from a log that is compacted through compactedIndex.
+func (s *script) newLogReader(compactedIndex uint64) statemachine.LogReader {
+	return func(_ context.Context, firstIndex, _ uint64) ([]logentry.Entry, error) {
+		if firstIndex <= compactedIndex {
+			return nil, statemachine.ErrInputLost
+		}
+		return s.entries[firstIndex-1 : firstIndex], nil
+	}
+}
+
 // countingObserver tracks how many client transactions it has seen, and how many of them it has synced.
-type countingObserver struct{ observedCount, syncedCount atomic.Uint64 }
+type countingObserver struct {
+	script *script
+	// restoredCount is the count of the last Restore.
+	observedCount, syncedCount, restoredCount atomic.Uint64
+	// blocker blocks Observe while a test holds it.
+	blocker sync.Mutex
+}
 
 func (o *countingObserver) Restore(state *statemachine.State) error {
 	o.observedCount.Store(state.ClientTransactionCount)
+	o.restoredCount.Store(state.ClientTransactionCount)
 	return nil
 }
 
-func (o *countingObserver) Observe(_ *logentry.Transaction, _, after *statemachine.State) error {
+func (o *countingObserver) Observe(t *logentry.Transaction, _, after *statemachine.State) error {
+	o.blocker.Lock()
+	defer o.blocker.Unlock()
+	if err := t.VisitRows(func([]logentry.RowChange) error { return nil }); err != nil {
+		return err
+	}
+	// The client transaction is the last of its entry.
+	expected := o.script.states[after.AppliedIndex]
+	if after.Catalog.Version != expected.Catalog.Version || !bytes.Equal(after.Record("1"), expected.Record("1")) || !after.ExecutedGTIDSet().Equal(expected.ExecutedGTIDSet()) {
+		return fmt.Errorf("observed another state than apply had at index %d", after.AppliedIndex)
+	}
 	if expected := o.observedCount.Add(1); after.LastClientGTID().Number != expected {
 		return fmt.Errorf("observed GTID %s, expected number %d", after.LastClientGTID(), expected)
 	}

@@ -18,7 +18,7 @@ const flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 // orderingFS orders Pebble's file operations after the writes that they depend on.
 type orderingFS struct {
 	vfs.FS
-	beforeFlush        func() error
+	beforeFlush        func()
 	hasCompactionSpace func() bool
 	onFailure          func(error)
 	// isOpening defers compactions, because pebble.Open starts one that is due and waits for its end.
@@ -30,7 +30,7 @@ func (fs *orderingFS) Create(name string, category vfs.DiskWriteCategory) (file 
 	case category == flushCategory && fs.beforeFlush != nil:
 		// By now the flushed memtables are immutable, and unlike in Pebble's FlushBegin event the
 		// database mutex is not held.
-		err = fs.beforeFlush()
+		fs.beforeFlush()
 	case category == compactionCategory && fs.isOpening.Load():
 		err = errCompactionAbandoned
 	case fs.isMarker(name):

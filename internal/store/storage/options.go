@@ -48,8 +48,8 @@ type Options struct {
 	disableBackgroundWork bool
 	// mayLackTables is for a database whose sstables are only listed.
 	mayLackTables bool
-	// BeforeFlush is called before committed batches become durable. An error fails the flush.
-	BeforeFlush func() error
+	// BeforeFlush is called before committed batches become durable.
+	BeforeFlush func()
 	// HasCompactionSpace, if set, is polled by compactions, which are abandoned while it is false.
 	HasCompactionSpace func() bool
 	// OnFailure receives each failed background write and each corruption. The DB must not be
