@@ -68,7 +68,7 @@ func ReadCheckpoint(fs vfs.FS, directory string) (*State, error) {
 func ReadCheckpointWithoutCatalog(fs vfs.FS, directory string) (*State, error) {
 	return readCheckpoint(fs, directory, func(reader storage.Reader) (*State, error) {
 		state := &State{}
-		return state, cmp.Or(state.loadSpan(reader, "", catalogKey), state.loadSpan(reader, catalogEndKey, counterPrefix))
+		return state, cmp.Or(state.loadSpan(reader, firstMetadataKey, catalogKey), state.loadSpan(reader, catalogEndKey, counterPrefix))
 	})
 }
 

@@ -34,6 +34,8 @@ const compressedLogsFormatVersion = 4
 
 // The metadata keys, all below storage.FirstDataByte.
 const (
+	// firstMetadataKey is a lower bound. With the race detector, Pebble panics at an empty one.
+	firstMetadataKey = "\x00"
 	positionKey      = "\x01position"
 	configurationKey = "\x01configuration"
 	catalogKey       = "\x01catalog"
@@ -137,7 +139,7 @@ func writeKey(writer storage.Writer, key, value []byte) error {
 
 func loadState(reader storage.Reader) (*State, error) {
 	state := &State{Catalog: catalog.New()}
-	return state, state.loadSpan(reader, "", counterPrefix)
+	return state, state.loadSpan(reader, firstMetadataKey, counterPrefix)
 }
 
 // loadSpan loads the metadata keys from start to before end.

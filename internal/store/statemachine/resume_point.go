@@ -143,7 +143,7 @@ func (p *resumePoint) update(ctx context.Context) error {
 func (m *Machine) copyMetadata() (index uint64, pairs []metadataPair, err error) {
 	view := m.View()
 	defer view.Close()
-	err = visitSpan(view, "", counterPrefix, func(key, value []byte) error {
+	err = visitSpan(view, firstMetadataKey, counterPrefix, func(key, value []byte) error {
 		pairs = append(pairs, metadataPair{bytes.Clone(key), bytes.Clone(value)})
 		return nil
 	})
