@@ -24,6 +24,8 @@ const (
 	// A temporary database draws preferredSpillMemory from the shared budget if it can, and else has minimumSpillMemory.
 	preferredSpillMemory = 16 << 20
 	minimumSpillMemory   = maxPrivateSize
+	// filterMemoryDivisor gives the part of that memory which a keyFilter takes.
+	filterMemoryDivisor = 4
 	// maxUncountedCellSize is the average number of bytes by which a decoded cell may exceed the encoded one in a change.
 	maxUncountedCellSize = 8
 	// changeMemoryOverhead approximates the log, map, lock and intent of one change.

@@ -65,6 +65,8 @@ type changeSet struct {
 	store       changeStore
 	indexes     []tableIndex
 	count, size int
+	// version increases with each change and each undo.
+	version uint64
 	// insertedCounts counts the insertions by table ID, undone ones too.
 	insertedCounts map[uint32]int
 	// reservedMemory and privateMemory are the changes' parts of changeMemory.used and privateUsed.
@@ -84,7 +86,7 @@ func (c *changeSet) add(row logentry.RowChange, size int) {
 	previous, wasChanged := c.store.swapChange(row.Key, row.After)
 	c.replaceEntries(c.indexes, row.TableID, row.Key, previous, row.After)
 	c.store.appendRecord(changeRecord{row, undoRecord{wasChanged, size}})
-	c.count, c.size = c.count+1, c.size+size
+	c.count, c.size, c.version = c.count+1, c.size+size, c.version+1
 	if row.Before == nil && c.count > uncountedChangeCount {
 		if c.insertedCounts == nil {
 			c.insertedCounts = map[uint32]int{}
@@ -116,7 +118,7 @@ func (c *changeSet) truncate(count int) {
 			c.store.removeChange(record.Key)
 		}
 		c.replaceEntries(c.indexes, record.TableID, record.Key, record.After, restored)
-		c.size -= record.size
+		c.size, c.version = c.size-record.size, c.version+1
 	}
 }
 

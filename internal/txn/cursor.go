@@ -21,8 +21,10 @@ type ScanOptions struct {
 	Reverse      bool
 	// ChecksExistence promises that the caller of a shared scan relies only on the indexed columns.
 	ChecksExistence bool
-	// ChecksForeignKey leaves the gap before the first row unlocked, as InnoDB does.
+	// ChecksForeignKey leaves the gap before the first row unlocked, as InnoDB does. The transaction must not write until Close.
 	ChecksForeignKey bool
+	// hasNoOwnEntries promises a locking scan that the transaction has added no entry to the range, and does not write until Close.
+	hasNoOwnEntries bool
 	// IsOnlyRange is true if the statement's search has no other range of the index.
 	IsOnlyRange bool
 	// MayAscendInMySQL is true if MySQL may read the range of a Reverse scan in the other direction, and so lock no row below it.
@@ -43,10 +45,15 @@ type Cursor struct {
 	isPrimary   bool
 	// isStreamed is true for an optimistic locking read; see streamedReads.
 	isStreamed bool
-	// changes holds the transaction's changes at Scan. It is nil if there are none in the table.
-	changes  frozenChanges
-	reader   storage.Reader
-	iterator storage.Iterator
+	// changes holds the transaction's changes at Scan. It is nil if there are none in the table, or with checksEachEntry.
+	changes frozenChanges
+	// ownEntries is the iterator's cursor on changes, and changeVersion their changeSet.version.
+	ownEntries    trackedChanges
+	changeVersion uint64
+	// checksEachEntry is true if the cursor looks each entry's row up in the transaction's current changes instead.
+	checksEachEntry bool
+	reader          storage.Reader
+	iterator        storage.Iterator
 	// locking is nil for a snapshot read.
 	locking *lockingScan
 	// remote replaces locking on a follower.
@@ -81,6 +88,7 @@ func (t *Transaction) Scan(ctx context.Context, table *catalog.Table, index *cat
 		if err := t.spillLocksIfLarge(); err != nil {
 			return nil, t.handleError(err)
 		}
+		options.hasNoOwnEntries = options.ChecksForeignKey && !state.hasNewEntries
 		return t.newLockingCursor(state, index, options, t.options.Isolation != ReadCommitted), nil
 	}
 	c := t.newCursor(table, index, options)
@@ -103,7 +111,9 @@ func (t *Transaction) newCursor(table *catalog.Table, index *catalog.Index, opti
 	}
 	c := &Cursor{transaction: t, table: table, index: index, options: options, isPrimary: index.ID == table.Primary.ID}
 	if state := t.findTable(table.ID); state != nil && state.hasChanges {
-		c.changes = t.changes.freeze(state.table, index)
+		if c.checksEachEntry = options.hasNoOwnEntries; !c.checksEachEntry {
+			c.changes, c.changeVersion = t.changes.freeze(state.table, index), t.changes.version
+		}
 	}
 	return c
 }
@@ -114,8 +124,8 @@ func (c *Cursor) openIterator(reader storage.Reader) error {
 		return err
 	}
 	if c.changes != nil {
-		changes := c.changes.openCursor(c.options.Lower, c.options.Upper, c.options.Reverse)
-		iterator = storage.MergeChanges(iterator, changes, c.options.Reverse)
+		c.ownEntries = trackedChanges{Changes: c.changes.openCursor(c.options.Lower, c.options.Upper, c.options.Reverse)}
+		iterator = storage.MergeChanges(iterator, &c.ownEntries, c.options.Reverse)
 	}
 	c.reader, c.iterator = reader, iterator
 	return nil
@@ -157,17 +167,14 @@ func (c *Cursor) skipHiddenEntries(ctx context.Context, isValid bool) (found boo
 		}
 		if c.isPrimary {
 			c.primaryKey = c.iterator.Key()
-			return true, nil
+		} else {
+			c.keyBuffer, err = rowcodec.PrimaryKeyFromIndexEntry(c.keyBuffer[:0], c.table, c.iterator.Key(), c.iterator.Value())
+			if err != nil {
+				return false, cmp.Or(c.iterator.Err(), err)
+			}
+			c.primaryKey = c.keyBuffer
 		}
-		c.keyBuffer, err = rowcodec.PrimaryKeyFromIndexEntry(c.keyBuffer[:0], c.table, c.iterator.Key(), c.iterator.Value())
-		if err != nil {
-			return false, cmp.Or(c.iterator.Err(), err)
-		}
-		c.primaryKey = c.keyBuffer
-		if _, isChanged := findChange(c.changes, c.primaryKey); !isChanged {
-			return true, nil
-		}
-		if _, isOwnEntry := findChange(c.changes, c.iterator.Key()); isOwnEntry {
+		if !c.isEntryHidden() {
 			return true, nil
 		}
 		c.hasSkippedOwnDeletion = true

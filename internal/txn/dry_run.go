@@ -52,9 +52,11 @@ func (t *Transaction) TryCommittedVersion(ctx context.Context, repeat func() boo
 
 // recordRead notes a current read of key, or of a range if key is nil.
 func (t *Transaction) recordRead(key []byte) {
-	// The transaction's own rows may derive from pending ones, unless it has deleted them.
-	if row, _ := findChange(t.changes.store, key); key == nil || row != nil {
-		t.restoreDependency()
+	if t.deferredDependency != nil {
+		// The transaction's own rows may derive from pending ones, unless it has deleted them.
+		if row, _ := findChange(t.changes.store, key); key == nil || row != nil {
+			t.restoreDependency()
+		}
 	}
 	if t.statement.firstReadKey == nil && key != nil {
 		t.statement.firstReadKey = key

@@ -3,6 +3,7 @@ package txn
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/store/storage"
@@ -175,6 +176,12 @@ func (s *lockScope) storeLocks(held []*lock, modes []modeSet) error {
 		if l.key >= uniqueLockPrefix {
 			entries = append(entries, spilledEntry{key: getRowKind(modes[i]) + l.key})
 			s.spilled.historyModes[getHistoryIndex([]byte(l.key))] |= modes[i]
+		}
+		if strings.HasPrefix(l.key, uniqueLockPrefix) {
+			if s.spilled.valueLocks == nil {
+				s.spilled.valueLocks = newKeyFilter(minimumSpillMemory)
+			}
+			s.spilled.valueLocks.addKey([]byte(l.key))
 		}
 	}
 	for _, reference := range s.intents {

@@ -24,6 +24,8 @@ type lockingScan struct {
 	start, end string
 	// lastKey is the entry of the last returned row, or empty.
 	lastKey string
+	// entrySuccessor is the first key after the iterator's entry. It shares its allocation with the entry's key.
+	entrySuccessor string
 
 	// current is nil when a new reader is needed. commitCount was loaded before it was opened.
 	current     *commit.Reader
@@ -88,9 +90,9 @@ func (s *lockingScan) findEntry(ctx context.Context) (err error) {
 func (s *lockingScan) passGap() (key string, primaryKey []byte, isIntent bool, err error) {
 	start, end := s.start, s.end
 	if s.hasEntry {
-		key, primaryKey = string(s.iterator.Key()), s.primaryKey
-		if s.options.Reverse {
-			start = key + "\x00"
+		s.entrySuccessor, primaryKey = string(s.iterator.Key())+"\x00", s.primaryKey
+		if key = s.entrySuccessor[:len(s.entrySuccessor)-1]; s.options.Reverse {
+			start = s.entrySuccessor
 		} else {
 			end = key
 		}
@@ -104,9 +106,12 @@ func (s *lockingScan) passGap() (key string, primaryKey []byte, isIntent bool, e
 
 // passEntry moves the scan past key.
 func (s *lockingScan) passEntry(key string) {
-	if s.options.Reverse {
+	switch {
+	case s.options.Reverse:
 		s.end = key
-	} else {
+	case len(s.entrySuccessor) == len(key)+1 && s.entrySuccessor[:len(key)] == key:
+		s.start = s.entrySuccessor
+	default:
 		s.start = key + "\x00"
 	}
 }
@@ -169,7 +174,7 @@ func (s *lockingScan) lockNextRow(ctx context.Context) (found bool, err error) {
 			return false, s.lockEntryBelowRange(ctx, hasRows)
 		}
 		s.passEntry(key)
-		row, isChanged := findChange(t.changes.store, heldKey)
+		row, isChanged := s.findLaterChange(heldKey)
 		if !isChanged {
 			if row, err = s.readRow(); err != nil {
 				return false, err
@@ -187,6 +192,14 @@ func (s *lockingScan) lockNextRow(ctx context.Context) (found bool, err error) {
 		}
 		return true, nil
 	}
+}
+
+// findLaterChange looks a row up in the transaction's changes, unless readRow would return the same.
+func (s *lockingScan) findLaterChange(primaryKey []byte) (row []byte, isChanged bool) {
+	if changes := &s.transaction.changes; s.changes == nil || s.changeVersion != changes.version {
+		return findChange(changes.store, primaryKey)
+	}
+	return nil, false
 }
 
 // lockCandidate locks a row, unless SKIP LOCKED or a semi-consistent read skips it.

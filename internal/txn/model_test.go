@@ -119,6 +119,7 @@ func (s statement) runOnClient(c *client) (r result, err error) {
 	case kindInsert:
 		err = c.insert(s.operands[:]...)
 	case kindScan:
+		options.ChecksForeignKey = s.operands[0].id%2 == 0
 		r.rows, err = c.scan(s.indexOrdinal, s.lower, s.upper, options)
 	default:
 		options.ReadOptions = forWrite
@@ -136,14 +137,19 @@ func (s statement) runOnClient(c *client) (r result, err error) {
 }
 
 func TestOneSessionEqualsModel(t *testing.T) {
-	t.Run("in memory", func(t *testing.T) { compareSessionWithModel(t, 256<<20, 400) })
-	t.Run("moved to disk after a few changes", func(t *testing.T) { compareSessionWithModel(t, 8000, 60) })
-	t.Run("on disk and committed as files", func(t *testing.T) { compareSessionWithModel(t, 0, 60) })
+	t.Run("in memory", func(t *testing.T) { compareSessionWithModel(t, 256<<20, 400, nil) })
+	t.Run("moved to disk after a few changes", func(t *testing.T) { compareSessionWithModel(t, 8000, 60, nil) })
+	t.Run("on disk and committed as files", func(t *testing.T) { compareSessionWithModel(t, 0, 60, nil) })
+	t.Run("locks on disk", func(t *testing.T) {
+		compareSessionWithModel(t, 256<<20, 60, func(manager *txn.Manager) { manager.SetMaxLockCount(4) })
+	})
 }
 
-func compareSessionWithModel(t *testing.T, memoryBudget int64, transactionCount int) {
+func compareSessionWithModel(t *testing.T, memoryBudget int64, transactionCount int, configure func(*txn.Manager)) {
 	f, random, committed := newFixture(t), rand.New(rand.NewPCG(1, 1)), model{}
-	f.manager = txn.NewManager(f.Pipeline, memoryBudget)
+	if f.manager = txn.NewManager(f.Pipeline, memoryBudget); configure != nil {
+		configure(f.manager)
+	}
 	for range transactionCount {
 		c, current := f.begin(txn.Options{Isolation: txn.Isolation(random.IntN(3))}), committed
 		saved := current

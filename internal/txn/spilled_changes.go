@@ -21,6 +21,8 @@ type spilledChanges struct {
 	appliedOffset int64
 	// lastKeys has the largest key ever set in each index. It spares ascending changes their lookups.
 	lastKeys map[uint32][]byte
+	// filter has every key that was ever set, so it also serves the frozen copies.
+	filter keyFilter
 	// referenceCount includes the frozen copies, whose cursors may outlive the transaction.
 	referenceCount int
 	err            error
@@ -28,8 +30,9 @@ type spilledChanges struct {
 
 // spillChanges copies source into a new temporary database in directory.
 func spillChanges(source *memoryChanges, directory string, memoryBudget int64) (*spilledChanges, error) {
-	scratch, err := storage.OpenScratch(directory, memoryBudget)
-	s := &spilledChanges{scratch: scratch, referenceCount: 1, lastKeys: map[uint32][]byte{}}
+	filterSize := memoryBudget / filterMemoryDivisor
+	scratch, err := storage.OpenScratch(directory, memoryBudget-filterSize)
+	s := &spilledChanges{scratch: scratch, filter: newKeyFilter(filterSize), referenceCount: 1, lastKeys: map[uint32][]byte{}}
 	if s.recordError(err) {
 		return nil, s.err
 	}
@@ -77,8 +80,13 @@ func (s *spilledChanges) readChange(reader storage.Reader, key []byte) (value []
 	return value, isChanged
 }
 
+func (s *spilledChanges) mayContainKey(key []byte) bool {
+	indexID, _ := rowcodec.DecodeIndexID(key)
+	return bytes.Compare(key, s.lastKeys[indexID]) <= 0 && s.filter.mayContainKey(key)
+}
+
 func (s *spilledChanges) findChange(key []byte) ([]byte, bool) {
-	if indexID, _ := rowcodec.DecodeIndexID(key); bytes.Compare(key, s.lastKeys[indexID]) > 0 {
+	if !s.mayContainKey(key) {
 		return nil, false
 	}
 	s.applyLog()
@@ -99,14 +107,15 @@ func (s *spilledChanges) applyLog() {
 	s.appliedOffset = s.log.getSize()
 }
 
-func (s *spilledChanges) raiseLastKey(key []byte) {
+func (s *spilledChanges) recordKey(key []byte) {
+	s.filter.addKey(key)
 	if indexID, _ := rowcodec.DecodeIndexID(key); bytes.Compare(key, s.lastKeys[indexID]) > 0 {
 		s.lastKeys[indexID] = key
 	}
 }
 
 func (s *spilledChanges) setChange(key, value []byte) {
-	s.raiseLastKey(key)
+	s.recordKey(key)
 	if s.err == nil {
 		s.recordError(s.scratch.Set(key, value))
 	}
@@ -124,7 +133,7 @@ func (s *spilledChanges) removeChange(key []byte) {
 }
 
 func (s *spilledChanges) appendRecord(record changeRecord) {
-	if s.raiseLastKey(record.Key); s.err == nil {
+	if s.recordKey(record.Key); s.err == nil {
 		s.recordError(s.log.appendRecord(record))
 	}
 }
@@ -165,6 +174,9 @@ type spilledSnapshot struct {
 }
 
 func (s *spilledSnapshot) findChange(key []byte) ([]byte, bool) {
+	if !s.store.mayContainKey(key) {
+		return nil, false
+	}
 	return s.store.readChange(s.snapshot, key)
 }
 

@@ -33,6 +33,8 @@ type spilledLocks struct {
 	// historyModes are the modes of the row locks by release history. Only the scope uses them.
 	historyModes [releaseHistoryCount]modeSet
 	run          lockRun
+	// valueLocks has the locks of unique values, and is nil without any. Only the scope uses it.
+	valueLocks keyFilter
 
 	mutex sync.RWMutex
 	// scratch is nil after close.

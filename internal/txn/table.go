@@ -18,8 +18,9 @@ type tableState struct {
 	// period is that of the first lock.
 	period *commit.AccessPeriod
 	// modes are held on the table itself.
-	modes      modeSet
-	hasChanges bool
+	modes modeSet
+	// hasNewEntries is true once a change, undone or not, has added a key to an index, and hasMovedRow once one has changed a primary key.
+	hasChanges, hasNewEntries, hasMovedRow bool
 }
 
 // CatalogForWrite returns the catalog for a statement that writes or locks rows. It takes no

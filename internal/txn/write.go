@@ -238,13 +238,14 @@ func (w *rowWrite) execute(ctx context.Context, checks ForeignKeyChecks) error {
 	change := logentry.RowChange{TableID: table.ID, SettingsNumber: logentry.AddRowSettings(&t.rowSettings, logging.After), Key: w.oldKey, Before: w.encodedBefore, After: encodedAfter}
 	if w.after != nil && (!bytes.Equal(w.oldKey, w.newKey) || logging.SplitsUpdate) {
 		if w.before != nil {
+			w.state.hasMovedRow = true
 			t.changes.add(logentry.RowChange{TableID: table.ID, SettingsNumber: logentry.AddRowSettings(&t.rowSettings, logging.Before), Key: w.oldKey, Before: w.encodedBefore, KeyChanged: !logging.SplitsUpdate}, 0)
 		}
 		change.Key, change.Before = w.newKey, nil
 	}
 	t.changes.add(change, size)
 	t.scope.changeCount.Store(int64(t.changes.count))
-	w.state.hasChanges, t.lastRead.key = true, nil
+	w.state.hasChanges, w.state.hasNewEntries, t.lastRead.key = true, w.state.hasNewEntries || len(newEntries) > 0, nil
 	return t.spillIfLarge()
 }
 
@@ -252,6 +253,9 @@ func (w *rowWrite) execute(ctx context.Context, checks ForeignKeyChecks) error {
 // that gap neither requests nor keeps the locks of its parents.
 func (w *rowWrite) publishEntries(entries []string, beforeEntries func() error) (completion *lock, err error) {
 	t := w.transaction
+	if w.state.table == t.createdTable && len(w.state.table.ForeignKeys) == 0 { // No other transaction can open the table.
+		return nil, nil
+	}
 	if beforeEntries == nil || len(w.state.table.ForeignKeys) == 0 {
 		return t.scope.addIntents(w.state, entries, w.newKey)
 	}
@@ -375,7 +379,11 @@ func (w *rowWrite) findLockedGap(ctx context.Context, entries []string) (*lock, 
 // that a shared lock on an existing row does not delay the error.
 func (w *rowWrite) lockNewKey(ctx context.Context) error {
 	t, table, duplicateMode := w.transaction, w.state.table, w.duplicateLock.toModeSet()
-	granted, err := t.lockRow(ctx, w.newKey, modeExclusive, 0)
+	var granted grant
+	var err error
+	if table != t.createdTable {
+		granted, err = t.lockRow(ctx, w.newKey, modeExclusive, 0)
+	}
 	isContended := errors.Is(err, ErrLockNotAvailable)
 	if isContended {
 		granted, err = t.lockRow(ctx, w.newKey, duplicateMode, t.options.LockWaitTimeout)
@@ -410,22 +418,25 @@ func (w *rowWrite) lockUniqueValue(ctx context.Context, index *catalog.Index) er
 		return err
 	}
 	w.provisional = append(w.provisional, granted)
-	prefix := lockKey[len(uniqueLockPrefix):]
+	// A row that moves to another primary key gets a new entry without a lock of its value.
+	prefix, isNewValue := lockKey[len(uniqueLockPrefix):], !w.state.hasMovedRow && t.scope.isFirstLockOfValue(lockKey, granted)
 	// InnoDB's shared check does not wait for a writer of other columns, who may go on to change a parent.
 	if w.duplicateLock == LockShared && len(w.parentGrants) > 0 {
-		if err := w.findDuplicate(ctx, index, prefix, NoWait); !errors.Is(err, ErrLockNotAvailable) {
+		if err := w.findDuplicate(ctx, index, prefix, NoWait, isNewValue); !errors.Is(err, ErrLockNotAvailable) {
 			return err
 		}
 		w.unlockParents()
 	}
-	return w.findDuplicate(ctx, index, prefix, WaitForLock)
+	return w.findDuplicate(ctx, index, prefix, WaitForLock, isNewValue)
 }
 
-// findDuplicate returns a DuplicateKeyError if another row has an entry with prefix in index.
-func (w *rowWrite) findDuplicate(ctx context.Context, index *catalog.Index, prefix []byte, wait WaitPolicy) error {
+// findDuplicate returns a DuplicateKeyError if another row has an entry with prefix in index. isNewValue is true if the transaction
+// has added no such entry.
+func (w *rowWrite) findDuplicate(ctx context.Context, index *catalog.Index, prefix []byte, wait WaitPolicy, isNewValue bool) error {
 	t, table := w.transaction, w.state.table
 	cursor := t.newLockingCursor(w.state, index, ScanOptions{
 		ReadOptions: ReadOptions{Lock: w.duplicateLock, Wait: wait, ForWrite: true}, Lower: prefix, Upper: rowcodec.AppendPrefixEnd(nil, prefix),
+		hasNoOwnEntries: isNewValue,
 	}, false)
 	defer cursor.Close()
 	for {
