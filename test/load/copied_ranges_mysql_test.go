@@ -29,7 +29,7 @@ func testCopiedRangesSurviveKeyConversions(parent *fixture) {
 		{"DATE", "'2000-01-01' + INTERVAL n DAY", "MODIFY id DATETIME(3)"},
 		{"DATETIME", "'2000-01-01' + INTERVAL n DAY", "MODIFY id DATETIME(6)"},
 	} {
-		parent.t.Run(test.change, func(t *testing.T) {
+		parent.runSubtest(test.change, func(t *testing.T) {
 			f := newFixture(t, parent.server)
 			f.execute("CREATE TABLE t (id " + test.keyType + " PRIMARY KEY, a INT, note VARCHAR(300))")
 			f.insertSeries("t", test.keyValue+", n, REPEAT('x', 200)", 2000)
@@ -44,7 +44,7 @@ func testCopiedRangesSurviveKeyConversions(parent *fixture) {
 // The child is the largest table, so it is partially copied before its new ancestors are.
 func testNewCascadeReachesCopiedRows(parent *fixture) {
 	for _, statement := range []string{"DELETE FROM middle", "DELETE FROM top", "UPDATE middle SET id = id + 10"} {
-		parent.t.Run(statement, func(t *testing.T) {
+		parent.runSubtest(statement, func(t *testing.T) {
 			f := newFixture(t, parent.server)
 			f.execute("CREATE TABLE top (id INT PRIMARY KEY)", "INSERT INTO top VALUES (1)",
 				"CREATE TABLE middle (id INT PRIMARY KEY, top_id INT, KEY (top_id))", "INSERT INTO middle VALUES (1, 1)",

@@ -66,7 +66,7 @@ func testDDLThatChangesReadsEndsTheSnapshot(parent *fixture) {
 		{statement: "ALTER TABLE t DROP PARTITION high", options: ranged},
 		{statement: "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (b, id)", isCopiedAgain: true},
 	} {
-		parent.t.Run(test.statement, func(t *testing.T) {
+		parent.runSubtest(test.statement, func(t *testing.T) {
 			f := newFixture(t, parent.server)
 			f.createAlterableTable(test.options)
 			release := f.startBlockedLoad(f.ctx)
@@ -84,7 +84,7 @@ func testDDLThatChangesReadsEndsTheSnapshot(parent *fixture) {
 
 func testCopiedRowsLeaveWithTheirPartition(parent *fixture) {
 	for _, clause := range []string{"TRUNCATE PARTITION p1", "EXCHANGE PARTITION p1 WITH TABLE other"} {
-		parent.t.Run(clause, func(t *testing.T) {
+		parent.runSubtest(clause, func(t *testing.T) {
 			f := newFixture(t, parent.server)
 			const definition = "(id INT, day INT, note TEXT, PRIMARY KEY (id, day))"
 			f.execute("CREATE TABLE t " + definition + " PARTITION BY LIST (day) (PARTITION p0 VALUES IN (0), PARTITION p1 VALUES IN (1))")
@@ -128,7 +128,7 @@ func testLoadAndVerifyFinishUnderEndlessDDL(parent *fixture) {
 		{"CREATE INDEX by_a ON t (a)", "DROP INDEX by_a ON t"},
 		{"ALTER TABLE t ADD c INT DEFAULT 7", "ALTER TABLE t DROP c"},
 	} {
-		parent.t.Run(statements[0], func(t *testing.T) {
+		parent.runSubtest(statements[0], func(t *testing.T) {
 			f := newFixture(t, parent.server)
 			f.createAlterableTable("")
 			defer f.startWriters(func(sequence int64) string {

@@ -38,7 +38,7 @@ const fixtureTimeout = 150 * time.Second
 
 // fixture is one new database on a MySQL server, and a node in this process that loads it.
 type fixture struct {
-	t         *testing.T
+	t         testing.TB
 	ctx       context.Context
 	server    *mysqltest.Server
 	database  string
@@ -58,7 +58,7 @@ type fixture struct {
 
 var databaseCount atomic.Int64
 
-func newFixture(t *testing.T, server *mysqltest.Server) *fixture {
+func newFixture(t testing.TB, server *mysqltest.Server) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), fixtureTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx, server: server, database: fmt.Sprint("d", databaseCount.Add(1))}
@@ -239,4 +239,11 @@ func (f *fixture) startWriters(generate func(sequence int64) string) (stop func(
 		group.Wait()
 		require.Greater(f.t, successCount.Load(), sequence.Load()/4, "successful writes")
 	}
+}
+
+// runSubtest is for the fixture of a test, not for that of a benchmark.
+func (f *fixture) runSubtest(name string, run func(*testing.T)) {
+	t, isTest := f.t.(*testing.T)
+	require.True(f.t, isTest)
+	t.Run(name, run)
 }
