@@ -128,7 +128,7 @@ func appendJSONEncoding(dst, document []byte, sampler *pathSampler) (_ []byte, i
 			return nil
 		}
 		for _, path := range sampler.known.parsed {
-			for _, node := range path.Find(root) {
+			if node := path.FindSingle(root); node != nil {
 				dst = append(append(dst, ','), getTypeName(node)...)
 			}
 		}

@@ -21,7 +21,7 @@ func (d jsonDecoder) checkTypes(document []byte, cells [][]byte) error {
 			if types[index] == nil {
 				continue
 			}
-			for _, node := range path.Find(root) {
+			if node := path.FindSingle(root); node != nil {
 				if err := checkNodeType(node, string(types[index])); err != nil {
 					return fmt.Errorf("JSON value at %s: %w", d.sampler.known.texts[index], err)
 				}
@@ -63,7 +63,8 @@ func checkListedTypes(root *binaryjson.Node, types string) error {
 func checkNodeType(node *binaryjson.Node, typeName string) error {
 	isBinary := func(name string) bool { return name == "BLOB" || name == "BIT" || name == "OPAQUE" }
 	if actual := getTypeName(node); actual != typeName && (!isBinary(actual) || !isBinary(typeName)) {
-		return fmt.Errorf("the source sent the type %s, and the decoded value has the type %s", typeName, actual)
+		// The copy lets the callers keep typeName on the stack.
+		return fmt.Errorf("the source sent the type %s, and the decoded value has the type %s", strings.Clone(typeName), actual)
 	}
 	return nil
 }

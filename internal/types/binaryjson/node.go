@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -82,7 +83,8 @@ func CompareKeys(a, b []byte) int {
 
 // FindMember returns the index in Children at which the object has key or would have it inserted.
 func (n *Node) FindMember(key []byte) (index int, isFound bool) {
-	return slices.BinarySearchFunc(n.Children, key, func(member Node, key []byte) int { return CompareKeys(member.Key, key) })
+	// slices.BinarySearchFunc would copy each Node that it compares.
+	return sort.Find(len(n.Children), func(i int) int { return CompareKeys(key, n.Children[i].Key) })
 }
 
 // SortMembers puts members in CompareKeys order. Of members with equal keys it keeps the last.

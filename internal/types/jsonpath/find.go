@@ -11,6 +11,22 @@ func (p Path) FindWithoutWrapping(root *binaryjson.Node) []*binaryjson.Node {
 	return p.find(root, false)
 }
 
+// FindSingle is Find without allocations, for a path that has only member and element steps. It returns nil if nothing matches.
+func (p Path) FindSingle(root *binaryjson.Node) *binaryjson.Node {
+	for i := range p {
+		if step := &p[i]; step.Kind == StepElement && root.Kind != binaryjson.KindArray {
+			if step.First.Resolve(1) != 0 {
+				return nil
+			}
+		} else if index, isFound := step.FindChild(root); isFound {
+			root = &root.Children[index]
+		} else {
+			return nil
+		}
+	}
+	return root
+}
+
 // match is a value and its position in the document. An address does not identify a position, because the subtrees of a computed
 // document may share their memory.
 type match struct {
