@@ -21,3 +21,13 @@ func Divide[Size int | int64](sizeBytes Size) Size {
 	}
 	return max(1, sizeBytes/Size(divisor))
 }
+
+// DenseStorageVariable is the environment variable that selects large blocks and MinLZ for sstables. A computed row of package
+// synthetic then takes about 30 bytes instead of 240, so that several copies of 1.5 TB fit one machine. It is for that run only,
+// because each lookup decompresses a whole block. See journal/full-size.md.
+const DenseStorageVariable = "TRANSLOAD_DENSE_STORAGE"
+
+var usesDenseStorage = os.Getenv(DenseStorageVariable) != ""
+
+// UsesDenseStorage reports whether DenseStorageVariable is in effect.
+func UsesDenseStorage() bool { return failpoint.Enabled && usesDenseStorage }

@@ -26,6 +26,8 @@ const (
 	maxInFlightBatchCount    = 6
 	// maxRetainedBatchCount bounds the pending rows when a few logged bytes change many stored ones.
 	maxRetainedBatchCount = 14
+	// maxFileBatchRunCount is the number of sorted runs above which batches travel in the log.
+	maxFileBatchRunCount = 32
 )
 
 // batch is a run of whole transactions that commits atomically. It has one change for each key.
@@ -125,13 +127,14 @@ func (f *Follower) submitBatch(ctx context.Context, schema *catalog.Catalog, kno
 	if previous != nil {
 		<-previous.recorded
 	}
+	f.hasManyRuns.Store(f.epoch.Machine().GetStatistics().ReadAmplification > maxFileBatchRunCount)
 	earlierLastKeys := known.recordBatch(closed.changes)
 	close(closed.recorded)
 	transaction.Rows = closed.changes
 	if isVoid := func(change logentry.RowChange) bool { return change.Before == nil && change.After == nil }; slices.ContainsFunc(closed.changes, isVoid) {
 		transaction.Rows = slices.DeleteFunc(slices.Clone(closed.changes), isVoid)
 	}
-	if closed.size >= minFileBatchSize && len(transaction.Rows) > 0 {
+	if closed.size >= f.getMinFileBatchSize() && len(transaction.Rows) > 0 {
 		if err := moveRowsToFiles(ctx, f.epoch, schema, transaction, closed.size, earlierLastKeys); err != nil {
 			return nil, err
 		}
@@ -182,4 +185,18 @@ func (r *resolver) commitAlone(ctx context.Context, transaction *binlog.Transact
 	r.submitted = r.submitted.Union(committed.gtids)
 	r.options.Progress.addCommitted(&committed)
 	return r.resetPending(ctx)
+}
+
+// avoidsFiles reports whether batches are to travel in the log. The file of a batch adds a sorted run to every index,
+// whereas logged batches share the run of one memtable. The first load defers compactions, so it needs those runs for itself.
+func (f *Follower) avoidsFiles() bool {
+	return f.epoch.State().AccessPolicy.Mode == logentry.AccessLoading || f.hasManyRuns.Load()
+}
+
+// getMinFileBatchSize leaves room for the transaction that exceeds the result of resolver.getBatchSize.
+func (f *Follower) getMinFileBatchSize() int {
+	if f.avoidsFiles() {
+		return 2 * minFileBatchSize
+	}
+	return minFileBatchSize
 }

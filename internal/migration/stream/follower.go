@@ -17,6 +17,7 @@ import (
 	"errors"
 	"log/slog"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/transload/transload/internal/base/diskfile"
@@ -80,6 +81,9 @@ type Options struct {
 
 // Follower applies the stream during one term of leadership.
 type Follower struct {
+	// hasManyRuns is set if the last batch found more than maxFileBatchRunCount sorted runs.
+	hasManyRuns atomic.Bool
+
 	epoch        *commit.Epoch
 	options      Options
 	viewRequests chan *viewRequest

@@ -248,6 +248,9 @@ func (r *resolver) finishTransaction(ctx context.Context, transaction *binlog.Tr
 }
 
 func (r *resolver) getBatchSize() int {
+	if r.avoidsFiles() {
+		return min(r.options.getTargetBatchSize(), minFileBatchSize)
+	}
 	// Records stay in the log entry, which cannot hold maxBatchSize.
 	if r.fullBatchCount < burstBatchCount || len(r.pending.open.records) > 0 {
 		return min(r.options.getTargetBatchSize(), maxBurstBatchSize)

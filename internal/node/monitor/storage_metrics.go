@@ -10,13 +10,14 @@ import (
 
 // StorageCollector exports the compactions and caches of the database, and the sync times of the Raft log.
 type StorageCollector struct {
-	getStatistics   func() storage.Statistics
-	logSyncDuration prometheus.Histogram
+	getStatistics         func() storage.Statistics
+	getCompactionWaitTime func() time.Duration
+	logSyncDuration       prometheus.Histogram
 }
 
-// NewStorageCollector returns a collector that calls getStatistics for each scrape.
-func NewStorageCollector(getStatistics func() storage.Statistics) *StorageCollector {
-	return &StorageCollector{getStatistics, prometheus.NewHistogram(prometheus.HistogramOpts{
+// NewStorageCollector returns a collector that calls getStatistics and getCompactionWaitTime for each scrape.
+func NewStorageCollector(getStatistics func() storage.Statistics, getCompactionWaitTime func() time.Duration) *StorageCollector {
+	return &StorageCollector{getStatistics, getCompactionWaitTime, prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: "transload_raft_log_sync_duration_seconds", Help: "Time to sync a batch of the Raft log to disk.", Buckets: prometheus.ExponentialBuckets(50e-6, 2, 18),
 	})}
 }
@@ -40,6 +41,7 @@ func (c *StorageCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("storage_memtable_bytes", "Memory of the memtables.", float64(statistics.MemtableBytes), nil)
 	sink.addGauge("storage_block_cache_bytes", "Memory that the block cache uses.", float64(statistics.BlockCacheBytes), nil)
 	sink.addCounter("storage_compaction_seconds_total", "Summed duration of compactions.", statistics.CompactionDuration.Seconds())
+	sink.addCounter("storage_compaction_wait_seconds_total", "Summed time for which loads and large transactions waited for fewer sorted runs.", c.getCompactionWaitTime().Seconds())
 	sink.addCounter("storage_written_bytes_total", "Output of flushes and compactions.", float64(statistics.WrittenBytes))
 	sink.addCounter("storage_block_cache_hits_total", "Blocks found in the block cache.", float64(statistics.BlockCacheHitCount))
 	sink.addCounter("storage_block_cache_misses_total", "Blocks not found in the block cache.", float64(statistics.BlockCacheMissCount))

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -97,10 +98,18 @@ func (e *Epoch) replicateFile(ctx context.Context, admit admitFunc, written disk
 func (e *Epoch) waitForCompaction(ctx context.Context, admit admitFunc, maximumRunCount int) error {
 	var rejection error
 	err := e.waitUntil(ctx, func() bool {
-		rejection = admit(ctx)
-		return rejection != nil || e.pipeline.machine.GetStatistics().ReadAmplification <= maximumRunCount
+		if rejection = admit(ctx); rejection != nil || e.pipeline.machine.GetStatistics().ReadAmplification <= maximumRunCount {
+			return true
+		}
+		e.pipeline.compactionWaitCount.Add(1)
+		return false
 	})
 	return cmp.Or(err, rejection)
+}
+
+// GetCompactionWaitTime returns the summed time for which files have waited for fewer sorted runs.
+func (p *Pipeline) GetCompactionWaitTime() time.Duration {
+	return time.Duration(p.compactionWaitCount.Load()) * backpressurePollInterval
 }
 
 // WaitForRunCapacity precedes the sorted runs of a load. It blocks earlier than ReplicateFile, so that other files need not wait.

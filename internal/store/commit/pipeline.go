@@ -82,6 +82,8 @@ type Pipeline struct {
 	// reservedBytes is the size of the admitted large transactions that the measurements of disk space may not include yet.
 	reservedBytes atomic.Int64
 	sortMemory    sortMemory
+	// compactionWaitCount counts the poll intervals of waitForCompaction.
+	compactionWaitCount atomic.Int64
 }
 
 // epochSlot holds the newest Epoch, which may have ended, or nil before the first.

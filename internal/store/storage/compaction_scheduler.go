@@ -32,8 +32,10 @@ type compactionScheduler struct {
 	granter sync.WaitGroup
 
 	runningCount atomic.Int64
-	// deferralEnd is in Unix nanoseconds.
-	deferralEnd atomic.Int64
+	// bulkLoadEnd is the time, in Unix nanoseconds, at which a bulk load counts as ended unless it ingests again.
+	bulkLoadEnd atomic.Int64
+	// hasRunCapacity is true if the last ingestion of a bulk load found few enough sorted runs to defer compactions.
+	hasRunCapacity atomic.Bool
 	// manualCount is the number of callers that wait for compactions.
 	manualCount atomic.Int64
 }
@@ -48,15 +50,16 @@ func (d *DB) DeferCompactions() {
 	if metrics.Levels[0].TablesSize < scale.Divide[int64](smallLevelBytes) {
 		runLimit = maximumSmallRunCount
 	}
-	if metrics.ReadAmp() >= runLimit {
-		d.ResumeCompactions()
-	} else {
-		d.compactions.deferralEnd.Store(time.Now().Add(maximumIngestionGap).UnixNano())
-	}
+	d.compactions.hasRunCapacity.Store(metrics.ReadAmp() < runLimit)
+	d.compactions.bulkLoadEnd.Store(time.Now().Add(maximumIngestionGap).UnixNano())
 }
 
 // ResumeCompactions ends the effect of DeferCompactions.
-func (d *DB) ResumeCompactions() { d.compactions.deferralEnd.Store(0) }
+func (d *DB) ResumeCompactions() { d.compactions.bulkLoadEnd.Store(0) }
+
+func (s *compactionScheduler) isBulkLoading() bool {
+	return time.Now().UnixNano() < s.bulkLoadEnd.Load()
+}
 
 // Register implements pebble.CompactionScheduler.
 func (s *compactionScheduler) Register(_ int, db pebble.DBForCompaction) {
@@ -90,7 +93,7 @@ func (s *compactionScheduler) startWaitingCompactions() {
 }
 
 func (s *compactionScheduler) tryAcquire() bool {
-	if s.manualCount.Load() == 0 && time.Now().UnixNano() < s.deferralEnd.Load() {
+	if s.manualCount.Load() == 0 && s.hasRunCapacity.Load() && s.isBulkLoading() {
 		return false
 	}
 	count := s.runningCount.Load()

@@ -49,6 +49,8 @@ func Open(directory string, options Options) (*DB, error) {
 	}
 	pebbleOptions, compactions := newPebbleOptions(options), newCompactionScheduler()
 	pebbleOptions.Experimental.CompactionScheduler = compactions
+	boundaries := &indexBoundaries{isBulkLoading: compactions.isBulkLoading}
+	pebbleOptions.Experimental.SpanPolicyFunc = boundaries.findSpanPolicy
 	if options.Predecessor != nil {
 		pebbleOptions.Cache = options.Predecessor.blockCache
 	} else {
@@ -66,6 +68,7 @@ func Open(directory string, options Options) (*DB, error) {
 	}
 	opened := &DB{pebbleReader: pebbleReader{reader: db}, db: db, emptyRanges: newEmptyRangeCache(db), filesystem: options.FS, directory: directory, failure: failure, blockCache: pebbleOptions.Cache}
 	opened.compactions = compactions
+	boundaries.db.Store(db)
 	if options.ShrinksCache {
 		opened.stopCacheLimiter = startCacheLimiter(opened.blockCache)
 	}

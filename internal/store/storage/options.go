@@ -20,6 +20,8 @@ import (
 const (
 	// formatVersion is pinned so that a Pebble upgrade does not change the stored format.
 	formatVersion = pebble.FormatValueSeparation
+	// denseBlockSize applies with scale.UsesDenseStorage.
+	denseBlockSize = 64 << 10
 	// memtableCount is the number of memtables at which writes stall.
 	memtableCount = 4
 	// MaxReadAmplification is a value of Statistics.ReadAmplification above which a compaction is always due, so that a
@@ -66,6 +68,10 @@ func newFormatOptions() *pebble.Options {
 		FilterPolicy:   bloom.FilterPolicy(10),
 		Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 	}
+	if scale.UsesDenseStorage() {
+		options.Levels[0].BlockSize = denseBlockSize
+		options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.MinLZCompression }
+	}
 	return options
 }
 
@@ -82,6 +88,9 @@ func newPebbleOptions(o Options) *pebble.Options {
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	// A lookup reads, allocates and decompresses a whole block. Ingested files keep larger ones, which compress better.
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 4<<10, 32<<10
+	if scale.UsesDenseStorage() {
+		options.Levels[len(options.Levels)-1].BlockSize = denseBlockSize
+	}
 	options.Logger = pebbleLogger{logger: o.Logger, onFailure: o.OnFailure}
 	options.ErrorIfNotExists, options.ReadOnly = o.MustExist, o.readOnly
 	options.DisableConsistencyCheck = o.mayLackTables
@@ -120,14 +129,6 @@ func newPebbleOptions(o Options) *pebble.Options {
 	// would stall the whole log behind compaction.
 	options.L0StopWritesThreshold = 1000
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, max(2, min(runtime.GOMAXPROCS(0)/2, 6)) }
-	// Every flush and ingestion rewrites metadata. Splitting files at its end keeps that from
-	// overlapping, and so recompacting, the rows of the first table.
-	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
-		if len(startKey) == 0 || startKey[0] < FirstDataByte {
-			return pebble.SpanPolicy{PreferFastCompression: true}, []byte{FirstDataByte}, nil
-		}
-		return pebble.SpanPolicy{}, nil, nil
-	}
 
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
