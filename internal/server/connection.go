@@ -112,6 +112,9 @@ func (s *Server) serveClient(socket net.Conn) {
 	if !c.reply(c.runLogin(c.runAdmittedHandshake)) {
 		return
 	}
+	if c.login.UsesCompression {
+		c.reader, c.writer = wire.StartCompression(c.reader, c.writer)
+	}
 	c.serveCommands()
 }
 

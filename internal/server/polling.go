@@ -66,7 +66,8 @@ func (c *connection) updateScore(wasOnLoop bool) bool {
 	case isAttached && c.score == 0:
 		c.socket.Detach()
 		return false
-	case !isAttached && c.score >= attachScore && c.server.loop != nil:
+	// A compressed frame cannot be read without blocking.
+	case !isAttached && c.score >= attachScore && c.server.loop != nil && !c.login.UsesCompression:
 		return c.socket.Attach(c.server.loop, c.receiveCommand) == nil
 	default:
 		return isAttached

@@ -106,6 +106,10 @@ func (p *process) describe() systemtable.Process {
 		description.Command = systemtable.ProcessSleep
 	case systemtable.ProcessQuery:
 		description.State = "running"
+		// A load compresses its reads while it sees this state of MySQL.
+		if p.client != nil && p.client.socket.wait.Load() == waitForWrite {
+			description.State = "Sending to client"
+		}
 	}
 	return description
 }

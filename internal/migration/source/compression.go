@@ -34,10 +34,7 @@ func selectCompression(ctx context.Context, config Config, isFaster bool) (bool,
 		return false, err
 	}
 	defer conn.Close()
-	if !conn.Profile().HasProtocolCompression {
-		return false, nil
-	}
-	// MySQL 8.0.17 has no such variable.
+	// MySQL 8.0.17 has no such variable. Transload 89daf07a lists zstd without offering it, which dial handles.
 	rows, err := conn.Query(ctx, "SHOW GLOBAL VARIABLES LIKE 'protocol_compression_algorithms'")
 	return len(rows) > 0 && strings.Contains(rows[0][1], "zstd"), err
 }

@@ -16,7 +16,7 @@ type Capabilities uint32
 // Has reports whether flag, one of the constants mysql.CLIENT_*, is set.
 func (c Capabilities) Has(flag uint32) bool { return uint32(c)&flag != 0 }
 
-// ServerCapabilities are offered to every client.
+// ServerCapabilities are offered to every client, together with compression by zstd.
 const ServerCapabilities = Capabilities(mysql.CLIENT_LONG_PASSWORD | mysql.CLIENT_FOUND_ROWS | mysql.CLIENT_LONG_FLAG |
 	mysql.CLIENT_CONNECT_WITH_DB | mysql.CLIENT_LOCAL_FILES | mysql.CLIENT_PROTOCOL_41 | mysql.CLIENT_INTERACTIVE | mysql.CLIENT_IGNORE_SPACE |
 	mysql.CLIENT_TRANSACTIONS | mysql.CLIENT_SECURE_CONNECTION | mysql.CLIENT_MULTI_STATEMENTS | mysql.CLIENT_MULTI_RESULTS |
@@ -54,7 +54,7 @@ func (g Greeting) Encode() []byte {
 	payload = append(append(payload, g.Nonce[:8]...), 0)
 	payload = append(binary.LittleEndian.AppendUint16(payload, uint16(ServerCapabilities&0xffff)), g.Collation)
 	payload = binary.LittleEndian.AppendUint16(payload, g.Status)
-	payload = append(binary.LittleEndian.AppendUint16(payload, uint16(ServerCapabilities>>16)), nonceSize+1)
+	payload = append(binary.LittleEndian.AppendUint16(payload, uint16((uint32(ServerCapabilities)|mysql.CLIENT_ZSTD_COMPRESSION_ALGORITHM)>>16)), nonceSize+1)
 	payload = append(payload, make([]byte, 10)...)
 	payload = append(append(payload, g.Nonce[8:]...), 0)
 	return append(append(payload, g.Plugin...), 0)
@@ -68,6 +68,8 @@ type Login struct {
 	Database     string
 	Plugin       string
 	Response     []byte
+	// UsesCompression is not among Capabilities, because it concerns only the client's own connection and not one that serves it.
+	UsesCompression bool
 	// attributes are the encoded connection attributes of a handshake response.
 	attributes string
 }
@@ -90,7 +92,8 @@ func IsTLSRequest(payload []byte) bool {
 // DecodeLogin decodes a handshake response.
 func DecodeLogin(payload []byte) (Login, error) {
 	decoder := NewDecoder(payload)
-	login := Login{Capabilities: Capabilities(decoder.ReadUint(4)) & ServerCapabilities}
+	requested := Capabilities(decoder.ReadUint(4))
+	login := Login{Capabilities: requested & ServerCapabilities, UsesCompression: requested.Has(mysql.CLIENT_ZSTD_COMPRESSION_ALGORITHM)}
 	if !login.Capabilities.Has(mysql.CLIENT_PROTOCOL_41) || !login.Capabilities.Has(mysql.CLIENT_SECURE_CONNECTION) {
 		return login, sqlerror.New(sqlerror.NotSupportedAuthMode, "Client does not support authentication protocol requested by server; consider upgrading MySQL client")
 	}
@@ -123,7 +126,7 @@ func DecodeLogin(payload []byte) (Login, error) {
 // DecodeChangeUser decodes the arguments of COM_CHANGE_USER on a connection that began with previous.
 func DecodeChangeUser(arguments []byte, previous Login) (Login, error) {
 	decoder := NewDecoder(arguments)
-	login := Login{Capabilities: previous.Capabilities, Collation: previous.Collation, User: decoder.readTerminated()}
+	login := Login{Capabilities: previous.Capabilities, Collation: previous.Collation, UsesCompression: previous.UsesCompression, User: decoder.readTerminated()}
 	login.Response = bytes.Clone(decoder.ReadBytes(decoder.ReadUint(1)))
 	login.Database = decoder.readTerminated()
 	if len(decoder.data) > 0 {
