@@ -12,7 +12,7 @@ TEST_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 ))
 # EXTRA_TEST_FLAGS go to each `go test`, and REPRO_FLAGS to the scripts' runner.
 TEST_FLAGS := -trimpath -timeout 60m -p $(TEST_PARALLELISM) -parallel $(TEST_PARALLELISM) $(EXTRA_TEST_FLAGS)
 
-.PHONY: build install dist demo test test-race test-mysql test-mysql-faults test-mysql-migration test-mysql-other test-repro test-faults compile-tests lint bench clean
+.PHONY: build install dist demo test test-race test-mysql test-mysql-faults test-mysql-migration test-mysql-other test-repro test-faults compile-tests lint bench bench-full-size clean
 
 build:
 	go build $(BUILD_FLAGS) -o bin/transload ./cmd/transload
@@ -79,6 +79,12 @@ lint:
 
 bench: build
 	go run -trimpath ./bench $(BENCH_FLAGS)
+
+# The main job at the size of the brief. It needs about 90 GB on disks or tmpfs; see docs/reference/performance-scale.md.
+bench-full-size:
+	go build $(BUILD_FLAGS) -tags failpoints -o bin/transload-failpoints ./cmd/transload
+	go build -trimpath -o bin/fullsize ./bench/fullsize
+	bin/fullsize run $(BENCH_FLAGS)
 
 clean:
 	rm -rf bin dist

@@ -60,6 +60,11 @@ func (l Launcher) NewUpstream(dataDirectory, address string, arguments ...string
 	return l.newProcess("upstream", dataDirectory, address, arguments...)
 }
 
+// NewNode describes a node that is not part of a Cluster. It does not start it.
+func (l Launcher) NewNode(dataDirectory, address string, arguments ...string) *Process {
+	return l.newProcess("node", dataDirectory, address, arguments...)
+}
+
 // LogPath returns the file to which the process appends its output.
 func (p *Process) LogPath() string { return p.DataDirectory + ".log" }
 

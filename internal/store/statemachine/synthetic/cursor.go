@@ -31,6 +31,15 @@ func getMultiplier(columnIndex int) int64 {
 	return multipliers[columnIndex%len(multipliers)]
 }
 
+// ComputeNumber returns the value of a BIGINT column of the computed row with that id. A VARCHAR has it in decimal, padded with x.
+// Only columns that lead an index have random values, because each such value takes about 7 bytes on disk.
+func ComputeNumber(id int64, columnIndex int, rowCount int64, isIndexed bool) int64 {
+	if !isIndexed {
+		return id >> 6
+	}
+	return id * getMultiplier(columnIndex) % rowCount
+}
+
 // cursor is the storage.Iterator of an index. The rank of a key is the value of its leading column.
 type cursor struct {
 	index
@@ -38,6 +47,8 @@ type cursor struct {
 	inverseMultiplier        int64
 	firstRank, endRank, rank int
 	isReverse                bool
+	// isIndexed is true at the position of each column that leads an index.
+	isIndexed []bool
 
 	row               rowcodec.Row
 	cells, primaryKey []byte
@@ -46,7 +57,12 @@ type cursor struct {
 
 func newCursor(i index) *cursor {
 	inverse := new(big.Int).ModInverse(big.NewInt(getMultiplier(i.definition.Parts[0].Column)), big.NewInt(int64(i.rowCount)))
-	return &cursor{index: i, inverseMultiplier: inverse.Int64(), endRank: i.rowCount, rank: -1, row: make(rowcodec.Row, len(i.table.Columns))}
+	isIndexed := make([]bool, len(i.table.Columns))
+	isIndexed[0] = true
+	for _, definition := range i.table.Indexes {
+		isIndexed[definition.Parts[0].Column] = true
+	}
+	return &cursor{index: i, isIndexed: isIndexed, inverseMultiplier: inverse.Int64(), endRank: i.rowCount, rank: -1, row: make(rowcodec.Row, len(i.table.Columns))}
 }
 
 func (c *cursor) setBounds(lower, upper []byte, isReverse bool) {
@@ -60,24 +76,34 @@ func (c *cursor) setBounds(lower, upper []byte, isReverse bool) {
 
 // findRank returns the number of keys below key.
 func (c *cursor) findRank(key []byte) int {
-	return sort.Search(c.rowCount, func(rank int) bool {
+	isAtOrAbove := func(rank int) bool {
 		c.computeKey(rank)
 		return bytes.Compare(c.key, key) >= 0
-	})
+	}
+	// The keys of inserted rows mostly follow all computed ones.
+	if !isAtOrAbove(c.rowCount - 1) {
+		return c.rowCount
+	}
+	return sort.Search(c.rowCount, isAtOrAbove)
 }
 
-func (c *cursor) computeKey(rank int) {
+// computeCells leaves a VARCHAR empty unless includesText is set.
+func (c *cursor) computeCells(rank int, includesText bool) {
 	id := int64(rank) * c.inverseMultiplier % int64(c.rowCount)
 	c.cells = c.cells[:0]
 	for columnIndex := range c.row {
 		columnType, offset := &c.table.Columns[columnIndex].Type, len(c.cells)
-		if number := id * getMultiplier(columnIndex) % int64(c.rowCount); columnType.Kind.IsInteger() {
+		if number := ComputeNumber(id, columnIndex, int64(c.rowCount), c.isIndexed[columnIndex]); columnType.Kind.IsInteger() {
 			c.cells = rowcodec.AppendInt(c.cells, columnType, number)
-		} else {
+		} else if includesText {
 			c.cells = append(strconv.AppendInt(c.cells, number, 10), padding[:columnType.Length]...)[:offset+columnType.Length]
 		}
 		c.row[columnIndex] = c.cells[offset:]
 	}
+}
+
+func (c *cursor) computeKey(rank int) {
+	c.computeCells(rank, false)
 	if c.primaryKey = rowcodec.AppendPrimaryKey(c.primaryKey[:0], c.table, c.row); c.isPrimary() {
 		c.key = c.primaryKey
 	} else {
@@ -111,6 +137,7 @@ func (c *cursor) Key() []byte { return c.key }
 
 func (c *cursor) Value() []byte {
 	if c.isPrimary() {
+		c.computeCells(c.rank, true)
 		c.value = rowcodec.AppendRow(c.value[:0], c.table, c.row)
 	}
 	return c.value

@@ -2,7 +2,7 @@
 // It does nothing unless the binary is built with the tag failpoints. See journal/scale-runs.md.
 //
 // A synthetic table has the comment TableComment, and only BIGINT and ASCII-compatible VARCHAR columns. Its first column is the
-// primary key, from 0. Each secondary index is ascending and starts with a BIGINT. A stored key overrides a computed one.
+// primary key, from 0. Each secondary index is ascending and has only BIGINT columns. A stored key overrides a computed one.
 // A computed key cannot be deleted, so clients must not delete a computed row or change its indexed columns.
 package synthetic
 
@@ -24,8 +24,8 @@ const (
 	// TableComment marks a synthetic table.
 	TableComment = "synthetic"
 
-	// storedRowBytes and storedEntryBytes are the sizes on disk that estimates assume.
-	storedRowBytes, storedEntryBytes = 256, 16
+	// storedRowBytes and storedEntryBytes are the sizes on disk that estimates assume, which are those with scale.UsesDenseStorage.
+	storedRowBytes, storedEntryBytes = 24, 10
 )
 
 var configuredRowCount, _ = strconv.Atoi(os.Getenv(RowCountVariable))
