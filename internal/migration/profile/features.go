@@ -13,8 +13,10 @@ type Features struct {
 	// HasOwnTimeZones means that a zone's name may have other offsets than in this process.
 	HasOwnTimeZones bool
 	// HasAllZoneOffsets means that time_zone accepts offsets beyond 13 hours.
-	HasAllZoneOffsets                                    bool
-	HasXA, HasProtocolCompression, HasActivityStatistics bool
+	HasAllZoneOffsets            bool
+	HasXA, HasActivityStatistics bool
+	// HasStripedStream means that a backlog is read faster over several compressed connections.
+	HasStripedStream bool
 	// HasJSONTable means that JSON_TABLE can list the types of many values of a document in one query.
 	HasJSONTable bool
 	// AggregatesInKeyOrder means that GROUP_CONCAT over a range of the primary key needs no sort.

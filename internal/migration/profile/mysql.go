@@ -22,7 +22,7 @@ func newInnoDBServer(name string, version int) *Profile {
 		// MySQL 5.7 rounds the period down to seconds while it skips the transactions of a GTID set, and with 0 sends a heartbeat for each event.
 		HeartbeatPeriod: time.Second,
 		Features: Features{
-			HasMetadataLocks: true, HasStorageEngines: true, HasRangeEstimates: true, HasOwnTimeZones: true, HasXA: true, HasProtocolCompression: true,
+			HasMetadataLocks: true, HasStorageEngines: true, HasRangeEstimates: true, HasOwnTimeZones: true, HasXA: true, HasStripedStream: true,
 			HasActivityStatistics: true, ShowsLatestGTIDSet: true, ComputesIndexedColumns: true, HasServerOptions: true, ShowsExactFloatDefaults: true,
 			HasReplication: true,
 		},

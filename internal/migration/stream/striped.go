@@ -114,7 +114,7 @@ func openStripedStream(ctx context.Context, options *Options, gtidSet gtid.Set, 
 	defer conn.Close()
 	executed, err := conn.ReadExecutedGTIDSet(ctx)
 	backlog := executed.Subtract(gtidSet)
-	if err != nil || !conn.Profile().HasProtocolCompression || backlog.Count() < uint64(minStripeCount*layout.length) {
+	if err != nil || !conn.Profile().HasStripedStream || backlog.Count() < uint64(minStripeCount*layout.length) {
 		return nil, err
 	}
 	assignments, covered := layout.assignStripes(backlog), gtidSet
