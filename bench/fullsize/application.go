@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/store/statemachine/synthetic"
 	"github.com/transload/transload/internal/testenv/workload"
 )
@@ -90,6 +89,8 @@ type application struct {
 	*workload.Run
 	dataset
 	errorLog rate.Sometimes
+	// sessions has the *session of each client's pool.
+	sessions sync.Map
 
 	mutex sync.Mutex
 	// attempts is indexed by transaction number.
@@ -112,6 +113,9 @@ func (s *settings) newClientOptions(addresses ...string) workload.Options {
 // moveClients replaces the clients, as an operator does who changes the application's address.
 func (a *application) moveClients(ctx context.Context, options workload.Options) {
 	a.Stop()
+	for _, stored := range a.sessions.Range {
+		stored.(*session).close()
+	}
 	a.Run = workload.StartClients(ctx, options, a.runTransaction)
 }
 
@@ -128,18 +132,8 @@ func (a *application) beginAttempt() (number int, deletesRow bool) {
 
 func (a *application) runTransaction(pool *sql.DB, address string, dueTime time.Time) error {
 	number, deletesRow := a.beginAttempt()
-	t := a.getTransaction(number)
-	table := formatTableName(t.table)
-	statements := []string{
-		fmt.Sprintf("UPDATE %s SET version = version + 1 WHERE id = %d", table, t.updatedID),
-		fmt.Sprintf("INSERT INTO %s VALUES (%d, 0, %d, %[2]d, '%[4]s')", table, t.insertedID, t.customerID, appendContent(nil, t.insertedID)),
-	}
-	if deletesRow {
-		statements = append(statements, fmt.Sprintf("DELETE FROM %s WHERE id = %d", table, t.insertedID-rowLifetime))
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), workload.TransactionTimeout)
-	defer cancel()
-	outcome, err := workload.ExecuteTransaction(ctx, pool, "BEGIN", func(connection *sql.Conn) error { return sqlclient.Execute(ctx, connection, statements...) })
+	stored, _ := a.sessions.LoadOrStore(pool, &session{})
+	outcome, err := stored.(*session).runTransaction(pool, a.getTransaction(number), deletesRow)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.attempts[number].outcome = outcome; err != nil {
