@@ -10,16 +10,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSlotLimitFollowsTheRunQueue(t *testing.T) {
+func TestSlotLimitFollowsTheIdleProcessors(t *testing.T) {
 	for _, c := range []struct {
-		limit          float64
-		runnableCount  uint64
-		processorCount int
-		expected       float64
+		// busyCounts are repeated.
+		busyCounts               []int
+		processorCount, expected int
 	}{
-		{4, 0, 8, 4.125}, {4, 2, 8, 3.5}, {7, 0, 8, 7}, {1, 100, 8, 1}, {4, 100, 32, 4}, {1, 0, 1, 1}, {1, 0, 2, 1},
+		{[]int{0}, 8, 7}, {[]int{3}, 8, 4}, {[]int{8}, 8, 1}, {[]int{32}, 32, 4}, {[]int{0}, 1, 1}, {[]int{0}, 2, 1},
+		// Group commits occupy every processor for a moment.
+		{[]int{8, 1, 1, 2}, 8, 4},
 	} {
-		require.Equal(t, c.expected, computeSlotLimit(c.limit, c.runnableCount, c.processorCount), "%+v", c)
+		scheduler := NewScheduler(c.processorCount)
+		for index := range 10 * smoothingSliceCount {
+			scheduler.slotLimit = computeSlotLimit(scheduler.slotLimit, c.busyCounts[index%len(c.busyCounts)], c.processorCount)
+		}
+		require.Equal(t, c.expected, scheduler.countSlots(), "%+v", c)
 	}
 }
 

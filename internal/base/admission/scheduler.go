@@ -2,11 +2,12 @@
 //
 // Go's scheduler has no priorities: a Raft heartbeat waits behind every runnable goroutine, for up to 10 ms each. So a
 // statement that has used its allowance continues only while it holds a slot, for one time slice at a time. The
-// number of slots falls while other goroutines wait for a processor. See journal/admission-control.md.
+// number of slots follows the processors that other goroutines leave idle. See journal/admission-control.md.
 package admission
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"runtime/metrics"
 	"slices"
@@ -15,14 +16,16 @@ import (
 )
 
 const (
-	// The slot limit rises by limitIncrement after a time slice in which at most maxRunnableCount goroutines waited for a
-	// processor, and otherwise falls by limitDecrement.
-	limitIncrement, limitDecrement = 0.125, 0.5
-	maxRunnableCount               = 1
+	// Other work keeps reserveFactor times the processors that it occupies on average, because it arrives in bursts.
+	reserveFactor = 1.125
+	// The slot limit is a moving average over about smoothingSliceCount time slices.
+	smoothingSliceCount = 32
+	maxRunnableCount    = 1
 	// minProcessorShare of the processors always serves long statements, so that they finish under any load.
 	minProcessorShare = 0.125
 
 	runnableMetric = "/sched/goroutines/runnable:goroutines"
+	runningMetric  = "/sched/goroutines/running:goroutines"
 )
 
 // Scheduler holds the slots of one process. It is safe for concurrent use.
@@ -33,8 +36,8 @@ type Scheduler struct {
 	slotLimit float64
 	usedCount int
 	// waiters is sorted by dueTime.
-	waiters        []*waiter
-	runnableSample [1]metrics.Sample
+	waiters       []*waiter
+	runningSample [1]metrics.Sample
 }
 
 type waiter struct {
@@ -44,7 +47,7 @@ type waiter struct {
 
 // NewScheduler returns a scheduler for processorCount processors.
 func NewScheduler(processorCount int) *Scheduler {
-	return &Scheduler{processorCount: processorCount, slotLimit: 1, runnableSample: [1]metrics.Sample{{Name: runnableMetric}}}
+	return &Scheduler{processorCount: processorCount, slotLimit: 1, runningSample: [1]metrics.Sample{{Name: runningMetric}}}
 }
 
 // GetWaiterCount returns the number of statements that wait for a slot.
@@ -61,14 +64,11 @@ func HasIdleProcessor() bool {
 	return samples[0].Value.Uint64() <= maxRunnableCount
 }
 
-// computeSlotLimit leaves one processor without a slot, because only an idle processor polls the network promptly.
-func computeSlotLimit(limit float64, runnableCount uint64, processorCount int) float64 {
-	if runnableCount > maxRunnableCount {
-		limit -= limitDecrement
-	} else {
-		limit += limitIncrement
-	}
-	return max(min(limit, float64(processorCount-1)), minProcessorShare*float64(processorCount), 1)
+// computeSlotLimit returns limit after a sample in which busyCount processors ran other work. It leaves one more without a slot, because
+// only an idle processor polls the network promptly. So the limit falls for as long as no processor is idle.
+func computeSlotLimit(limit float64, busyCount, processorCount int) float64 {
+	limit += (float64(processorCount-1) - reserveFactor*float64(busyCount) - limit) / smoothingSliceCount
+	return max(limit, minProcessorShare*float64(processorCount), 1)
 }
 
 // requestSlot queues a waiter in the order of dueTime. With holdsSlot it releases the caller's slot in the same step, so a
@@ -80,8 +80,9 @@ func (s *Scheduler) requestSlot(dueTime time.Time, holdsSlot bool) *waiter {
 	if holdsSlot {
 		s.usedCount--
 	}
-	metrics.Read(s.runnableSample[:])
-	s.slotLimit = computeSlotLimit(s.slotLimit, s.runnableSample[0].Value.Uint64(), s.processorCount)
+	metrics.Read(s.runningSample[:])
+	// The caller and the holders of slots are no other work.
+	s.slotLimit = computeSlotLimit(s.slotLimit, max(int(s.runningSample[0].Value.Uint64())-1-s.usedCount, 0), s.processorCount)
 	index, _ := slices.BinarySearchFunc(s.waiters, w, func(a, b *waiter) int { return a.dueTime.Compare(b.dueTime) })
 	s.waiters = slices.Insert(s.waiters, index, w)
 	s.grantSlots()
@@ -115,8 +116,10 @@ func (s *Scheduler) releaseSlot() {
 	s.grantSlots()
 }
 
+func (s *Scheduler) countSlots() int { return int(math.Round(s.slotLimit)) }
+
 func (s *Scheduler) grantSlots() {
-	for ; len(s.waiters) > 0 && s.usedCount < int(s.slotLimit); s.usedCount++ {
+	for ; len(s.waiters) > 0 && s.usedCount < s.countSlots(); s.usedCount++ {
 		close(s.waiters[0].granted)
 		s.waiters = slices.Delete(s.waiters, 0, 1)
 	}

@@ -84,7 +84,7 @@ func CountSpareSlots(ctx context.Context) int {
 	}
 	t.scheduler.mutex.Lock()
 	defer t.scheduler.mutex.Unlock()
-	return max(int(t.scheduler.slotLimit)-t.scheduler.usedCount, 0)
+	return max(t.scheduler.countSlots()-t.scheduler.usedCount, 0)
 }
 
 // EndStatement releases the slot, and gives the next statement a new allowance.
