@@ -22,7 +22,7 @@ const (
 // The options are valid, so there is no error. The fastest level replaces the one that the client has asked for.
 var (
 	getFrameEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithWindowSize(maxCompressedInputSize))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(maxCompressedInputSize))
 		return encoder
 	})
 	frameDecoders = sync.Pool{New: func() any {
