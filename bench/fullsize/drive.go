@@ -58,7 +58,6 @@ type timeline struct {
 	SizeBytes                 float64
 	RowCount, CheckedRowCount int64
 	IndexCount, Rate          int
-	IsOneMachine              bool
 	PlannedFaults             []fault
 	Calibration               calibration
 	Phases                    []*phase
@@ -88,7 +87,7 @@ func writeJSON(path string, value any) error {
 func (s *settings) drive(ctx context.Context) error {
 	d := &driver{settings: s, cluster: s.newAdminClient(), timeline: timeline{
 		SizeBytes: s.getSizeBytes(), RowCount: tableCount * s.tableRowCount, IndexCount: s.indexCount, Rate: s.rate,
-		IsOneMachine: sqlclient.IsLoopback(s.upstreamAddress), PlannedFaults: s.faults,
+		PlannedFaults: s.faults,
 	}}
 	ctx, stopSampler := context.WithCancel(ctx)
 	var samplers errgroup.Group

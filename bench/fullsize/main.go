@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"time"
 
@@ -31,16 +32,18 @@ import (
 // settings are the flags.
 type settings struct {
 	dataset
-	executable, outputDirectory, tlsDirectory string
-	dataDirectories                           []string
-	upstreamAddress, interfaceName            string
-	nodeAddresses, nodeArguments              []string
-	nodeIndex, rate, clientCount              int
-	retention, baselineDuration               time.Duration
-	trafficDuration, outageDuration           time.Duration
-	faults                                    []fault
+	executable, outputDirectory, tlsDirectory     string
+	dataDirectories                               []string
+	upstreamAddress, interfaceName                string
+	nodeAddresses, nodeArguments                  []string
+	nodeIndex, rate, clientCount, sourceCoreCount int
+	retention, baselineDuration                   time.Duration
+	trafficDuration, outageDuration               time.Duration
+	faults                                        []fault
 
 	password string
+	// nodeCores is the list of cores for the nodes in the syntax of taskset, or empty for all.
+	nodeCores string
 	// tlsConfig is nil without tlsDirectory.
 	tlsConfig *tls.Config
 }
@@ -51,6 +54,7 @@ func parseSettings() (*settings, error) {
 	pflag.IntVar(&s.indexCount, "indexes", 2, "secondary indexes in random order on each table, from 0 to 2")
 	pflag.IntVar(&s.rate, "rate", 6000, "transactions per second of the application")
 	pflag.IntVar(&s.clientCount, "clients", 128, "connections of the application")
+	pflag.IntVar(&s.sourceCoreCount, "source-cores", runtime.NumCPU()/2, "cores that the command `run` keeps for the upstream and its application; the nodes share the others")
 	pflag.StringVar(&s.executable, "binary", "bin/transload-failpoints", "transload, built with the tag failpoints")
 	pflag.StringVar(&s.outputDirectory, "output-directory", "dist/full-size", "directory for samples, profiles, logs and the report")
 	pflag.StringSliceVar(&s.dataDirectories, "data-directories", []string{os.TempDir()}, "existing directories for the data of the upstream and of each node; the last one also serves the remaining nodes")
@@ -116,6 +120,9 @@ func (s *settings) newAdminClient() *admin.Client {
 
 // runLocally runs all servers and the driver, and prints the report after a failure too.
 func (s *settings) runLocally(ctx context.Context) error {
+	if err := s.separateCores(ctx); err != nil {
+		return err
+	}
 	ctx, stopServers := context.WithCancel(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.runUpstream(ctx) })

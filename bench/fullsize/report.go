@@ -155,19 +155,16 @@ func (r *report) addPhases() {
 }
 
 func (r *report) addLimits() {
-	idleCores, sideCount := r.selectSamples(upstreamName, r.findPhase(phaseBaseline)).ComputeRate(sampler.IdleSeconds), 1.0
-	if r.IsOneMachine {
-		sideCount = 2
-	}
-	loadLimit, comparisonLimit := r.SizeBytes/r.Calibration.ReadBytesPerSecond, sideCount*r.SizeBytes/r.Calibration.HashBytesPerSecond/idleCores
+	idleCores := r.selectSamples(upstreamName, r.findPhase(phaseBaseline)).ComputeRate(sampler.IdleSeconds)
+	loadLimit, comparisonLimit := r.SizeBytes/r.Calibration.ReadBytesPerSecond, r.SizeBytes/r.Calibration.HashBytesPerSecond/idleCores
 	loadSeconds, comparisonSeconds := r.findPhase(phaseLoad).getSeconds(), r.findPhase(phaseComparison).getSeconds()
 	r.addHeader("Phase", "Seconds", "Limit, s", "Ratio", "How the limit is counted")
 	addRow := func(name phaseName, seconds, limit float64, method string) {
 		r.addLine("| %s | %.0f | %.0f | %.1f | %s |", name, seconds, limit, seconds/limit, method)
 	}
 	addRow(phaseLoad, loadSeconds, loadLimit, fmt.Sprintf("Plain range queries, whose rows the client discarded, read %.0f MB/s beside the application", r.Calibration.ReadBytesPerSecond/1e6))
-	addRow(phaseComparison, comparisonSeconds, comparisonLimit, fmt.Sprintf("The source's machine hashes every byte %.0f times, at %.0f MB/s on each of the %.1f cores that the application left idle",
-		sideCount, r.Calibration.HashBytesPerSecond/1e6, idleCores))
+	addRow(phaseComparison, comparisonSeconds, comparisonLimit, fmt.Sprintf("The source hashes every byte, at %.0f MB/s on each of the %.1f cores that the application left idle",
+		r.Calibration.HashBytesPerSecond/1e6, idleCores))
 	addRow("takeover", loadSeconds+comparisonSeconds, loadLimit+comparisonLimit, "Their sum, because the second read must follow the load")
 }
 

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/transload/transload/bench/sampler"
 	"github.com/transload/transload/internal/base/poll"
@@ -56,6 +58,25 @@ func (a serverAddress) formatPeerAddress() string {
 	return a.formatAddress(a.getHost(), peerPortOffset)
 }
 
+// separateCores confines this process, and so the upstream, to the first sourceCoreCount cores, as a machine of its own would.
+func (s *settings) separateCores(ctx context.Context) error {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return err
+	}
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	if s.sourceCoreCount < 1 || s.sourceCoreCount >= len(cores) {
+		return fmt.Errorf("--source-cores must be from 1 to %d, got %d", len(cores)-1, s.sourceCoreCount)
+	}
+	s.nodeCores = strings.Join(cores[s.sourceCoreCount:], ",")
+	return exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", strings.Join(cores[:s.sourceCoreCount], ","), strconv.Itoa(os.Getpid())).Run()
+}
+
 func (s *settings) runUpstream(ctx context.Context) error {
 	address := serverAddress(s.upstreamAddress)
 	return s.runServer(ctx, upstreamName, address, 0, func(launcher localcluster.Launcher, dataDirectory string) *localcluster.Process {
@@ -81,6 +102,9 @@ func (s *settings) runNode(ctx context.Context, index int) error {
 			server.Arguments = append(server.Arguments, "--tls-dir", filepath.Join(s.tlsDirectory, address.getHost()))
 		}
 		server.Arguments = append(server.Arguments, s.nodeArguments...)
+		if s.nodeCores != "" {
+			server.Executable, server.Arguments = "taskset", append([]string{"--cpu-list", s.nodeCores, server.Executable}, server.Arguments...)
+		}
 		return server
 	})
 }

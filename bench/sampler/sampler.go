@@ -70,8 +70,10 @@ func (t Target) Record(ctx context.Context, pathPrefix string) error {
 	}
 	for index := 0; poll.Sleep(ctx, time.Until(time.Now().Truncate(sampleInterval).Add(sampleInterval))) == nil; index++ {
 		sample := Sample{Time: time.Now(), Values: map[string]float64{}}
-		t.readMachine(sample.Values)
-		t.readProcess(sample.Values)
+		if pid, _ := t.FindPID(); pid != 0 {
+			t.readMachine(pid, sample.Values)
+			readProcess(pid, sample.Values)
+		}
 		if t.HTTPAddress != "" {
 			t.readMetrics(ctx, sample.Values)
 			if index%stackSampleCount == 0 {
@@ -87,11 +89,11 @@ func (t Target) Record(ctx context.Context, pathPrefix string) error {
 	return nil
 }
 
-// readMachine counts only the cores on which this process may run.
-func (t Target) readMachine(values map[string]float64) {
+// readMachine counts only the cores on which the process may run.
+func (t Target) readMachine(pid int, values map[string]float64) {
 	var cores unix.CPUSet
 	machine, err := procfs.NewDefaultFS()
-	if err != nil || unix.SchedGetaffinity(0, &cores) != nil {
+	if err != nil || unix.SchedGetaffinity(pid, &cores) != nil {
 		return
 	}
 	stat, _ := machine.Stat()
@@ -117,8 +119,7 @@ func (t Target) readMachine(values map[string]float64) {
 	}
 }
 
-func (t Target) readProcess(values map[string]float64) {
-	pid, _ := t.FindPID()
+func readProcess(pid int, values map[string]float64) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
 		return
