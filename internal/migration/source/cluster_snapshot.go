@@ -51,7 +51,7 @@ func (s *snapshotStarter) startWithEqualSets(ctx context.Context) error {
 					reader.Close()
 				}
 			}
-			s.readers, s.Connections = selected, selected
+			s.readers, s.Connections = selected, pairReaders(selected)
 			return nil
 		}
 		if time.Since(startTime) > unprivilegedTimeout {

@@ -53,6 +53,11 @@ type compressedSocket struct {
 	undeliveredOffset int
 }
 
+func (c *Conn) isCompressed() bool {
+	_, isCompressed := c.client.Conn.Conn.(*compressedSocket)
+	return isCompressed
+}
+
 func newCompressedSocket(socket net.Conn) *compressedSocket {
 	return &compressedSocket{Conn: socket, input: bufio.NewReaderSize(socket, readBufferSize)}
 }

@@ -83,7 +83,7 @@ func (c *Conn) readResults(commandCount int, visit func(cells [][]byte) error) (
 
 // runCommands runs the result of planCommands.
 func (c *Conn) runCommands(commands []string, visit func(cells [][]byte) error) error {
-	_, isCompressed := c.client.Conn.Conn.(*compressedSocket)
+	isCompressed := c.isCompressed()
 	for _, command := range commands {
 		if err := c.sendCommand(command); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -124,22 +125,29 @@ func (s *Snapshot) open(ctx context.Context) error {
 
 func (s *Snapshot) connectReaders(ctx context.Context, isCompressed, hasCompressedConnections bool) error {
 	s.readers = make([]*Conn, s.options.ConnectionCount)
-	if s.Connections = s.readers; hasCompressedConnections {
-		s.Connections = s.readers[:(len(s.readers)+1)/2]
-	}
 	err := runConcurrently(len(s.readers), func(i int) (err error) {
-		if s.readers[i], err = connect(ctx, s.config, isCompressed && (!hasCompressedConnections || i >= len(s.Connections))); err != nil {
+		if s.readers[i], err = connect(ctx, s.config, isCompressed && (!hasCompressedConnections || i >= (len(s.readers)+1)/2)); err != nil {
 			return err
 		}
 		return s.readers[i].prepareReader(ctx)
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		s.Connections = pairReaders(s.readers)
 	}
-	for i, compressedConnection := range s.readers[len(s.Connections):] {
-		s.Connections[i].compressedConnection = compressedConnection
+	return err
+}
+
+// pairReaders makes a compressed reader the compressedConnection of an uncompressed one, as far as both kinds last. It returns
+// the readers that no other refers to, since only one query at a time may use each.
+func pairReaders(readers []*Conn) []*Conn {
+	plain := slices.DeleteFunc(slices.Clone(readers), (*Conn).isCompressed)
+	compressed := slices.DeleteFunc(slices.Clone(readers), func(reader *Conn) bool { return !reader.isCompressed() })
+	for _, reader := range plain {
+		if reader.compressedConnection = nil; len(compressed) > 0 {
+			reader.compressedConnection, compressed = compressed[0], compressed[1:]
+		}
 	}
-	return nil
+	return append(plain, compressed...)
 }
 
 // prepareReader sets the isolation level, and makes the source send results in fewer system calls. A session cannot
