@@ -10,6 +10,9 @@ func (r *replica) flushBeforeIngestions() error {
 	for {
 		select {
 		case <-r.node.wakeFlusher:
+			if avoidsFlush := r.node.config.AvoidsSortedRuns; avoidsFlush != nil && avoidsFlush() {
+				continue
+			}
 			if err := r.node.flushMachineAbove(earlyFlushThreshold); err != nil {
 				return err
 			}

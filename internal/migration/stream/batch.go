@@ -26,8 +26,6 @@ const (
 	maxInFlightBatchCount    = 6
 	// maxRetainedBatchCount bounds the pending rows when a few logged bytes change many stored ones.
 	maxRetainedBatchCount = 14
-	// maxFileBatchRunCount is the number of sorted runs above which batches travel in the log.
-	maxFileBatchRunCount = 32
 )
 
 // batch is a run of whole transactions that commits atomically. It has one change for each key.
@@ -127,7 +125,7 @@ func (f *Follower) submitBatch(ctx context.Context, schema *catalog.Catalog, kno
 	if previous != nil {
 		<-previous.recorded
 	}
-	f.hasManyRuns.Store(f.epoch.Machine().GetStatistics().ReadAmplification > maxFileBatchRunCount)
+	f.avoidsFiles.Store(f.epoch.Machine().AvoidsSortedRuns())
 	earlierLastKeys := known.recordBatch(closed.changes)
 	close(closed.recorded)
 	transaction.Rows = closed.changes
@@ -187,15 +185,9 @@ func (r *resolver) commitAlone(ctx context.Context, transaction *binlog.Transact
 	return r.resetPending(ctx)
 }
 
-// avoidsFiles reports whether batches are to travel in the log. The file of a batch adds a sorted run to every index,
-// whereas logged batches share the run of one memtable. The first load defers compactions, so it needs those runs for itself.
-func (f *Follower) avoidsFiles() bool {
-	return f.epoch.State().AccessPolicy.Mode == logentry.AccessLoading || f.hasManyRuns.Load()
-}
-
 // getMinFileBatchSize leaves room for the transaction that exceeds the result of resolver.getBatchSize.
 func (f *Follower) getMinFileBatchSize() int {
-	if f.avoidsFiles() {
+	if f.avoidsFiles.Load() {
 		return 2 * minFileBatchSize
 	}
 	return minFileBatchSize

@@ -81,8 +81,9 @@ type Options struct {
 
 // Follower applies the stream during one term of leadership.
 type Follower struct {
-	// hasManyRuns is set if the last batch found more than maxFileBatchRunCount sorted runs.
-	hasManyRuns atomic.Bool
+	// avoidsFiles is Machine.AvoidsSortedRuns at the last batch. The file of a batch adds a sorted run to every index, whereas
+	// batches in the log share the run of one memtable.
+	avoidsFiles atomic.Bool
 
 	epoch        *commit.Epoch
 	options      Options

@@ -248,7 +248,7 @@ func (r *resolver) finishTransaction(ctx context.Context, transaction *binlog.Tr
 }
 
 func (r *resolver) getBatchSize() int {
-	if r.avoidsFiles() {
+	if r.avoidsFiles.Load() {
 		return min(r.options.getTargetBatchSize(), minFileBatchSize)
 	}
 	// Records stay in the log entry, which cannot hold maxBatchSize.

@@ -234,6 +234,13 @@ func (m *Machine) GetStatistics() (statistics storage.Statistics) {
 // Size returns the bytes that the state occupies on disk.
 func (m *Machine) Size() int64 { return m.GetStatistics().TableBytes }
 
+// AvoidsSortedRuns reports whether optional sorted runs, such as early flushes and the files of the stream's batches, are to be omitted.
+// The first load defers compactions, so it needs the runs for itself. See journal/sorted-run-stall.md.
+func (m *Machine) AvoidsSortedRuns() bool {
+	const maxOptionalRunCount = 32
+	return m.State().AccessPolicy.Mode == logentry.AccessLoading || m.GetStatistics().ReadAmplification > maxOptionalRunCount
+}
+
 // EstimateSize returns the approximate compressed bytes of the keys from start to end. It omits
 // rows that are not flushed yet.
 func (m *Machine) EstimateSize(start, end []byte) (size uint64, err error) {
