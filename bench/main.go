@@ -114,7 +114,6 @@ var measures = []measure{
 	{"online-ddl", setupOwn, measureOnlineDDL},
 	{"partitions", setupOwn, partitionsCase.measure},
 	{"template-kinds", setupOwn, templateWorkloads[1:].measure},
-	{"scale-duration", setupOwn, measureDuration},
 	{"scale-rebuild", setupOwn, measureRebuild},
 	{"scale-lagging-follower", setupOwn, measureLaggingFollower},
 }

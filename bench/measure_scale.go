@@ -15,19 +15,16 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/transload/transload/internal/base/poll"
-	"github.com/transload/transload/internal/base/ports"
 	"github.com/transload/transload/internal/base/scale"
-	"github.com/transload/transload/internal/cli/localcluster"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
-	"github.com/transload/transload/internal/store/statemachine/synthetic"
 	"github.com/transload/transload/internal/testenv/workload"
 )
 
 // scaleSettings apply to the measures that record a time series. See docs/reference/performance-scale.md.
 type scaleSettings struct {
 	outputDirectory                     string
-	sampleInterval, retention           time.Duration
+	sampleInterval                      time.Duration
 	scaleRate, scaleDivisor, crashCount int
 	missedMegabytes                     int64
 }
@@ -38,11 +35,10 @@ func (s *scaleSettings) registerScaleFlags() {
 	pflag.IntVar(&s.scaleRate, "scale-rate", 6000, "transactions per second during the scale-* measures")
 	pflag.IntVar(&s.crashCount, "crashes", 3, "crashes during the load of a scale-* measure: in turn a follower that loses its disk, the leader, and a follower")
 	pflag.IntVar(&s.scaleDivisor, "scale-divisor", 256, "divisor of the sizes of files, groups and memtables in scale-structure")
-	pflag.DurationVar(&s.retention, "retention", 5*time.Minute, "binlog retention of the source of scale-duration")
 	pflag.Int64Var(&s.missedMegabytes, "missed-mb", 50_000, "MB of changed rows that the follower of scale-lagging-follower misses")
 }
 
-// buildScaleBinary returns a build of the working tree that has the scale model and synthetic tables.
+// buildScaleBinary returns a build of the working tree that has the scale model.
 func (b *benchmark) buildScaleBinary(ctx context.Context) (string, error) {
 	path := filepath.Join(b.root, "transload-failpoints")
 	command := exec.CommandContext(ctx, "go", "build", "-trimpath", "-tags", "failpoints", "-o", path, "github.com/transload/transload/cmd/transload")
@@ -57,41 +53,6 @@ func (b *benchmark) alternateOnLocalClusters(ctx context.Context, run func(ctx c
 	}
 	return b.alternateOnNewTargets(ctx, b.listSystemsExcept(peerNames...), func(ctx context.Context, systemName string, t target) error {
 		return run(ctx, systemName, t.(*transloadTarget))
-	})
-}
-
-// measureDuration takes over a built-in upstream that computes its rows and purges its binlog.
-func measureDuration(ctx context.Context, b *benchmark) error {
-	binaryPath, err := b.buildScaleBinary(ctx)
-	if err != nil {
-		return err
-	}
-	reservation, err := ports.ReserveOne()
-	if err != nil {
-		return err
-	}
-	defer reservation.Release()
-	return b.alternateOnLocalClusters(ctx, func(ctx context.Context, systemName string, t *transloadTarget) (err error) {
-		data := syntheticDataset{b.seed, b.sourceMegabytes * 1e6 / workload.AverageRowBytes / syntheticTableCount}
-		launcher := localcluster.Launcher{Executable: binaryPath, Password: t.endpoints[0].Password}
-		upstream := launcher.NewUpstream(filepath.Join(t.directory, "upstream"), ports.FormatAddress(reservation.First), "--memory=2GiB", "--retention="+b.retention.String())
-		upstream.Environment = []string{fmt.Sprint(synthetic.RowCountVariable, "=", data.tableRowCount)}
-		defer func() { err = errors.Join(err, upstream.Kill(context.WithoutCancel(ctx))) }()
-		if err := upstream.Start(ctx); err != nil {
-			return err
-		}
-		if err := errors.Join(upstream.WaitUntilServing(ctx), data.Populate(ctx, upstream.Endpoint, nil)); err != nil {
-			return err
-		}
-		r := scaleRun{b, "scale-duration", systemName, t}
-		if err := r.measureTakeover(ctx, &origin{Endpoint: upstream.Endpoint, dataset: data, sizeBytes: b.sourceMegabytes * 1e6}); err != nil {
-			return err
-		}
-		pool := upstream.Open("")
-		defer pool.Close()
-		purged, err := sqlclient.ReadGTIDSet(ctx, pool, "gtid_purged")
-		r.addResult(metric{"purged by the source", "transactions", true}, float64(purged.Count()))
-		return err
 	})
 }
 

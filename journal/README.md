@@ -36,6 +36,8 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Dividing a table among connections](range-splitting.md)
 - [The nodes' work for narrow rows](load-compaction.md)
 - [The followers' work, and the time after a load](load-node-cost.md)
+- [The stall at 678 GB](sorted-run-stall.md)
+- [The main job at full size](full-size.md), and [on separate machines at 89daf07a](separate-machines-89daf07a.md)
 - [Takeovers of many tables](many-tables.md)
 
 ## Migration: stream, cutover and rollback

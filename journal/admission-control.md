@@ -19,7 +19,7 @@ The first three were compared by reasoning, not built.
 
 A statement runs freely for 0.5 ms after its first 64 rows. Then it needs a slot for each millisecond. Details that matter:
 
-- **The number of slots follows the run queue.** Go 1.26 reports the runnable goroutines. A fixed half of the processors would
+- **The number of slots follows the other work,** at first by the run queue; see below. A fixed half of the processors would
   waste half of a node that only runs reports, and take half of one that is busy with commits.
 - **One processor never has a slot.** Go polls the network only from an idle processor, or every 10 ms.
 - **A slot expires after 10 ms.** Waits for locks, commits and read indexes release it at once, but a statement can also block on its
@@ -41,6 +41,31 @@ A statement runs freely for 0.5 ms after its first 64 rows. Then it needs a slot
 
 A scan's read-ahead workers hold no slots, so one slot could keep four processors busy. They now get only as many batches as there are spare slots. With two reports beside 3,000 freight tx/s on a busy shared host,
 their share of the leader's profile fell from 10.5; 7.9; 9.7% to 5.5; 6.0; 5.0%, and reports from 12 to 10 a second. Latencies were too noisy to compare. On an idle node a report took 36 to 38 ms with either build.
+
+## The run queue was the wrong signal
+
+Beside 6,000 tx/s on 8 cores, the digests of a comparison got one slot, or 300 MB/s, while about 1.6 cores idled. Each group commit wakes dozens of goroutines, so more than a fifth of the samples
+saw a queue, and the limit fell four times as fast as it rose.
+
+The built-in upstream and its clients shared one virtual machine of 8 cores. The traffic alone took 4.0 to 4.8 cores and its clients 1.2, at a median of 1 to 3 ms. 16 connections then asked for digests of 15 MB for 6 s.
+Each row has two to six runs on different machines, without those that lost cores to other tenants. The rows marked * had a client that took 1.6 cores.
+
+| Rule for the number of slots | Digests, MB/s | tx/s | Median; p99, ms |
+|---|---|---|---|
+| Fall while more than one goroutine is runnable (before) | 250 to 340 | 6,000 | 2 to 7; 23 to 135 |
+| No admission control * | 1,440 to 1,640 | **2,300 to 2,450** | Over 1,000 |
+| Fall while runnable and running goroutines exceed the processors * | 270 to 310 | 6,000 | 3 to 9; 51 to 165 |
+| The same, rising as fast as falling | 340 to 450 | 6,000 | 2 to 8; 20 to 195 |
+| Rise while any processor is idle * | 1,170 to 1,370 | **3,400 to 3,700** | About 1,000 |
+| Fall if `runtime.Gosched` takes over 50 µs | 1,100 to 1,440 | **5,600 to 5,800** | 110 to 180; 250 to 430 |
+| Fixed at three | 720 to 830 | 5,800 to 6,000 | 9 to 145; 72 to 260 |
+| All processors but one, less the mean number that other work occupies | 1,080 to 1,240 | 6,000 | 8 to 10; 67 to 80 |
+| ... less 1.25 times that number (one run) | 1,100 | 6,000 | 1.5; 18 |
+| ... less 1.5 times that number | 350 to 460 | 6,000 | 1.2 to 1.8; 11 to 20 |
+
+The factor is now 1.125, which only the runs in [full-size.md](full-size.md) have measured. The limit counts running goroutines, not runnable ones, so a burst weighs only as much as the time for which it occupies processors.
+
+Wrong guesses: that turning admission control off was harmless for a source, and that the delay of `Gosched` measures the run queue. It misses every connection that no idle processor has polled yet.
 
 ## Not covered
 
