@@ -11,6 +11,7 @@ The application's new statements then went to the overflow row, so the cutover's
 | **`SET @q`, `PREPARE` and `EXECUTE`, sent together** | 5.7.20, 8.0.21 and 8.4.2 record only those three digests, and return text rows. |
 
 The first 64 distinct queries of a process go directly, so a small schema pays nothing. A source that cannot prepare a query, as at `max_prepared_stmt_count`, gets it directly.
+`MAX_EXECUTION_TIME` does not cover the wait of `PREPARE` for a metadata lock, which `TestInProcess/DigestThatTimesOutShrinks` showed. Such a query is prepared with a lock timeout of 1 s, and sent directly after that.
 Account names are now strings instead of identifiers, which gives all accounts one digest.
 
 For a load and comparison of 1,500 empty tables from 8.4, alternated three times on a busy host, the table got 135 rows instead of 4,566. The source used 6.9 to 7.7 CPU-seconds instead of 5.6 to 6.6.

@@ -301,8 +301,7 @@ func (c *Conn) sendCommand(text string) error {
 
 func (c *Conn) streamRows(query string, visit func(cells [][]byte) error) error {
 	c.lastQuery.Store(&query)
-	commands := c.planCommands(query)
-	if err := c.runCommands(commands, visit); len(commands) == 1 || !needsDirectQuery(err) {
+	if err := c.runCommands(c.planCommands(query), visit); !errors.Is(err, errPreparationFailed) {
 		return err
 	}
 	return c.streamRowsDirectly(query, visit)

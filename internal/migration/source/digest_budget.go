@@ -2,7 +2,9 @@ package source
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -21,6 +23,10 @@ const (
 	maxDirectDigestCount = 64
 	// maxPreparedQuerySize keeps the encoded text far below the smallest default of max_allowed_packet.
 	maxPreparedQuerySize = 256 << 10
+
+	preparation        = "PREPARE transload_query FROM @transload_query"
+	timeoutRestoration = "SET lock_wait_timeout = @transload_timeout"
+	execution          = "EXECUTE transload_query"
 )
 
 // digestBudget has the digests of the queries with a quoted name that this process has sent directly to one source.
@@ -53,7 +59,12 @@ func (c *Conn) planCommands(query string) []string {
 	if strings.ContainsFunc(query, func(character rune) bool { return character == '\\' || character > '~' }) {
 		literal = fmt.Sprintf("x'%x'", query)
 	}
-	return []string{"SET @transload_query = _binary " + literal, "PREPARE transload_query FROM @transload_query", "EXECUTE transload_query"}
+	assignment := "SET @transload_query = _binary " + literal
+	if !strings.Contains(query, "MAX_EXECUTION_TIME(") {
+		return []string{assignment, preparation, execution}
+	}
+	// That hint does not limit the wait of PREPARE for a metadata lock.
+	return []string{assignment + ", @transload_timeout = @@lock_wait_timeout, lock_wait_timeout = 1", preparation, timeoutRestoration, execution}
 }
 
 // isPreparable selects the reads, and the statements on temporary tables, which are the only ones that the migration inserts into.
@@ -62,40 +73,43 @@ func isPreparable(query string) bool {
 	return cursor.IsAt("SELECT", "SHOW", "EXPLAIN", "WITH", "CHECKSUM", "(", "INSERT") || cursor.Peek().Is("TEMPORARY")
 }
 
-// needsDirectQuery reports whether the commands of planCommands have failed, without a row, only because they prepare their query.
-func needsDirectQuery(err error) bool {
-	number := GetErrorNumber(err)
-	return number == mysql.ER_UNSUPPORTED_PS || number == mysql.ER_MAX_PREPARED_STMT_COUNT_REACHED || number == mysql.ER_NEED_REPREPARE
-}
+// errPreparationFailed means that the commands of planCommands have failed, without a row, only because they prepare their query.
+var errPreparationFailed = errors.New("the query must be sent directly")
 
-// readResults reads the responses to commandCount commands of planCommands. It returns the first error, and visits no row after one.
-func (c *Conn) readResults(commandCount int, visit func(cells [][]byte) error) (err error) {
-	for range commandCount {
-		commandError := c.readResult(visit)
-		if commandError != nil && GetErrorNumber(commandError) == 0 {
-			return commandError
-		} else if commandError != nil {
-			err, visit = cmp.Or(err, commandError), func([][]byte) error { return nil }
+// readResults reads the responses to the result of planCommands, and calls beforeRead before each. It returns the first error,
+// and visits no row after one.
+func (c *Conn) readResults(commands []string, beforeRead func(command string) error, visit func(cells [][]byte) error) (err error) {
+	for _, command := range commands {
+		if err := beforeRead(command); err != nil {
+			return err
 		}
+		commandError := c.readResult(visit)
+		switch number := GetErrorNumber(commandError); {
+		case commandError == nil:
+			continue
+		case number == 0:
+			return commandError
+		case len(commands) > 1 && (number == mysql.ER_UNSUPPORTED_PS || number == mysql.ER_MAX_PREPARED_STMT_COUNT_REACHED || number == mysql.ER_NEED_REPREPARE),
+			number == mysql.ER_LOCK_WAIT_TIMEOUT && command == preparation && slices.Contains(commands, timeoutRestoration):
+			commandError = fmt.Errorf("%w: %w", errPreparationFailed, commandError)
+		}
+		err, visit = cmp.Or(err, commandError), func([][]byte) error { return nil }
 	}
 	return err
 }
 
+// skipCommand is the beforeRead of commands that have been sent.
+func skipCommand(string) error { return nil }
+
 // runCommands runs the result of planCommands.
 func (c *Conn) runCommands(commands []string, visit func(cells [][]byte) error) error {
-	isCompressed := c.isCompressed()
+	if c.isCompressed() { // That protocol numbers the packets of one command at a time.
+		return c.readResults(commands, c.sendCommand, visit)
+	}
 	for _, command := range commands {
 		if err := c.sendCommand(command); err != nil {
 			return err
 		}
-		if isCompressed { // That protocol numbers the packets of one command at a time.
-			if err := c.readResult(visit); err != nil {
-				return err
-			}
-		}
 	}
-	if isCompressed {
-		return nil
-	}
-	return c.readResults(len(commands), visit)
+	return c.readResults(commands, skipCommand, visit)
 }

@@ -3,6 +3,7 @@ package source
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -46,13 +47,13 @@ func (c *Conn) QueryPipelined(ctx context.Context, queries []string) ([]QueryRes
 	}
 	for index := range queries {
 		c.lastQuery.Store(&queries[index])
-		if err := setError(index, c.readResults(len(commands[index]), newRowCollector(&results[index].Rows))); err != nil {
+		if err := setError(index, c.readResults(commands[index], skipCommand, newRowCollector(&results[index].Rows))); err != nil {
 			return nil, err
 		}
 	}
 	sender.Wait()
 	for index, query := range queries {
-		if len(commands[index]) > 1 && needsDirectQuery(results[index].Err) {
+		if errors.Is(results[index].Err, errPreparationFailed) {
 			if err := setError(index, c.streamRowsDirectly(query, newRowCollector(&results[index].Rows))); err != nil {
 				return nil, err
 			}

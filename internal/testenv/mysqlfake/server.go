@@ -150,7 +150,7 @@ func (p *preparedQuery) resolve(command string) string {
 	if literal, isAssignment := strings.CutPrefix(command, "SET @transload_query = _binary "); isAssignment {
 		p.text = lexer.NewCursor(literal, lexer.Mode{}).Token.Unquote(lexer.Mode{})
 		return "DO 0"
-	} else if strings.HasPrefix(command, "PREPARE transload_query") {
+	} else if strings.HasPrefix(command, "PREPARE transload_query") || strings.HasSuffix(command, "= @transload_timeout") {
 		return "DO 0"
 	} else if command == "EXECUTE transload_query" {
 		return p.text
