@@ -85,6 +85,7 @@ func testKeysAreReadInLinearTime(f *fixture) {
 func testDigestThatTimesOutShrinks(f *fixture) {
 	f.execute("CREATE TABLE t (id INT PRIMARY KEY, filler TEXT)")
 	f.insertSeries("t", "n, REPEAT('x', 200)", 1000)
+	f.execute("ANALYZE TABLE t") // With a stale size, a sample of rows would wait for the lock before the digest does.
 	f.load(load.Options{})
 	table := f.node.Machine.State().Catalog.Table(f.database, "t")
 	locker, initialTimeoutCount := f.openSession(), f.countTimeouts()
