@@ -147,11 +147,11 @@ func (c *leaderController) takeSample(ctx context.Context, conn *source.Conn, mo
 		}
 	}
 	taken := sample{localTime: time.Now(), progress: c.streamProgress.Measure()}
-	row, err := conn.QueryRow(ctx, "SELECT @@global.gtid_executed, UNIX_TIMESTAMP(NOW(6))", 2)
+	row, err := conn.QueryRow(ctx, "SELECT "+conn.Profile().FormatVariable("gtid_executed")+", UNIX_TIMESTAMP(NOW(6))", 2)
 	if err != nil {
 		return err
 	}
-	if taken.executed, err = gtid.Parse(row[0]); err != nil {
+	if taken.executed, err = conn.ParseGTIDSet(row[0]); err != nil {
 		return err
 	}
 	seconds, err := strconv.ParseFloat(row[1], 64)

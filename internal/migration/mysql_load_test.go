@@ -97,7 +97,7 @@ func TestPreflightNamesEachProblemOfMySQL(t *testing.T) {
 		require.ErrorContains(t, runOperation(k.takeover, admin.CheckMigration, k.newStartRequest()).Err(), test.expectedText)
 		remove()
 	}
-	for version, expectedText := range map[string]string{"8.0.16": "upgrade it", "10.11.2-MariaDB": "MariaDB's GTIDs"} {
+	for version, expectedText := range map[string]string{"8.0.16": "upgrade it", "5.5.5-10.6.2-MariaDB": "only supported series of MariaDB"} {
 		k.setVersion(version)
 		requireRejection(k.takeover, admin.StartMigration, k.newStartRequest(), expectedText)
 	}

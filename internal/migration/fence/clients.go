@@ -81,7 +81,7 @@ func (s Session) EndClientSessions(ctx context.Context, heldLock, query string) 
 	if err != nil {
 		return err
 	}
-	clients, err := mysqlServer{s.Conn}.listClients(ctx, current.Source.User, nil)
+	clients, err := newSourceServer(s.Conn).listClients(ctx, current.Source.User, nil)
 	if isInstrumented, _ := s.ReadVariable(ctx, "performance_schema"); isInstrumented != "1" {
 		// This includes the migration's sessions, which hold no row lock.
 		clients, err = queryClients(ctx, s.Conn, "SELECT ID, USER, HOST, '', '' FROM information_schema.PROCESSLIST WHERE USER <> 'system user'", current.Source.User)

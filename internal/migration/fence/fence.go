@@ -21,7 +21,7 @@ const TransactionCacheIdleTime = 120 * time.Millisecond
 
 // Read returns the source's present read_only and super_read_only.
 func Read(ctx context.Context, conn *source.Conn) (state.Fence, error) {
-	row, err := conn.QueryRow(ctx, "SELECT @@global.read_only, @@global.super_read_only", 2)
+	row, err := conn.QueryRow(ctx, "SELECT @@global.read_only, "+conn.Profile().FormatVariable("super_read_only"), 2)
 	if err != nil {
 		return state.Fence{}, err
 	}
@@ -117,8 +117,11 @@ func Plan(ctx context.Context, conn *source.Conn, current state.Record, isExtern
 	if current.HasLeftoverFence {
 		method.DisabledEvents, method.DisabledCreationTimes = current.Fence.DisabledEvents, current.Fence.DisabledCreationTimes
 	}
+	method.WasSuperReadOnly = method.WasSuperReadOnly && !conn.Profile().HasReadOnlyAdminPrivilege
 	if method.IsExternal = isExternal; err != nil || isExternal {
 		return method, err
+	} else if conn.Profile().HasReadOnlyAdminPrivilege {
+		return planMariaDBFence(ctx, conn, current, method)
 	}
 	if method.PersistedValue, err = readPersistedValue(ctx, conn); err == nil {
 		method.Schemas, err = planSchemaFence(ctx, conn, current)
@@ -155,6 +158,9 @@ func (s Session) Lift(ctx context.Context, current state.Record, scope unfenceSc
 	method := current.Fence
 	if method.IsExternal {
 		return nil
+	}
+	if err := s.restoreExemptions(ctx, method); err != nil {
+		return err
 	}
 	if err := s.setSchemaFence(ctx, current, false); err != nil {
 		return err
@@ -226,7 +232,7 @@ func (s Session) Restore(ctx context.Context, current state.Record) error {
 		}
 		err = newSourceServer(s.Conn).setSuperReadOnly(ctx, current.Source)
 	}
-	if err != nil || !s.Profile().HasReplication {
+	if err != nil || !s.Profile().HasReplication || s.Profile().LacksPerformanceSchema {
 		return err
 	}
 	if err := s.stopForeignChannels(ctx); err != nil {

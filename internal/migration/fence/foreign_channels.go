@@ -58,6 +58,9 @@ func (c configuredChannel) formatRemedy(syntax profile.ReplicationSyntax) string
 // rejectReplicationChannels also refuses a stopped channel, which MySQL starts at its next restart, unless the fence is the operator's
 // and the channel has applied all that it has received.
 func rejectReplicationChannels(ctx context.Context, conn *source.Conn, isFenceExternal bool) error {
+	if conn.Profile().HasGTIDDomains {
+		return rejectMariaDBPrimaries(ctx, conn)
+	}
 	channels, err := listChannels(ctx, conn)
 	for _, channel := range channels {
 		if channel.isApplying || !channel.isReverse && (!isFenceExternal || channel.unappliedGTIDs != "") {

@@ -32,6 +32,9 @@ func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) er
 	// Only a failure leaves endMaintenance to the next session.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), StepTimeout)
 	defer cancel()
+	if s.Profile().HasReadOnlyAdminPrivilege {
+		return s.executeUnlogged(ctx, statements)
+	}
 	original, err := s.ReadVariable(ctx, applierInitVariable)
 	if err != nil {
 		return err

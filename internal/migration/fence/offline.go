@@ -78,6 +78,10 @@ func (s Session) setOfflineMode(ctx context.Context, current state.Record) (note
 		}
 		return note, cause
 	}
+	if s.Profile().HasReadOnlyAdminPrivilege { // storeFence has locked the accounts.
+		_, err := s.endDirectSessions(ctx, current)
+		return "", err
+	}
 	statement := "SET " + s.Profile().DurableScope + " offline_mode = "
 	if err := s.Execute(ctx, statement+"ON"); err != nil {
 		return "", err

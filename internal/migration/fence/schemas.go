@@ -163,7 +163,8 @@ func (s Session) startUnblockingApplier(ctx context.Context, current state.Recor
 	}
 	wasWaiting := false
 	return runInBackground(ctx, current.Source, func(ctx context.Context, conn *source.Conn) error {
-		waiters, err := conn.Query(ctx, "SELECT 1 FROM information_schema.PROCESSLIST WHERE USER = 'system user' AND STATE LIKE 'Waiting for%metadata lock'")
+		waiters, err := conn.Query(ctx, "SELECT 1 FROM information_schema.PROCESSLIST WHERE STATE LIKE 'Waiting for%metadata lock' "+
+			fmt.Sprintf("AND (USER = 'system user' OR ID = %d)", s.ConnectionID()))
 		isBlocked := wasWaiting && len(waiters) > 0
 		if wasWaiting = len(waiters) > 0; isBlocked {
 			_, err = Session{conn, s.store, s.method}.endDirectSessions(ctx, current)

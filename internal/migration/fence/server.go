@@ -28,6 +28,8 @@ type sourceServer interface {
 func newSourceServer(conn *source.Conn) sourceServer {
 	if conn.Profile().IsCluster {
 		return transloadServer{conn}
+	} else if conn.Profile().HasReadOnlyAdminPrivilege {
+		return mariaDBServer{mysqlServer{conn}}
 	}
 	return mysqlServer{conn}
 }
@@ -48,7 +50,7 @@ func (s mysqlServer) setSuperReadOnly(ctx context.Context, config source.Config)
 		return err
 	}
 	defer stop()
-	err = s.conn.Execute(ctx, "SET "+s.conn.Profile().DurableScope+" super_read_only = ON")
+	err = s.conn.Execute(ctx, "SET "+s.conn.Profile().DurableScope+" "+s.conn.Profile().FenceVariable+" = ON")
 	if cause := denial.Load(); cause != nil && source.GetErrorNumber(err) == sqlerror.LockWaitTimeout {
 		return *cause // Each retry would stall the writes again.
 	}

@@ -118,6 +118,8 @@ func (s Session) formatStaleReadersQuery(ctx context.Context, current state.Reco
 	}
 	if s.Profile().HasDynamicPrivileges {
 		conditions = append(conditions, "@@global.mandatory_roles = ''", "User NOT IN (SELECT USER FROM mysql.global_grants UNION SELECT TO_USER FROM mysql.role_edges)")
+	} else if s.Profile().HasMariaDBSyntax {
+		conditions = append(conditions, "User NOT IN (SELECT User FROM mysql.roles_mapping)")
 	}
 	return strings.Join(conditions, " AND "), nil
 }

@@ -82,7 +82,11 @@ func (s Session) storeSchemaFence(ctx context.Context, current state.Record) (no
 
 // formatApplicationAccountsQuery returns a query of mysql.user AS u for the unlocked accounts that offline_mode keeps out.
 func (s Session) formatApplicationAccountsQuery(current state.Record) string {
-	query := "SELECT User, Host FROM mysql.user u WHERE account_locked = 'N' AND Super_priv = 'N' AND User NOT IN ('root', " + catalog.QuoteString(current.Source.User) + ")"
+	isUnlocked := "account_locked = 'N'"
+	if s.Profile().HasMariaDBSyntax {
+		isUnlocked = "is_role = 'N' AND (User, Host) NOT IN (SELECT User, Host FROM mysql.global_priv WHERE JSON_EXTRACT(Priv, '$.account_locked') = 'true')"
+	}
+	query := "SELECT User, Host FROM mysql.user u WHERE " + isUnlocked + " AND Super_priv = 'N' AND User NOT IN ('root', " + catalog.QuoteString(current.Source.User) + ")"
 	if s.Profile().HasDynamicPrivileges {
 		query += " AND (User, Host) NOT IN (SELECT USER, HOST FROM mysql.global_grants WHERE PRIV = 'CONNECTION_ADMIN')"
 	}

@@ -70,7 +70,7 @@ func (s Session) listTriggerCreations(ctx context.Context, selection source.Sele
 	for _, row := range triggers {
 		isFenced[[3]string(row)] = true
 	}
-	identity, err := s.QueryRow(ctx, "SELECT CURRENT_USER(), @@server_uuid", 2)
+	identity, err := s.QueryRow(ctx, "SELECT CURRENT_USER(), "+s.Profile().FormatVariable("server_uuid"), 2)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (s Session) listTriggerCreations(ctx context.Context, selection source.Sele
 		alteration := tableAlteration{table: ddl.Name{Database: row[0], Name: row[1]}}
 		for _, event := range fencedEvents {
 			if !isFenced[[3]string{row[0], row[1], event}] && slices.Contains(databases, row[0]) && selection.IncludesTable(alteration.table) && schema.Table(row[0], row[1]) != nil {
-				alteration.statements = append(alteration.statements, formatFenceTrigger(alteration.table, event, identity[0], identity[1]))
+				alteration.statements = append(alteration.statements, formatFenceTrigger(alteration.table, event, identity[0], s.Profile().FormatVariable("server_uuid")+" = "+catalog.QuoteString(identity[1])))
 			}
 		}
 		if alteration.statements != nil {
@@ -92,13 +92,13 @@ func (s Session) listTriggerCreations(ctx context.Context, selection source.Sele
 
 // formatFenceTrigger returns a trigger that permits an unlogged repair, and that has no effect on a server that has loaded a dump.
 // Its name is random, because a renamed table keeps its triggers.
-func formatFenceTrigger(table ddl.Name, event, definer, serverUUID string) string {
+func formatFenceTrigger(table ddl.Name, event, definer, serverCondition string) string {
 	index := strings.LastIndex(definer, "@")
-	return fmt.Sprintf("CREATE DEFINER = %s@%s TRIGGER %s BEFORE %s ON %s FOR EACH ROW IF @@sql_log_bin AND @@server_uuid = %s THEN SIGNAL SQLSTATE 'HY000' "+
+	return fmt.Sprintf("CREATE DEFINER = %s@%s TRIGGER %s BEFORE %s ON %s FOR EACH ROW IF @@sql_log_bin AND %s THEN SIGNAL SQLSTATE 'HY000' "+
 		"SET MYSQL_ERRNO = %d, MESSAGE_TEXT = 'The table has moved to a Transload cluster, and its triggers %s* keep it read-only'; END IF",
 		catalog.QuoteIdentifier(definer[:max(index, 0)]), catalog.QuoteIdentifier(definer[index+1:]),
 		generateFenceName(table.Database), event, catalog.QuoteQualifiedName(table.Database, table.Name),
-		catalog.QuoteString(serverUUID), mysql.ER_OPTION_PREVENTS_STATEMENT, source.FenceTriggerPrefix)
+		serverCondition, mysql.ER_OPTION_PREVENTS_STATEMENT, source.FenceTriggerPrefix)
 }
 
 // listTriggerRemovals returns what lifts the trigger fence in databases. An excluded table may have that of another migration.
@@ -270,11 +270,9 @@ func (f *triggerFence) extend(ctx context.Context, session Session, current stat
 	if f.schema == nil || f.schema.Version != applied.Catalog.Version {
 		f.schema, f.schemaGTIDSet, f.isComplete = applied.Catalog, applied.ExecutedGTIDSet(), false
 	}
-	// MySQL moves no table with triggers to another database.
-	if rows, err := session.Query(ctx, fmt.Sprintf("SELECT 1 FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = %s AND LAST_ERROR_NUMBER = %d",
-		catalog.QuoteString(ReverseChannel), mysql.ER_TRG_IN_WRONG_SCHEMA)); err != nil && !source.IsAccessDenied(err) {
+	if isBlocked, err := session.isApplierBlockedByTriggers(ctx); err != nil {
 		return err
-	} else if len(rows) > 0 {
+	} else if isBlocked {
 		f.isComplete, f.renameGTIDSet = false, f.schemaGTIDSet
 		return session.liftTriggerFenceForRename(ctx, current)
 	}
@@ -296,4 +294,17 @@ func (f *triggerFence) extend(ctx context.Context, session Session, current stat
 	}
 	f.isComplete = err == nil && (current.Reverse == nil || executed.ContainsSet(f.schemaGTIDSet))
 	return err
+}
+
+// isApplierBlockedByTriggers detects that the reverse stream moves a table to another database, which MySQL refuses for one with triggers.
+func (s Session) isApplierBlockedByTriggers(ctx context.Context) (bool, error) {
+	if s.Profile().LacksPerformanceSchema {
+		return false, nil
+	}
+	rows, err := s.Query(ctx, fmt.Sprintf("SELECT 1 FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = %s AND LAST_ERROR_NUMBER = %d",
+		catalog.QuoteString(ReverseChannel), mysql.ER_TRG_IN_WRONG_SCHEMA))
+	if source.IsAccessDenied(err) {
+		return false, nil
+	}
+	return len(rows) > 0, err
 }

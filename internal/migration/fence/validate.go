@@ -8,16 +8,17 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 )
 
 // No SQL statement makes MySQL 5.7 read-only across a restart, or shows its option file. So the operator
 // sets the option and confirms it. See journal/mysql-5.7.md.
-var errFenceNotPersistent = errors.New("MySQL 5.7 has no SET PERSIST, so a restart would unfence the source; add super_read_only=ON to the " +
-	"[mysqld] section of its option file, without restarting it, and pass --source-restarts-read-only")
-
-const optionFileFenceNote = "The source's option file keeps it read-only after a restart. After a rollback, remove super_read_only from that file."
+func newFencePersistenceError(server *profile.Profile) error {
+	return fmt.Errorf("%s has no SET PERSIST, so a restart would unfence the source; add %s=ON to the "+
+		"[mysqld] section of its option file, without restarting it, and pass --source-restarts-read-only", server.Name, server.FenceVariable)
+}
 
 // Options are the fields of a cutover request that concern the fence.
 type Options struct{ ExternalFence, SourceRestartsReadOnly, NoReverseStream bool }
@@ -28,9 +29,9 @@ func checkFencePersistence(ctx context.Context, conn *source.Conn, request Optio
 	case request.ExternalFence:
 		return nil, nil
 	case !conn.Profile().HasPersistedVariables && request.SourceRestartsReadOnly:
-		return []string{optionFileFenceNote}, nil
+		return []string{"The source's option file keeps it read-only after a restart. After a rollback, remove " + conn.Profile().FenceVariable + " from that file."}, nil
 	case !conn.Profile().HasPersistedVariables:
-		return nil, errFenceNotPersistent
+		return nil, newFencePersistenceError(conn.Profile())
 	}
 	if loadsPersisted, err := conn.ReadVariable(ctx, "persisted_globals_load"); err != nil || loadsPersisted == "1" {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
@@ -85,6 +86,9 @@ func (p *SchemaPlan) addTables(definitions []source.Definition) {
 }
 
 func (p *SchemaPlan) add(definition source.Definition) error {
+	if definition.UnsupportedFeature != "" {
+		return sqlerror.NewUnsupported("%s", definition.UnsupportedFeature)
+	}
 	basis := p.Catalog
 	if definition.Kind == source.KindDatabase {
 		basis = catalog.New()

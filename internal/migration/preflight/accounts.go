@@ -50,7 +50,7 @@ func (c *checker) checkPrivileges(ctx context.Context) (bool, error) {
 			canReadSchema = false
 		}
 	}
-	if !access.HasGlobal(accounts.Super, "SYSTEM_VARIABLES_ADMIN") {
+	if !access.HasGlobal(accounts.Super, "SYSTEM_VARIABLES_ADMIN") && !c.conn.Profile().HasReadOnlyAdminPrivilege {
 		c.addWarning("SYSTEM_VARIABLES_ADMIN", "without it the cutover cannot fence the source",
 			c.formatGrant(c.conn.Profile().Privileges.SetVariables, "*.*")+", or stop all writes yourself and cut over with --external-fence")
 	}

@@ -30,7 +30,7 @@ func (c *checker) checkDifferences(ctx context.Context) error {
 }
 
 func (c *checker) checkLockInstrument(ctx context.Context) error {
-	if !c.conn.Profile().HidesMetadataLocks {
+	if !c.conn.Profile().HidesMetadataLocks || c.conn.Profile().LacksPerformanceSchema {
 		return nil
 	}
 	// The statement changes no row.

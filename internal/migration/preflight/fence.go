@@ -75,6 +75,9 @@ func (c *checker) checkStoredFencePrivileges(ctx context.Context) error {
 }
 
 func (c *checker) checkFence(ctx context.Context) error {
+	if c.conn.Profile().HasReadOnlyAdminPrivilege {
+		return c.checkMariaDBFence(ctx)
+	}
 	if c.conn.Profile().HasReplication {
 		if err := c.checkStoredFencePrivileges(ctx); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
@@ -67,7 +68,12 @@ func (c *checker) checkSettings(server *load.ServerState) {
 		}
 		c.addOmission(kindSetting, setting.Name, setting.Name, setting.Reason, hint)
 	}
-	if names := server.Settings.Unclassified; len(names) > 0 {
+	names := slices.DeleteFunc(slices.Clone(server.Settings.Unclassified), func(name string) bool {
+		known := c.conn.Profile().Settings
+		_, isNotable := known.CoveredDefaults[name]
+		return known.ListsAllNotable && !isNotable
+	})
+	if len(names) > 0 {
 		c.addWarning(strings.Join(names, ", "), "these variables are not part of MySQL 8.0 or 8.4, and are not carried", "check that the application does not depend on them")
 	}
 }

@@ -22,14 +22,16 @@ func (c *checker) checkVersion() bool {
 	return rejection == nil
 }
 
-var requiredVariables = []struct {
+type requiredVariable struct {
 	name string
 	// accepted has each form in which the required value is printed.
 	accepted []string
 	severity Severity
 	// A hint that starts with SET gets the scope of the source.
 	consequence, hint string
-}{
+}
+
+var requiredVariables = []requiredVariable{
 	{"log_bin", []string{"1", "ON"}, SeverityError, "there is no change stream", "restart the source with --log-bin"},
 	{"gtid_mode", []string{"ON"}, SeverityError, "transactions have no GTID",
 		"SET enforce_gtid_consistency = ON, then in the same way gtid_mode to OFF_PERMISSIVE, ON_PERMISSIVE and ON in turn, " +
@@ -48,7 +50,11 @@ var requiredVariables = []struct {
 }
 
 func (c *checker) checkVariables(ctx context.Context) error {
-	for _, variable := range requiredVariables {
+	variables := slices.Clone(requiredVariables)
+	for _, own := range c.conn.Profile().Settings.Required {
+		variables = append(variables, requiredVariable{own.Name, []string{own.Value}, SeverityError, own.Consequence, own.Hint})
+	}
+	for _, variable := range variables {
 		value, err := c.conn.ReadVariable(ctx, variable.name)
 		if source.GetErrorNumber(err) == mysql.ER_UNKNOWN_SYSTEM_VARIABLE {
 			// A version without the variable behaves as required.
@@ -110,6 +116,8 @@ func (c *checker) checkBinlogFilters(ctx context.Context) error {
 func (c *checker) checkReplication(ctx context.Context) error {
 	if !c.conn.Profile().HasReplication {
 		return nil
+	} else if c.conn.Profile().HasGTIDDomains {
+		return c.checkMariaDBReplication(ctx)
 	}
 	channels, err := c.queryEither(ctx, "SHOW REPLICA STATUS", "SHOW SLAVE STATUS")
 	if err != nil || len(channels) == 0 {

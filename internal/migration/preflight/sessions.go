@@ -15,7 +15,7 @@ const statementSessionsQuery = `SELECT t.PROCESSLIST_USER, t.PROCESSLIST_HOST, v
 
 // checkStatementSessions finds the clients that have set binlog_format, or that connected before its global value became ROW.
 func (c *checker) checkStatementSessions(ctx context.Context) error {
-	if !c.conn.Profile().HasActivityStatistics {
+	if !c.conn.Profile().HasActivityStatistics || c.conn.Profile().LacksPerformanceSchema {
 		return nil
 	}
 	rows, err := c.conn.Query(ctx, statementSessionsQuery)

@@ -32,6 +32,8 @@ type Features struct {
 
 	// Definitions, accounts and settings.
 
+	// HasMariaDBSyntax means that definitions, grants and logged statements need the package mariadb.
+	HasMariaDBSyntax bool
 	// HasServerOptions means that variables, account limits and plugins can have effects that the cluster lacks.
 	HasServerOptions bool
 	// ShowsExactFloatDefaults means that a query can read the digits that SHOW CREATE TABLE omits.
@@ -56,6 +58,8 @@ type Features struct {
 
 	// The fence and the proxy.
 
+	// HasReadOnlyAdminPrivilege means that this privilege overrides read_only, and that neither super_read_only nor offline_mode exists.
+	HasReadOnlyAdminPrivilege bool
 	// HasPersistedVariables is SET PERSIST.
 	HasPersistedVariables bool
 	// HasReadOnlyDatabases is ALTER SCHEMA ... READ ONLY.
@@ -66,6 +70,8 @@ type Features struct {
 
 	// Replication.
 
+	// HasGTIDDomains means that the server has MariaDB's GTIDs, which source.domainFeed converts.
+	HasGTIDDomains bool
 	// HasReplication means that the server can be a replica, and can filter its binlog.
 	HasReplication bool
 	// HasGTIDMode means that gtid_mode can turn GTIDs off.
@@ -96,6 +102,10 @@ type Defects struct {
 
 	// MayEndScansEarly means that the server may have MySQL bug 33384537; see scan/truncation.go.
 	MayEndScansEarly bool
+	// IgnoresOptimizerHints means that no hint limits the time of a query.
+	IgnoresOptimizerHints bool
+	// LacksPerformanceSchema means that it is off by default, and lacks the tables for sessions and replication that MySQL has.
+	LacksPerformanceSchema bool
 	// HasInexactText means that the server prints some JSON values, and ENUM and SET labels, so that they parse to others.
 	HasInexactText bool
 	// HasLegacyJSON means that the server prints the DOUBLE 1.0 as 1 and control characters unescaped, and may lack JSON_STORAGE_SIZE.
@@ -130,6 +140,8 @@ type Defects struct {
 
 	// LogsTemporaryTableDrops means that each DROP TEMPORARY TABLE gets a GTID, also in row format and under the fence.
 	LogsTemporaryTableDrops bool
+	// LogsIncompleteReplacements means that a partial after image of REPLACE lacks the columns that it has reset to their defaults.
+	LogsIncompleteReplacements bool
 	// LacksCommitTimes means that two histories can end with equal transactions.
 	LacksCommitTimes bool
 	// UpdateKeepsCounter means that an UPDATE does not advance InnoDB's AUTO_INCREMENT counter.

@@ -12,13 +12,14 @@ const (
 	clusterVersion = 80400
 
 	passwordHistoryQuery = "SELECT User, Host, Password, Password_timestamp FROM mysql.password_history"
+	serverStartQuery     = "SELECT UNIX_TIMESTAMP() - CAST(VARIABLE_VALUE AS SIGNED) FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Uptime'"
 	upgradeHint          = "upgrade it to MySQL 8.0.17 or later, or to a MySQL 5.7 from 5.7.20"
 )
 
 // newInnoDBServer returns what all versions of MySQL have in common.
 func newInnoDBServer(name string, version int) *Profile {
 	return &Profile{
-		Name: name, SQLVersion: version,
+		Name: name, SQLVersion: version, EmulatedVersion: version,
 		// MySQL 5.7 rounds the period down to seconds while it skips the transactions of a GTID set, and with 0 sends a heartbeat for each event.
 		HeartbeatPeriod: time.Second,
 		Features: Features{
@@ -37,6 +38,7 @@ func newMySQL8(version int) *Profile {
 		p.Rejection = &Note{Hint: upgradeHint}
 	}
 	p.Statements = Statements{
+		IsolationVariable: "transaction_isolation", FenceVariable: "super_read_only", ServerStartQuery: serverStartQuery, UnlimitedLockTimeout: "-1", ExplainRowsColumn: 9,
 		DoubleCastFormat: "CAST(%s AS DOUBLE)", InnoDBTablePrefix: "information_schema.INNODB_", PasswordHistoryQuery: passwordHistoryQuery + " ORDER BY Password_timestamp DESC",
 		DurableScope: "PERSIST", EventReplicaKeyword: "REPLICA", ReplicaVariablePrefix: "replica_", LogReplicaUpdatesOption: "--log-replica-updates", Replication: currentReplicationSyntax,
 		Privileges: PrivilegeNames{SetVariables: "SYSTEM_VARIABLES_ADMIN", ControlReplication: "REPLICATION_SLAVE_ADMIN", KillSessions: "CONNECTION_ADMIN", ShowRoutines: "SHOW_ROUTINE"},
@@ -53,7 +55,7 @@ func newMySQL8(version int) *Profile {
 	p.HasReadOnlyDatabases = version >= 80022
 	if version < 80023 {
 		p.Replication = legacyReplicationSyntax
-		p.ReverseStreamRejection = fmt.Sprintf("it is MySQL 8.0.%d, and the reverse stream needs 8.0.23 or later", version%100)
+		p.ReverseStreamRejection = fmt.Sprintf("it is MySQL 8.0.%d, and the reverse stream needs 8.0.23 or later, to which you can upgrade it", version%100)
 	}
 	p.HasCommitOrderVariable = version >= 80026
 	p.MayCompareInOtherCollation = version < 80028 // 8.0.21 is known to.
@@ -79,8 +81,9 @@ func newMySQL57(version int) *Profile {
 	if version < 50720 {
 		p.Rejection = &Note{Hint: upgradeHint}
 	}
-	p.DefinitionVersion, p.Differences, p.Settings = version, mysql57Differences, mysql57Settings
+	p.DefinitionVersion, p.ProgramVersion, p.Differences, p.Settings = version, version, mysql57Differences, mysql57Settings
 	p.Statements = Statements{
+		IsolationVariable: "transaction_isolation", FenceVariable: "super_read_only", ServerStartQuery: serverStartQuery, UnlimitedLockTimeout: "-1", ExplainRowsColumn: 9,
 		// Unlike an addition, the product keeps the sign of zero.
 		DoubleCastFormat: "%s * 1e0", InnoDBTablePrefix: "information_schema.INNODB_SYS_",
 		DurableScope: "GLOBAL", EventReplicaKeyword: "SLAVE", ReplicaVariablePrefix: "slave_", LogReplicaUpdatesOption: "--log-slave-updates", Replication: legacyReplicationSyntax,
@@ -103,18 +106,13 @@ func newMySQL57(version int) *Profile {
 func newCluster(version int) *Profile {
 	announced := newMySQL8(version)
 	p := &Profile{Name: "Transload", SQLVersion: version, IsCluster: true, HeartbeatPeriod: announced.HeartbeatPeriod, Statements: announced.Statements}
+	p.SessionSetup = ", transload_read_consistency = 'linearizable'"
 	p.PasswordHistoryQuery = passwordHistoryQuery // A cluster lists them in the required order, and shows only seconds.
 	p.ReverseStreamRejection = "it is a Transload server, which cannot act as a replica"
 	p.Features = Features{
 		HasAllZoneOffsets: true, SortsTupleLists: true, SupportsDumps: true, SupportsLoadFromReplica: true,
 		HasUTF8MB4V9Collations: true, HasAccountAttributes: true, HasPersistedVariables: true, SupportsProxy: true,
 	}
-	return p
-}
-
-func newMariaDB(version int) *Profile {
-	p := newInnoDBServer("MariaDB", version)
-	p.Rejection = &Note{Problem: ", and MariaDB's GTIDs and binlog are not supported", Hint: "move the data to MySQL 8.0.17 or later, and migrate from there"}
 	return p
 }
 

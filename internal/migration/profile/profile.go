@@ -16,11 +16,14 @@ import (
 type Profile struct {
 	// Name is the product, with the release series if that matters to an operator.
 	Name string
-	// SQLVersion is the version of MySQL whose SQL the server executes, as versioned comments write it, such as 80402. It is only
+	// SQLVersion is the version as versioned comments write it, such as 80402. It is only
 	// passed on to the SQL layer, which has its own rules for each version.
 	SQLVersion int
-	// DefinitionVersion is the ddl.Session.ServerVersion for the output of SHOW CREATE. It is zero if that output has its present meaning.
-	DefinitionVersion int
+	// EmulatedVersion is the transload_mysql_version with which the cluster behaves most like the server.
+	EmulatedVersion int
+	// DefinitionVersion is the ddl.Session.ServerVersion for the output of SHOW CREATE TABLE, and ProgramVersion that for views and
+	// stored programs. Each is zero if that output has its present meaning.
+	DefinitionVersion, ProgramVersion int
 	// IsCluster is true for the built-in upstream and for another Transload cluster.
 	IsCluster bool
 	// Rejection is set if the server cannot be migrated.
@@ -45,9 +48,20 @@ type Note struct{ Subject, Problem, Hint string }
 type Settings struct {
 	// Obsolete variables are aliases, or do not change the result of a statement.
 	Obsolete []string
-	// CoveredDefaults are default values that the cluster cannot have, and whose effects Differences names.
+	// CoveredDefaults are default values that need no finding, because the cluster has their effect or Differences names it.
 	CoveredDefaults map[string]string
+	// Renamed has MySQL's name for a variable.
+	Renamed map[string]string
+	// ListsAllNotable means that a variable which MySQL lacks matters to an application only if it is in CoveredDefaults.
+	ListsAllNotable bool
+	// TruncatesFractions means that the server truncates fractional seconds unless its sql_mode has TIME_ROUND_FRACTIONAL.
+	TruncatesFractions bool
+	// Required are the variables that only this product has, and that a migration depends on.
+	Required []RequiredVariable
 }
+
+// RequiredVariable has the value that SELECT must show. A Hint that starts with SET gets the server's scope.
+type RequiredVariable struct{ Name, Value, Consequence, Hint string }
 
 // identity selects a Profile.
 type identity struct {
@@ -70,7 +84,7 @@ func ForBinlog(version int) *Profile {
 	if version == 0 {
 		version = clusterVersion
 	}
-	return getProfile(identity{version: version})
+	return getProfile(identity{isMariaDB: version >= firstMariaDBVersion && version < endOfMariaDBVersions, version: version})
 }
 
 func getProfile(server identity) *Profile {

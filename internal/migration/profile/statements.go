@@ -1,9 +1,24 @@
 package profile
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 // Statements are the SQL texts and names that differ between servers.
 type Statements struct {
+	// VariableExpressions has an SQL expression for each global variable of MySQL that the server lacks.
+	VariableExpressions map[string]string
+	// SessionSetup continues the SET statement that each session starts with.
+	SessionSetup string
+	// IsolationVariable is a session's isolation level, and FenceVariable the global variable that refuses the most writes.
+	IsolationVariable, FenceVariable string
+	// ServerStartQuery returns the start time of the server's process, in Unix seconds. Both of its terms refer to the start of the statement.
+	ServerStartQuery string
+	// UnlimitedLockTimeout is the argument with which GET_LOCK waits for as long as it must.
+	UnlimitedLockTimeout string
+	// ExplainRowsColumn is the index of the estimate in a row of EXPLAIN.
+	ExplainRowsColumn int
 	// DoubleCastFormat yields the exact value of a FLOAT or DOUBLE expression.
 	DoubleCastFormat string
 	// InnoDBTablePrefix precedes TABLES, INDEXES and FOREIGN in the names of InnoDB's dictionary tables.
@@ -41,6 +56,16 @@ type PrivilegeNames struct{ SetVariables, ControlReplication, KillSessions, Show
 // FormatDoubleCast applies DoubleCastFormat.
 func (s *Statements) FormatDoubleCast(expression string) string {
 	return fmt.Sprintf(s.DoubleCastFormat, expression)
+}
+
+// FormatVariable returns an SQL expression for the global variable that has name in MySQL.
+func (s *Statements) FormatVariable(name string) string {
+	return cmp.Or(s.VariableExpressions[name], "@@global."+name)
+}
+
+// FormatProcessQuery returns a query whose result identifies the server's process, whose statistics begin at zero.
+func (s *Statements) FormatProcessQuery() string {
+	return "SELECT " + s.FormatVariable("server_uuid") + ", (" + s.ServerStartQuery + ")"
 }
 
 // FormatSettingHint tells an operator how to make assignments, the text after SET and its scope, outlast a restart.

@@ -15,8 +15,6 @@ const (
 	maximumSplitRatio = 4
 	// maximumBisectionCount bounds the search for such a division.
 	maximumBisectionCount = 12
-	// explainRowsColumn is the index of the estimate in a row of EXPLAIN.
-	explainRowsColumn = 9
 )
 
 // findSplitBounds returns at most count ascending bounds strictly inside p.Range, so that more connections
@@ -138,8 +136,8 @@ func (p *RangeQuery) estimateRowCount(ctx context.Context, conn *source.Conn, r 
 	query := p.newQuery("1" + formatFromEstimatedIndex(p.Table) + " WHERE " + condition)
 	query.IsThrottled, query.IsExplained = false, true
 	err = p.visitRows(ctx, conn, query, func(cells [][]byte) error {
-		if len(cells) > explainRowsColumn {
-			rowCount, _ = strconv.ParseInt(string(cells[explainRowsColumn]), 10, 64) // An impossible condition has NULL.
+		if index := conn.Profile().ExplainRowsColumn; len(cells) > index {
+			rowCount, _ = strconv.ParseInt(string(cells[index]), 10, 64) // An impossible condition has NULL.
 		}
 		return nil
 	})

@@ -29,6 +29,9 @@ func (c *Conn) ReadAccounts(ctx context.Context) (definitions []accounts.Definit
 }
 
 func (c *Conn) readAccounts(ctx context.Context) ([]accounts.Definition, error) {
+	if c.profile.HasMariaDBSyntax {
+		return c.readMariaDBAccounts(ctx)
+	}
 	attributesColumn := "User_attributes"
 	if !c.profile.HasAccountAttributes {
 		attributesColumn = "NULL"

@@ -30,7 +30,7 @@ var ErrWithheld = fmt.Errorf("the source has not sent all of its binlog; %w", Er
 type BinlogStream struct {
 	beforeWait func()
 	conn       *Conn
-	reader     *binlog.Reader
+	reader     transactionReader
 	stop       func() bool
 }
 
@@ -49,17 +49,23 @@ func OpenBinlogStream(ctx context.Context, config Config, gtidSet gtid.Set) (*Bi
 
 func openBinlogStream(ctx context.Context, config Config, gtidSet gtid.Set, isCompressed bool) (*BinlogStream, error) {
 	stream, err := requestBinlog(ctx, config, binlog.DumpRequest{GTIDSet: &gtidSet}, isCompressed)
-	if err == nil {
-		stream.reader = binlog.NewReader(stream.newPacketReader(), StreamPartSize)
+	if err != nil {
+		return nil, err
 	}
-	return stream, err
+	reader := binlog.NewReader(stream.newPacketReader(), StreamPartSize)
+	if feed, isConverted := stream.reader.(*domainFeed); isConverted {
+		feed.Reader = reader
+	} else {
+		stream.reader = reader
+	}
+	return stream, nil
 }
 
 func (s *BinlogStream) newPacketReader() *binlog.PacketReader {
 	return binlog.NewPacketReader(streamSocket{s, s.conn.client.Conn.Conn})
 }
 
-// requestBinlog returns a stream without a reader.
+// requestBinlog returns a stream without a binlog.Reader.
 func requestBinlog(ctx context.Context, config Config, request binlog.DumpRequest, isCompressed bool) (*BinlogStream, error) {
 	conn, err := connect(ctx, config, isCompressed)
 	if err != nil {
@@ -69,6 +75,10 @@ func requestBinlog(ctx context.Context, config Config, request binlog.DumpReques
 	// artificial event, which precedes the format description.
 	err = conn.Execute(ctx, fmt.Sprintf("SET @master_binlog_checksum = 'NONE', @source_binlog_checksum = 'NONE', "+
 		"@master_heartbeat_period = %d, @source_heartbeat_period = %[1]d", conn.profile.HeartbeatPeriod.Nanoseconds()))
+	stream := &BinlogStream{conn: conn}
+	if err == nil && request.GTIDSet != nil && conn.profile.HasGTIDDomains {
+		request, stream.reader, err = conn.prepareDomainRequest(ctx, *request.GTIDSet)
+	}
 	if err == nil {
 		// A source ends the older of two streams with one server ID, and a random ID avoids those in use.
 		request.ServerID = 1<<31 | rand.Uint32()
@@ -79,7 +89,8 @@ func requestBinlog(ctx context.Context, config Config, request binlog.DumpReques
 		conn.Close()
 		return nil, err
 	}
-	return &BinlogStream{conn: conn, stop: context.AfterFunc(ctx, conn.Close)}, nil
+	stream.stop = context.AfterFunc(ctx, conn.Close)
+	return stream, nil
 }
 
 // SetBeforeWait sets a function that Next calls each time that it has used up the received bytes.

@@ -34,7 +34,7 @@ func ConnectBoundedSnapshot(ctx context.Context, config Config) (*BoundedSnapsho
 	}
 	context.AfterFunc(ctx, conn.Close)
 	snapshot := &BoundedSnapshot{Conn: conn, CommitsInOrder: true}
-	if err := conn.Execute(ctx, "SET SESSION transaction_isolation = 'REPEATABLE-READ'"); err != nil || !conn.Profile().HasStorageEngines {
+	if err := conn.Execute(ctx, conn.formatIsolationSetup()); err != nil || !conn.Profile().HasStorageEngines {
 		return snapshot, err
 	}
 	stopWatchdog, err := startWatchdog(ctx, startConnector(ctx, config, 0), []*Conn{conn})
@@ -50,6 +50,9 @@ func ConnectBoundedSnapshot(ctx context.Context, config Config) (*BoundedSnapsho
 	for _, row := range rows {
 		snapshot.NontransactionalTables = append(snapshot.NontransactionalTables, row[0])
 	}
+	if conn.profile.HasGTIDDomains { // MariaDB always commits in order.
+		return snapshot, nil
+	}
 	ordersCommits, err := conn.ReadVariable(ctx, "binlog_order_commits")
 	snapshot.CommitsInOrder = ordersCommits == "1"
 	return snapshot, err
@@ -58,19 +61,27 @@ func ConnectBoundedSnapshot(ctx context.Context, config Config) (*BoundedSnapsho
 // Start begins the transaction of s. It sees every transaction of first, and none outside last: a GTID enters gtid_owned before
 // its rows become visible, and moves to gtid_executed after that.
 func (s *BoundedSnapshot) Start(ctx context.Context) (first, last gtid.Set, err error) {
-	if first, err = s.Conn.ReadExecutedGTIDSet(ctx); err != nil {
-		return first, last, err
+	start := s.startAndWaitForCommits
+	if s.Conn.profile.HasGTIDDomains {
+		start = s.startInDomains
 	}
-	if err := s.Conn.Execute(ctx, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY"); err != nil {
-		return first, last, err
-	}
-	if last, err = s.waitForCommits(ctx); err != nil {
+	if first, last, err = start(ctx); err != nil {
 		return first, last, err
 	}
 	if count := last.Subtract(first).Count(); count > maxUncertainCount {
 		return first, last, fmt.Errorf("%d transactions committed while a snapshot started, more than %d: %w", count, maxUncertainCount, ErrRetry)
 	}
 	return first, last, s.Conn.Execute(ctx, "SAVEPOINT snapshot")
+}
+
+func (s *BoundedSnapshot) startAndWaitForCommits(ctx context.Context) (first, last gtid.Set, err error) {
+	if first, err = s.Conn.ReadExecutedGTIDSet(ctx); err == nil {
+		err = s.Conn.Execute(ctx, startSnapshotStatement)
+	}
+	if err == nil {
+		last, err = s.waitForCommits(ctx)
+	}
+	return first, last, err
 }
 
 // waitForCommits returns the transactions that had committed or begun to commit at the call, once all of them have ended.

@@ -179,11 +179,7 @@ func connect(ctx context.Context, config Config, isCompressed bool) (*Conn, erro
 	}
 	conn.input = bufio.NewReaderSize(observedSocket{conn, raw.Conn.Conn}, readBufferSize)
 	conn.usage.sessionIDs.Store(fmt.Sprint(conn.ConnectionID()), conn)
-	setup := sessionSetup
-	if conn.profile.IsCluster {
-		setup += ", transload_read_consistency = 'linearizable'"
-	}
-	if err := conn.Execute(ctx, setup); err != nil {
+	if err := conn.Execute(ctx, sessionSetup+conn.profile.SessionSetup); err != nil {
 		conn.Close()
 		return nil, err
 	}

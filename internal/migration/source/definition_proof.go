@@ -18,7 +18,7 @@ var definitionKeywordPattern = regexp.MustCompile(`(?i)(?:\b|\d)(?:ALTER|CREATE|
 // because the server counts a statement at its start.
 func (c *Conn) ReadDefinitionsProof(ctx context.Context) (string, error) {
 	rowSets, err := c.QueryAll(ctx, []string{
-		"SELECT @@global.server_uuid, (" + ServerStartQuery + ")", "SHOW GLOBAL STATUS WHERE Variable_name IN (" + FormatStringList(definitionCommands) + ")",
+		c.profile.FormatProcessQuery(), "SHOW GLOBAL STATUS WHERE Variable_name IN (" + FormatStringList(definitionCommands) + ")",
 	})
 	if IsRejection(err) {
 		return "", nil

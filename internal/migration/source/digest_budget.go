@@ -51,7 +51,7 @@ func (b *digestBudget) reserve(query string) bool {
 // planCommands returns the commands that run query. Only the last one has rows.
 func (c *Conn) planCommands(query string) []string {
 	query = convertStringLiterals(query, lexer.Mode{}, c.convertsLiterals)
-	if !c.Profile().HasActivityStatistics || len(query) > maxPreparedQuerySize || !strings.Contains(query, "`") || !isPreparable(query) || c.usage.digests.reserve(query) {
+	if !c.profile.HasActivityStatistics || c.profile.LacksPerformanceSchema || len(query) > maxPreparedQuerySize || !strings.Contains(query, "`") || !isPreparable(query) || c.usage.digests.reserve(query) {
 		return []string{query}
 	}
 	// Either literal has the same value in every sql_mode and character set.

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/mariadb"
 	"github.com/transload/transload/internal/sql/accounts"
 )
 
@@ -40,6 +41,9 @@ func (c *Conn) ReadOwnAccess(ctx context.Context) (*OwnAccess, error) {
 	name := accounts.Name{User: "checked", Host: "%"}
 	statements := []string{"CREATE USER " + name.Quote()}
 	for _, row := range rows {
+		if grant, isGrant := mariadb.ParseGrant(row[0]); isGrant && c.profile.HasMariaDBSyntax {
+			row[0] = grant.Format(name)
+		}
 		if prefix := grantPattern.FindString(row[0]); prefix != "" {
 			statements = append(statements, prefix+name.Quote())
 		} else if strings.HasPrefix(row[0], "REVOKE ") {

@@ -37,6 +37,9 @@ var expandedQueryPattern = regexp.MustCompile(`"expanded_query": ("(?:[^"\\]|\\.
 // ExpandQuery returns MySQL's text of each block of query after name resolution, without executing it.
 // It changes the session's default database and optimizer_switch: the text of a merged derived table or view could not be parsed again.
 func (c *Conn) ExpandQuery(ctx context.Context, database, sqlMode, query string) (blocks []string, err error) {
+	if c.profile.HasMariaDBSyntax { // Its trace has no text of a prepared query.
+		return nil, nil
+	}
 	query = convertStringLiterals(query, lexer.ParseMode(sqlMode), c.convertsLiterals)
 	addedModes := slices.DeleteFunc(strings.Split(sqlMode, ","), func(member string) bool { return slices.Contains(expressionModes, member) })
 	err = c.Execute(ctx, "USE "+catalog.QuoteIdentifier(database), "SET SESSION TRANSACTION READ ONLY", fmt.Sprintf("SET @query = _utf8mb4 x'%x', @sql_mode = @@sql_mode, "+

@@ -54,7 +54,7 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 	if s.lockedCopy.contains(query.Table) {
 		return s.lockedCopy.read(ctx, query, visit)
 	}
-	if query.HasTimeLimit && !conn.isGuarded {
+	if query.HasTimeLimit && !conn.isGuarded && !conn.profile.IgnoresOptimizerHints {
 		query.Hints += " " + TimeLimitHint
 	} else if err := s.startGuard(ctx, conn); err != nil {
 		return 0, fmt.Errorf("start the guard session of a long read: %w", err)
@@ -192,5 +192,5 @@ func (s *Snapshot) startGuard(ctx context.Context, conn *Conn) error {
 		return err
 	}
 	conn.isGuarded = true
-	return guard.sendQuery(fmt.Sprintf("KILL %d + 0 * ISNULL(GET_LOCK(%s, -1))", conn.ConnectionID(), lockName))
+	return guard.sendQuery(fmt.Sprintf("KILL %d + 0 * ISNULL(GET_LOCK(%s, %s))", conn.ConnectionID(), lockName, conn.profile.UnlimitedLockTimeout))
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/mariadb"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 )
@@ -47,6 +48,8 @@ type Definition struct {
 	ServerVersion int
 	// HiddenDefaults has the names of the columns with a default of CURRENT_TIMESTAMP that SQL omits.
 	HiddenDefaults []string `json:",omitempty"`
+	// UnsupportedFeature names what the cluster could create from SQL, but not with the source's meaning.
+	UnsupportedFeature string `json:",omitempty"`
 	// KeyTypes is set for a table with a unique functional index.
 	KeyTypes ddl.KeyTypes `json:",omitempty"`
 }
@@ -266,9 +269,19 @@ func (c *Conn) completeDefinition(ctx context.Context, definition *Definition, r
 	if definition.SQL = row[columns.sql]; definition.SQL == "" {
 		return fmt.Errorf("the source hides the body of %s; grant SHOW_ROUTINE to the account", definition.Describe())
 	}
-	definition.ServerVersion = c.profile.DefinitionVersion
+	if definition.ServerVersion = c.profile.DefinitionVersion; columns.collation > 0 {
+		definition.ServerVersion = c.profile.ProgramVersion
+	}
+	if definition.Kind == KindTable && c.profile.HasMariaDBSyntax {
+		definition.SQL, definition.UnsupportedFeature = mariadb.TranslateTable(definition.SQL)
+	} else if definition.Kind == KindDatabase && c.profile.HasMariaDBSyntax {
+		definition.SQL = mariadb.TranslateStatement(definition.SQL, ddl.Session{}, c.profile)
+	}
+	if definition.UnsupportedFeature != "" {
+		return nil
+	}
 	if columns.sqlMode > 0 {
-		definition.SQLMode, definition.DatabaseCollation = upgradeSQLMode(row[columns.sqlMode]), row[columns.databaseCollation]
+		definition.SQLMode, definition.DatabaseCollation = upgradeSQLMode(row[columns.sqlMode], c.profile), row[columns.databaseCollation]
 	}
 	if columns.timeZone > 0 {
 		definition.TimeZone = row[columns.timeZone]

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
 
 // ReadVariable returns the global value of a system variable. Booleans are "0" and "1".
 func (c *Conn) ReadVariable(ctx context.Context, name string) (string, error) {
-	row, err := c.QueryRow(ctx, "SELECT @@global."+name, 1)
+	row, err := c.QueryRow(ctx, "SELECT "+c.profile.FormatVariable(name), 1)
 	if err != nil {
 		return "", err
 	}
@@ -29,6 +30,9 @@ func (c *Conn) ReadExecutedGTIDSet(ctx context.Context) (gtid.Set, error) {
 
 // ReadPurgedGTIDSet returns gtid_purged.
 func (c *Conn) ReadPurgedGTIDSet(ctx context.Context) (gtid.Set, error) {
+	if c.profile.HasGTIDDomains {
+		return c.readPurgedDomains(ctx)
+	}
 	return c.readGTIDSet(ctx, "gtid_purged")
 }
 
@@ -36,6 +40,14 @@ func (c *Conn) readGTIDSet(ctx context.Context, variable string) (gtid.Set, erro
 	text, err := c.ReadVariable(ctx, variable)
 	if err != nil {
 		return gtid.Set{}, err
+	}
+	return c.ParseGTIDSet(text)
+}
+
+// ParseGTIDSet parses a value of the source's gtid_executed.
+func (c *Conn) ParseGTIDSet(text string) (gtid.Set, error) {
+	if c.profile.HasGTIDDomains {
+		return binlog.ParseMariaDBPosition(text)
 	}
 	return gtid.Parse(text)
 }
@@ -68,7 +80,7 @@ func (c *Conn) ReadSettings(ctx context.Context) (map[string]string, error) {
 	settings, err := c.readGlobalVariables(ctx, "")
 	if err == nil && c.profile.HasServerOptions {
 		settings["transload_character_set_client_handshake"], err = c.readClientHandshakeOption(ctx)
-		settings["transload_mysql_version"] = strconv.Itoa(c.profile.SQLVersion)
+		settings["transload_mysql_version"] = strconv.Itoa(c.profile.EmulatedVersion)
 	}
 	if settings["time_zone"] == "SYSTEM" && slices.Contains(utcZoneNames, settings["system_time_zone"]) {
 		settings["time_zone"] = "+00:00"
@@ -104,11 +116,11 @@ func parseRetention(variables map[string]string) (time.Duration, error) {
 	if (variables[name] == "0" || variables[name] == "") && variables["expire_logs_days"] != "" {
 		name, unit = "expire_logs_days", 24*time.Hour
 	}
-	count, err := strconv.ParseUint(variables[name], 10, 32)
+	count, err := strconv.ParseFloat(variables[name], 64) // MariaDB has fractional days.
 	if err != nil {
 		return 0, fmt.Errorf("%s of the source: %w", name, err)
 	}
-	return time.Duration(count) * unit, nil
+	return time.Duration(count * float64(unit)), nil
 }
 
 // FormatStringList returns values as the operands of IN.

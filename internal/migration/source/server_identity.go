@@ -23,12 +23,9 @@ const (
 	addressCheckTimeout = 10 * time.Second
 )
 
-// ServerStartQuery is the query of ReadServerStart. MySQL derives both terms from the start of the statement.
-const ServerStartQuery = "SELECT UNIX_TIMESTAMP() - CAST(VARIABLE_VALUE AS SIGNED) FROM performance_schema.global_status WHERE VARIABLE_NAME = 'Uptime'"
-
 // ReadServerStart returns the start time of the source's process, in Unix seconds.
 func (c *Conn) ReadServerStart(ctx context.Context) (string, error) {
-	row, err := c.QueryRow(ctx, ServerStartQuery, 1)
+	row, err := c.QueryRow(ctx, c.profile.ServerStartQuery, 1)
 	if err != nil {
 		return "", err
 	}
@@ -87,7 +84,7 @@ func (m *AddressMonitor) Check(ctx context.Context, conn *Conn) error {
 func (m *AddressMonitor) readServerState(ctx context.Context, conn *Conn, now time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
 	defer cancel()
-	state, err := conn.QueryRow(ctx, "SELECT @@global.read_only, @@global.gtid_executed", 2)
+	state, err := conn.QueryRow(ctx, "SELECT @@global.read_only, "+conn.profile.FormatVariable("gtid_executed"), 2)
 	if err != nil {
 		return err
 	}

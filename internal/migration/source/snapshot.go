@@ -150,6 +150,10 @@ func pairReaders(readers []*Conn) []*Conn {
 	return append(plain, compressed...)
 }
 
+func (c *Conn) formatIsolationSetup() string {
+	return "SET SESSION " + c.profile.IsolationVariable + " = 'REPEATABLE-READ'"
+}
+
 // prepareReader sets the isolation level, and makes the source send results in fewer system calls. A session cannot
 // set net_buffer_length, but the buffer grows to its longest command, and MySQL ignores trailing spaces.
 func (c *Conn) prepareReader(ctx context.Context) error {
@@ -159,7 +163,7 @@ func (c *Conn) prepareReader(ctx context.Context) error {
 		return err
 	}
 	packetLimit, _ := strconv.Atoi(row[0]) // Zero means no padding.
-	return c.Execute(ctx, "SET SESSION transaction_isolation = 'REPEATABLE-READ'"+strings.Repeat(" ", min(maximumPaddingBytes, packetLimit/2)))
+	return c.Execute(ctx, c.formatIsolationSetup()+strings.Repeat(" ", min(maximumPaddingBytes, packetLimit/2)))
 }
 
 // startReaders starts a transaction on every reader, and sets GTIDSet.

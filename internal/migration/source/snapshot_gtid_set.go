@@ -21,6 +21,8 @@ import (
 // commit_barrier.go delays writers until they do. See journal/snapshot-position.md.
 
 const (
+	startSnapshotStatement = "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY"
+
 	positionPollInterval = 2 * time.Millisecond
 	// lockFreeTimeout is how long a pause between commits is awaited before writers are delayed.
 	lockFreeTimeout = 100 * time.Millisecond
@@ -48,6 +50,8 @@ func (s *snapshotStarter) start(ctx context.Context) error {
 	err := s.startWithoutLock(ctx, lockFreeTimeout)
 	if s.stopBaseline(); !errors.Is(err, ErrNoPosition) {
 		return err
+	} else if s.locker.profile.HasGTIDDomains {
+		return s.startWithBlockedCommits(ctx)
 	}
 	err = retryWithLongerTimeouts(ctx, func(timeout time.Duration) error { return s.startBehindGlobalRequest(ctx, timeout) })
 	if !IsAccessDenied(err) && GetErrorNumber(err) != sqlerror.NoSuchTable {
@@ -78,7 +82,7 @@ func (s *snapshotStarter) startWithoutLock(ctx context.Context, timeout time.Dur
 }
 
 func (s *snapshotStarter) startTransactions(ctx context.Context) error {
-	return s.executeOnReaders(ctx, "START TRANSACTION WITH CONSISTENT SNAPSHOT, READ ONLY")
+	return s.executeOnReaders(ctx, startSnapshotStatement)
 }
 
 // startUnderLock requires the locker to hold its lock, and releases that. It waits up to timeout for a pause between XA statements.
@@ -152,6 +156,9 @@ func rejectXAStatement(ctx context.Context, observer *Conn) error {
 // after that. So the transactions see all of a set that was read before they started. They see nothing
 // else if, after they started, no owner is committing and then the set is still the same.
 func (s *snapshotStarter) startBetweenCommits(ctx context.Context) error {
+	if s.locker.profile.HasGTIDDomains {
+		return s.startBetweenDomainCommits(ctx)
+	}
 	observer := s.Connections[0]
 	// This only saves a try that would fail.
 	if err := s.rejectCommitInProgress(ctx, observer); err != nil {

@@ -87,7 +87,7 @@ func (w *watchdog) arm(ctx context.Context) (err error) {
 		return err
 	}
 	// Separate commands, unlike one multi-statement query, continue after an error.
-	statements := []string{"DO GET_LOCK(" + w.formatLockName("lease") + ", -1)", waitForLockWaiter}
+	statements := []string{"DO GET_LOCK(" + w.formatLockName("lease") + ", " + w.killer.profile.UnlimitedLockTimeout + ")", waitForLockWaiter}
 	for i := range w.sessions {
 		statements = append(statements, w.formatKill(strconv.Itoa(i)))
 	}

@@ -74,7 +74,7 @@ func (f *Follower) checkBinlogReset(ctx context.Context, conn *source.Conn, serv
 	}
 	if current.isResetOf(previous) {
 		for origin := range gtidSet.Subtract(current.Purged).Intervals() {
-			if gtid.FormatUUID(origin.UUID) == serverUUID {
+			if mayOriginateAt(origin, serverUUID) {
 				return fmt.Errorf("%w: its binlog was reset, and other transactions now have the applied GTIDs %s; %s",
 					ErrDiverged, gtidSet.Subtract(current.Purged).FilterByUUID(origin.UUID), statement.RestartHint)
 			}

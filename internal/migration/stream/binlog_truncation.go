@@ -122,7 +122,7 @@ func (f *Follower) checkBinlogEnd(ctx context.Context, server serverProcess) err
 		cause = "the source has purged the last applied transaction"
 	case server.lacksCommitTimes && current.ServerStartTime != recorded.ServerStartTime:
 		// Two histories can end with equal transactions, because that version logs no commit time.
-		cause = "MySQL 5.7 has restarted, and may have returned from an old disk"
+		cause = "the source has restarted, and may have returned from an old disk"
 	}
 	if cause != "" {
 		f.options.Logger.Warn("all tables must be compared before a cutover", "cause", cause, "gtid", recorded.GTID.String())
@@ -145,11 +145,16 @@ func readFileDigest(ctx context.Context, config source.Config, gtidSet gtid.Set)
 	return stream.FileDigest(), context.Cause(ctx)
 }
 
+// mayOriginateAt reports whether the server with serverUUID gives out the GTIDs of origin. A domain of MariaDB belongs to no one server.
+func mayOriginateAt(origin gtid.Source, serverUUID string) bool {
+	return gtid.FormatUUID(origin.UUID) == serverUUID || binlog.IsMariaDBDomain(origin.UUID)
+}
+
 // selectLastGTIDs returns the largest GTID of serverUUID in position, for each tag.
 func selectLastGTIDs(gtidSet gtid.Set, serverUUID string) (last gtid.Set) {
 	lastNumbers := map[gtid.Source]uint64{}
 	for origin, interval := range gtidSet.Intervals() {
-		if gtid.FormatUUID(origin.UUID) == serverUUID {
+		if mayOriginateAt(origin, serverUUID) {
 			lastNumbers[origin] = interval.Last
 		}
 	}

@@ -120,6 +120,8 @@ func (r *rowResolver) takeCounters() (counters []logentry.CounterAdvance) {
 	return counters
 }
 
+var errIncompleteReplacement = errors.New("a session without binlog_row_image=FULL has changed a row, and the source omits the defaults that REPLACE assigns")
+
 func (r *rowResolver) resolveRows(rows []decodedRow) error {
 	for index := range rows {
 		row := &rows[index]
@@ -128,6 +130,8 @@ func (r *rowResolver) resolveRows(rows []decodedRow) error {
 		case err != nil:
 		case !row.before.exists():
 			err = r.resolveInsert(row)
+		case r.server.LogsIncompleteReplacements && row.after.partial != nil && r.getCoverage(row.table) != CoverageNone:
+			err = newReplayFailure(row.table, errIncompleteReplacement)
 		case r.isCopied(row.table, row.before.key):
 			err = r.resolveCopiedRow(row)
 		case row.table.HasRowID() && r.getCoverage(row.table) == CoveragePartial:

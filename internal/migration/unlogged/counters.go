@@ -33,7 +33,7 @@ func (c *Counters) Update(ctx context.Context, conn *source.Conn, selection sour
 		return table.FindAutoIncrementColumn() < 0 || table.IsInvalid() || !selection.IncludesDatabase(table.Database)
 	})
 	latest := Counters{byName: make(map[ddl.Name]sourceCounter, len(tables))}
-	if len(tables) >= MinProvenTableCount && conn.Profile().HasActivityStatistics {
+	if len(tables) >= MinProvenTableCount && conn.Profile().HasActivityStatistics && !conn.Profile().LacksPerformanceSchema {
 		if latest.proof, err = readCounterProof(ctx, conn); err != nil {
 			return 0, err
 		}

@@ -10,9 +10,6 @@ import (
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
-// processQuery identifies the source's process, whose statistics begin at zero.
-const processQuery = "SELECT @@global.server_uuid, (" + source.ServerStartQuery + ")"
-
 // formatStatementCountQuery returns a query for the number of statements of each of kinds that the source has begun.
 func formatStatementCountQuery(kinds ...string) string {
 	return "SHOW GLOBAL STATUS WHERE Variable_name IN ('Com_" + strings.Join(kinds, "', 'Com_") + "')"
@@ -27,11 +24,14 @@ func computeDigest(rowSets [][][]string) string {
 // readAccountsProof returns a value that differs after any change of an account, or "" if the source withholds a part of it.
 // The statement counts cover a change that is undone, and FLUSH PRIVILEGES after an earlier edit of a grant table.
 func readAccountsProof(ctx context.Context, conn *source.Conn) (string, error) {
-	queries := []string{processQuery, "SHOW GLOBAL VARIABLES LIKE 'partial_revokes'", formatStatementCountQuery("flush", "create_user", "alter_user", "alter_user_default_role",
+	queries := []string{conn.Profile().FormatProcessQuery(), "SHOW GLOBAL VARIABLES LIKE 'partial_revokes'", formatStatementCountQuery("flush", "create_user", "alter_user", "alter_user_default_role",
 		"rename_user", "drop_user", "create_role", "drop_role", "set_password", "grant", "grant_roles", "revoke", "revoke_all", "revoke_roles")}
 	tables := []string{"user", "db", "tables_priv", "columns_priv", "procs_priv", "proxies_priv"}
 	if conn.Profile().HasDynamicPrivileges {
 		tables = append(tables, "global_grants", "default_roles", "role_edges", "password_history")
+	}
+	if conn.Profile().HasMariaDBSyntax {
+		tables = append(tables, "global_priv", "roles_mapping")
 	}
 	for _, table := range tables {
 		queries = append(queries, "SELECT * FROM mysql."+table)
@@ -70,7 +70,7 @@ type counterProof struct {
 
 func readCounterProof(ctx context.Context, conn *source.Conn) (counterProof, error) {
 	rowSets, err := conn.QueryAll(ctx, []string{
-		processQuery, formatStatementCountQuery("alter_table", "rename_table", "truncate"), uncountedWritesQuery,
+		conn.Profile().FormatProcessQuery(), formatStatementCountQuery("alter_table", "rename_table", "truncate"), uncountedWritesQuery,
 		"SELECT OBJECT_SCHEMA, OBJECT_NAME, COUNT_WRITE FROM performance_schema.table_io_waits_summary_by_table",
 		"SHOW OPEN TABLES", formatStatementCountQuery("create_table", "flush", "analyze", "optimize", "repair", "create_index", "drop_index", "create_trigger", "drop_trigger"),
 		"SHOW GLOBAL STATUS LIKE 'Table_open_cache_overflows'",

@@ -145,7 +145,7 @@ func isUnsigned(column *catalog.Column) bool {
 }
 
 func getCollation(column *catalog.Column) uint64 {
-	if column.Type.Kind == catalog.KindVector {
+	if column.Type.Kind == catalog.KindVector || column.Type.Kind == catalog.KindGeometry {
 		return uint64(catalog.CollationBinary)
 	}
 	return uint64(column.Type.Collation)

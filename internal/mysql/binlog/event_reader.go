@@ -9,6 +9,7 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"strings"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -27,6 +28,7 @@ type eventReader struct {
 	hasFormat     bool // a format description was read
 	hasChecksum   bool
 	serverVersion int // that of the last format description
+	isMariaDB     bool
 
 	// Events are read into the start of arena, which is reused unless retain is called.
 	arena         []byte
@@ -142,7 +144,7 @@ func (r *eventReader) parseFormatDescription(event []byte) error {
 	if fields.isInvalid || len(fields.data) < 1+ChecksumSize {
 		return newCorruptError("format description is truncated")
 	}
-	if version != formatVersion || headerSize != HeaderSize || bytes.Contains(serverName, []byte("MariaDB")) {
+	if version != formatVersion || headerSize != HeaderSize {
 		return newUnsupportedError("binlog format %d with header size %d from server %q",
 			version, headerSize, bytes.TrimRight(serverName, "\x00"))
 	}
@@ -150,7 +152,7 @@ func (r *eventReader) parseFormatDescription(event []byte) error {
 	if algorithm > checksumAlgorithmCRC32 {
 		return newUnsupportedError("checksum algorithm %d", algorithm)
 	}
-	r.serverVersion = ParseServerVersion(string(serverName))
+	r.serverVersion, r.isMariaDB = ParseServerVersion(string(serverName)), bytes.Contains(serverName, []byte("MariaDB"))
 	r.hasFormat, r.hasChecksum = true, algorithm == checksumAlgorithmCRC32
 	if !r.hasChecksum {
 		return nil
@@ -163,6 +165,8 @@ func (r *eventReader) parseFormatDescription(event []byte) error {
 // ParseServerVersion returns version as versioned comments write it, such as 80402.
 func ParseServerVersion(version string) int {
 	var major, minor, patch int
+	// The handshake of MariaDB 10 has this prefix, for replicas that read only one digit.
+	version = strings.TrimPrefix(version, "5.5.5-")
 	_, _ = fmt.Sscanf(version, "%d.%d.%d", &major, &minor, &patch) // A missing part stays zero.
 	return major*10000 + minor*100 + patch
 }

@@ -182,6 +182,10 @@ func (r *Reader) processEvent() (*Transaction, error) {
 	case EventFormatDescription:
 		r.fileDigest = xxhash.Sum64String(r.fileName) + uint64(header.Timestamp)
 		return nil, nil
+	case eventAnnotateRows, eventCheckpoint, eventMariaDBGTID, eventMariaDBGTIDList, eventStartEncryption:
+		if r.events.isMariaDB {
+			return nil, r.processMariaDBEvent(header, body)
+		}
 	case EventPreviousGTIDs, EventStop, EventRowsQuery:
 		return nil, nil
 	case EventAnonymousGTID:
@@ -209,6 +213,10 @@ func (r *Reader) startTransaction(header Header, body []byte) error {
 	if err != nil {
 		return err
 	}
+	return r.beginTransaction(event, header, body)
+}
+
+func (r *Reader) beginTransaction(event GTIDEvent, header Header, body []byte) error {
 	if r.current != nil {
 		return newCorruptError("transaction %s starts before the commit", event.GTID)
 	}
@@ -264,7 +272,7 @@ func (r *Reader) updateTableMap(body []byte) error {
 }
 
 func (r *Reader) addRowsEvent(header Header, body []byte) (part *Transaction, err error) {
-	event, tableID, err := parseRowsEvent(header, body)
+	event, tableID, err := parseRowsEvent(header, body, r.events.isMariaDB)
 	if len(r.statementTables) > 1 {
 		event.StatementTables = r.statementTables
 	}
@@ -311,12 +319,12 @@ func (r *Reader) splitBefore(eventSize int) *Transaction {
 // addStatementInTransaction takes a table's definition, if isFirstChange, or a write in statement format. It keeps
 // a write even if it is rolled back later, because it may have changed a non-transactional table.
 func (r *Reader) addStatementInTransaction(event queryEvent, isFirstChange bool) (*Transaction, error) {
-	statement, err := event.decodeStatement()
+	statement, err := r.decodeStatement(event)
 	if err != nil {
 		return nil, err
 	}
 	mode := statement.GetLexerMode(r.events.serverVersion)
-	if isFirstChange && convertTransactionalCreate(statement, mode) {
+	if isFirstChange && (convertTransactionalCreate(statement, mode) || r.events.isMariaDB && convertMariaDBCreate(statement, mode)) {
 		r.current.Statement = statement
 		return nil, nil
 	}
@@ -378,10 +386,20 @@ func (r *Reader) processQuery(header Header, body []byte) (*Transaction, error) 
 		r.current.XID = string(xid)
 		return r.finishTransaction(KindXARollback)
 	}
-	if r.current.Statement, err = event.decodeStatement(); err != nil {
+	if r.current.Statement, err = r.decodeStatement(event); err != nil {
 		return nil, err
+	} else if r.current.Statement.hasNoEffect {
+		r.current.Statement = nil
 	}
 	return r.finishTransaction(KindCommit)
+}
+
+func (r *Reader) decodeStatement(event queryEvent) (*Statement, error) {
+	statement, err := event.decodeStatement()
+	if err == nil && r.events.isMariaDB {
+		statement.convertMariaDBSettings()
+	}
+	return statement, err
 }
 
 func (r *Reader) processQueryInTransaction(event queryEvent) (*Transaction, error) {
@@ -398,6 +416,10 @@ func (r *Reader) processQueryInTransaction(event queryEvent) (*Transaction, erro
 	case text == "COMMIT":
 		return r.finishTransaction(KindCommit)
 	case text == "ROLLBACK" && rowsEventCount == 0 && r.current.Statement == nil:
+		return r.finishTransaction(KindCommit)
+	case text == "ROLLBACK" && r.events.isMariaDB && r.partStartIndex == 0 && r.current.Statement == nil:
+		// MariaDB keeps the rows if the transaction has used a temporary table. Those of other engines than InnoDB have a GTID of their own.
+		r.discardRowsEvents(0)
 		return r.finishTransaction(KindCommit)
 	case text == "ROLLBACK":
 		return nil, newUnsupportedError("the source logged rows and then a ROLLBACK")
@@ -439,10 +461,14 @@ func (r *Reader) rollBackToSavepoint(name string) error {
 	if index < 0 || r.savepoints[index].rowsEventCount < r.partStartIndex {
 		return newUnsupportedError("ROLLBACK TO %s: the savepoint is not within the last %d bytes of rows", name, r.partSize)
 	}
-	keptCount := r.savepoints[index].rowsEventCount - r.partStartIndex
+	r.discardRowsEvents(r.savepoints[index].rowsEventCount - r.partStartIndex)
+	r.savepoints = r.savepoints[:index+1]
+	return nil
+}
+
+func (r *Reader) discardRowsEvents(keptCount int) {
 	for _, event := range r.current.RowsEvents[keptCount:] {
 		r.current.Size -= len(event.body)
 	}
-	r.current.RowsEvents, r.savepoints = r.current.RowsEvents[:keptCount], r.savepoints[:index+1]
-	return nil
+	r.current.RowsEvents = r.current.RowsEvents[:keptCount]
 }

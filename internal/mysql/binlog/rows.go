@@ -24,7 +24,9 @@ const (
 	rowsFlagNoForeignKeyChecks = 0x02
 	// rowsFlagSQLForeignKeys is set since MySQL 9.6 when cascaded changes are logged as rows.
 	rowsFlagSQLForeignKeys = 0x10
-	rowsFlagsKnown         = 0x1f
+	// rowsFlagNoConstraintChecks is MariaDB's check_constraint_checks = OFF. The stream checks no constraint.
+	rowsFlagNoConstraintChecks = 0x80
+	rowsFlagsKnown             = 0x1f
 )
 
 const valueOptionPartialJSON = 1
@@ -54,7 +56,7 @@ func (e *RowsEvent) HasLoggedCascades() bool { return e.flags&rowsFlagSQLForeign
 // Size returns the number of bytes that the event holds.
 func (e *RowsEvent) Size() int { return len(e.body) }
 
-func parseRowsEvent(header Header, body []byte) (event RowsEvent, tableID uint64, err error) {
+func parseRowsEvent(header Header, body []byte, isMariaDB bool) (event RowsEvent, tableID uint64, err error) {
 	fields := cursor{data: body}
 	tableID, event.flags = fields.readUint(tableIDSize), uint16(fields.readUint(2))
 	if header.Type >= EventWriteRows {
@@ -67,6 +69,9 @@ func parseRowsEvent(header Header, body []byte) (event RowsEvent, tableID uint64
 		event.Operation = OperationDelete
 	default:
 		event.Operation, event.hasValueOptions = OperationUpdate, header.Type == EventPartialUpdateRows
+	}
+	if isMariaDB {
+		event.flags &^= rowsFlagNoConstraintChecks
 	}
 	if event.flags&^rowsFlagsKnown != 0 {
 		return RowsEvent{}, 0, newUnsupportedError("rows event has unknown flags %#x", event.flags)

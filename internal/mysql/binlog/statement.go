@@ -42,6 +42,9 @@ type Statement struct {
 
 	// InvokerUser and InvokerHost are the value of CURRENT_USER(), if the statement used it.
 	InvokerUser, InvokerHost string
+
+	// hasNoEffect is true for the start or the rollback of an ALTER TABLE that MariaDB logs in two phases.
+	hasNoEffect bool
 }
 
 // Status variables of a Query event.
@@ -125,7 +128,7 @@ func (s *Statement) readStatusVariable(fields *cursor) error {
 		s.TimeZone = string(fields.readShortString())
 	case statusInvoker:
 		s.InvokerUser, s.InvokerHost = string(fields.readShortString()), string(fields.readShortString())
-	case statusMicroseconds:
+	case statusMicroseconds, statusMariaDBMicroseconds:
 		s.Time = s.Time.Add(time.Duration(fields.readUint(3)) * time.Microsecond)
 	case statusExplicitDefaultsForTimestamp:
 		s.LegacyTimestampDefaults = fields.readUint(1) == 0
@@ -139,8 +142,10 @@ func (s *Statement) readStatusVariable(fields *cursor) error {
 		s.HasLocalizedTimeNames = fields.readUint(2) != 0
 	case statusDatabaseCollation:
 		fields.readBytes(2)
-	case statusTablesForUpdate, statusDDLTransactionID:
+	case statusTablesForUpdate, statusDDLTransactionID, statusMariaDBXID:
 		fields.readBytes(8)
+	case statusMariaDBAlterPhase:
+		s.readMariaDBAlterPhase(fields)
 	case statusUpdatedDatabases:
 		for count := fields.readUint(1); count > 0 && count != databaseCountUnknown; count-- {
 			s.AccessedDatabases = append(s.AccessedDatabases, string(fields.readBytes(uint64(bytes.IndexByte(fields.data, 0)))))

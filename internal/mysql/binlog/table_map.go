@@ -108,7 +108,12 @@ func (m *TableMap) validateOptionalMetadata(table *catalog.Table) error {
 		case field == metadataSignedness:
 			err = validateSignedness(table, value.data)
 		case field == metadataDefaultCollation, field == metadataColumnCollations:
-			err = validateCollations(table, &value, field == metadataDefaultCollation)
+			validate := func(hasEntry func(catalog.Kind) bool) error {
+				return validateCollations(filterColumns(table, hasEntry), value, field == metadataDefaultCollation)
+			}
+			if err = validate(hasCollation); err != nil && validate(hasMariaDBCollation) == nil {
+				err = nil
+			}
 		case field == metadataColumnNames:
 			err = validateNames(table, &value)
 		}
@@ -133,8 +138,7 @@ func validateSignedness(table *catalog.Table, flags []byte) error {
 }
 
 // validateCollations reads either one collation per column, or a default and then pairs of index and collation.
-func validateCollations(table *catalog.Table, value *cursor, hasDefault bool) error {
-	columns := filterColumns(table, hasCollation)
+func validateCollations(columns []*catalog.Column, value cursor, hasDefault bool) error {
 	collations := make([]uint64, len(columns))
 	for i := range collations {
 		if i == 0 || !hasDefault {

@@ -31,4 +31,6 @@ const (
 	FeatureTermProofs Feature = 12
 	// FeatureManagedReverseStream: every member keeps state.Fence.ChannelControl, and obeys binlogserver.ReverseLimitRecordName.
 	FeatureManagedReverseStream Feature = 12
+	// FeatureMariaDBSource: every member reads MariaDB's binlog, and keeps state.Fence.ExemptAccounts.
+	FeatureMariaDBSource Feature = 12
 )

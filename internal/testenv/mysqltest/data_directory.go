@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -33,7 +34,7 @@ func (s *Server) createTemplate(ctx context.Context) (string, error) {
 	if slices.Contains(s.options, LowerCaseTableNames) {
 		options = append(options, LowerCaseTableNames)
 	}
-	program, err := os.Stat(filepath.Join(s.prefix, "bin", "mysqld"))
+	program, err := os.Stat(s.program)
 	if err != nil {
 		return "", err
 	}
@@ -62,6 +63,9 @@ func (s *Server) runInitialization(ctx context.Context, dataDirectory string, op
 	if err := os.RemoveAll(dataDirectory); err != nil {
 		return err
 	}
+	if s.isMariaDB {
+		return s.installMariaDB(ctx, dataDirectory)
+	}
 	scriptPath := filepath.Join(s.Directory, "initialize.sql")
 	script := fmt.Sprintf("CREATE USER root@'%%' IDENTIFIED BY '%s';\nGRANT ALL ON *.* TO root@'%%' WITH GRANT OPTION;\n", Password)
 	if err := os.WriteFile(scriptPath, []byte(script), 0o600); err != nil {
@@ -75,4 +79,20 @@ func (s *Server) runInitialization(ctx context.Context, dataDirectory string, op
 		return s.describeFailure("initialize mysqld", err)
 	}
 	return os.Remove(filepath.Join(dataDirectory, "auto.cnf"))
+}
+
+func (s *Server) installMariaDB(ctx context.Context, dataDirectory string) error {
+	scriptPath := filepath.Join(s.Directory, "initialize.sql")
+	script := fmt.Sprintf("FLUSH PRIVILEGES;\nDELETE FROM mysql.global_priv WHERE User = 'root' AND Host <> 'localhost';\n"+
+		"CREATE USER root@'%%' IDENTIFIED BY '%s';\nGRANT ALL ON *.* TO root@'%%' WITH GRANT OPTION;\n", Password)
+	if err := os.WriteFile(scriptPath, []byte(script), 0o600); err != nil {
+		return err
+	}
+	output, err := exec.CommandContext(ctx, filepath.Join(s.prefix, "bin", "mariadb-install-db"), "--no-defaults", "--basedir="+s.prefix, "--datadir="+dataDirectory,
+		"--auth-root-authentication-method=normal", "--skip-test-db", "--skip-name-resolve", "--extra-file="+scriptPath, "--tmpdir="+s.Directory,
+		"--innodb-log-file-size=4M", "--innodb-use-native-aio=OFF").CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("mariadb-install-db: %w\n%s", err, output)
+	}
+	return nil
 }

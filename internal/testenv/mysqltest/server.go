@@ -32,6 +32,9 @@ const MySQL57 = "--mysql-5.7"
 // MySQL80 is an option that selects the MySQL 8.0 in $MYSQL80_PREFIX.
 const MySQL80 = "--mysql-8.0"
 
+// MariaDB is an option that selects the MariaDB in $MARIADB_PREFIX, with the settings that a migration needs.
+const MariaDB = "--mariadb"
+
 // LowerCaseTableNames is an option that also applies to the initialization, as MySQL 8 requires.
 const LowerCaseTableNames = "--lower-case-table-names=1"
 
@@ -45,7 +48,10 @@ type Server struct {
 	// CommandPrefix, such as a taskset command, must execute its remaining arguments. It takes effect at the next Restart.
 	CommandPrefix []string
 
-	prefix      string
+	prefix string
+	// program is the path of the server.
+	program     string
+	isMariaDB   bool
 	options     []string
 	reservation *ports.Reservation
 	process     *os.Process
@@ -69,9 +75,16 @@ func Launch(ctx context.Context, directory string, options ...string) (*Server, 
 	} else if index := slices.Index(options, MySQL80); index >= 0 {
 		options, prefixVariable = slices.Concat(options[:index], options[index+1:]), "MYSQL80_PREFIX"
 	}
+	program, index := "bin/mysqld", slices.Index(options, MariaDB)
+	if index >= 0 {
+		options, prefixVariable, program = slices.Concat(options[:index], options[index+1:]), "MARIADB_PREFIX", "sbin/mariadbd"
+		versionOptions = []string{"--gtid-strict-mode=ON", "--binlog-format=ROW", "--sync-binlog=1"}
+	} else {
+		versionOptions = append(versionOptions, "--gtid-mode=ON", "--enforce-gtid-consistency=ON", "--character-set-server=utf8mb4")
+	}
 	prefix := os.Getenv(prefixVariable)
-	if _, err := os.Stat(filepath.Join(prefix, "bin", "mysqld")); err != nil || prefix == "" {
-		return nil, fmt.Errorf("%s must contain bin/mysqld, got %q", prefixVariable, prefix)
+	if _, err := os.Stat(filepath.Join(prefix, program)); err != nil || prefix == "" {
+		return nil, fmt.Errorf("%s must contain %s, got %q", prefixVariable, program, prefix)
 	}
 	reservation, err := ports.ReserveOne()
 	if err != nil {
@@ -82,6 +95,8 @@ func Launch(ctx context.Context, directory string, options ...string) (*Server, 
 		Port:        reservation.First,
 		Directory:   directory,
 		prefix:      prefix,
+		program:     filepath.Join(prefix, program),
+		isMariaDB:   index >= 0,
 		options:     slices.Concat(versionOptions, options),
 		reservation: reservation,
 	}
@@ -114,8 +129,8 @@ func (s *Server) Restart(ctx context.Context) error {
 	port := strconv.Itoa(s.Port)
 	command, err := s.buildCommand(context.WithoutCancel(ctx), append([]string{
 		"--bind-address=127.0.0.1", "--port=" + port, "--socket=mysqld.sock", "--skip-name-resolve",
-		"--server-id=" + port, "--gtid-mode=ON", "--enforce-gtid-consistency=ON", "--log-bin=binlog", "--relay-log=relay",
-		"--character-set-server=utf8mb4", "--local-infile=ON", "--max-connections=3000", "--innodb-use-native-aio=OFF",
+		"--server-id=" + port, "--log-bin=binlog", "--relay-log=relay",
+		"--local-infile=ON", "--max-connections=3000", "--innodb-use-native-aio=OFF",
 	}, s.options...)...)
 	if err != nil {
 		return err
@@ -187,7 +202,7 @@ func (s *Server) buildCommand(ctx context.Context, options ...string) (*exec.Cmd
 		defaults = "--defaults-file=" + path
 	}
 	arguments := slices.Concat(s.CommandPrefix, []string{
-		filepath.Join(s.prefix, "bin", "mysqld"),
+		s.program,
 		defaults, "--user=" + account.Username, "--basedir=" + s.prefix, "--plugin-dir=" + filepath.Join(s.prefix, "lib", "plugin"),
 		"--datadir=" + s.DataDirectory(), "--tmpdir=" + s.Directory, "--log-error=" + s.getErrorLogPath(),
 	}, options)

@@ -30,7 +30,8 @@ func (w *Workload) generateSchemaChange(random *rand.Rand) schemaChange {
 		return alter("DROP INDEX "+target.indexes[0], func() { target.indexes = target.indexes[1:] })
 	case choice == 3 && existing.dataType.widened != "":
 		return alter(fmt.Sprintf("MODIFY %s %s", existing.name, existing.dataType.widened), func() { target.columns[columnIndex].nullable = true })
-	case choice == 4 && !w.isMySQL57:
+	// MariaDB sometimes answers the rename of a JSON column with error 1054 for the column's implicit CHECK.
+	case choice == 4 && !w.isMySQL57 && (!w.isMariaDB || existing.dataType.definition != jsonType.definition):
 		name := w.newName("c")
 		return alter(fmt.Sprintf("RENAME COLUMN %s TO %s", existing.name, name), func() { target.columns[columnIndex].name = name })
 	case choice == 5:

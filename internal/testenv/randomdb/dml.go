@@ -43,7 +43,7 @@ func (t *table) generateAssignment(random *rand.Rand) string {
 	if assigned.dataType.definition == jsonType.definition && random.IntN(4) > 0 {
 		value = fmt.Sprintf(selectRandom(random,
 			"JSON_SET(%s, '$.a', %d)", "JSON_REPLACE(%s, '$.bb[1]', 'v%d', '$.bb[2].c', 1.25)", "JSON_REMOVE(%s, '$.bb[%d]')",
-			"JSON_SET(%s, '$.new%d', CAST('[1, {}]' AS JSON), '$.bb[9]', 0)", "JSON_REMOVE(JSON_SET(%s, '$.a', 'w%d'), '$.new1')",
+			"JSON_SET(%s, '$.new%d', JSON_ARRAY(1, JSON_OBJECT()), '$.bb[9]', 0)", "JSON_REMOVE(JSON_SET(%s, '$.a', 'w%d'), '$.new1')",
 		), assigned.name, random.IntN(3))
 	}
 	return fmt.Sprintf("%s = %s, counter = counter + 1", assigned.name, value)
@@ -77,9 +77,13 @@ func (w *Workload) generateStatement(random *rand.Rand) string {
 
 // generateTransaction returns the statements of one transaction, after the session's settings.
 func (w *Workload) generateTransaction(random *rand.Rand) []string {
+	rowImage := selectRandom(random, "FULL", "FULL", "MINIMAL", "NOBLOB")
+	if w.isMariaDB { // Any other has the table copied again.
+		rowImage = "FULL"
+	}
 	statements := []string{fmt.Sprintf(
 		"SET binlog_row_image = %s, /*!80000 binlog_transaction_compression = %s, binlog_row_value_options = '%s', */ foreign_key_checks = %d, time_zone = '%s'",
-		selectRandom(random, "FULL", "FULL", "MINIMAL", "NOBLOB"), selectRandom(random, "OFF", "OFF", "ON"), selectRandom(random, "", "PARTIAL_JSON"),
+		rowImage, selectRandom(random, "OFF", "OFF", "ON"), selectRandom(random, "", "PARTIAL_JSON"),
 		min(random.IntN(20), 1), selectRandom(random, "+00:00", "+05:30", "-08:00"))}
 	var body []string
 	for range 1 + random.IntN(4) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+
+	"github.com/transload/transload/internal/base/generic"
 )
 
 // column is a column that statements assign.
@@ -67,7 +69,7 @@ func (w *Workload) generateTable(random *rand.Rand) (*table, string) {
 		}
 	}
 	definitions = append(definitions, selectRandom(random,
-		"doubled BIGINT AS (counter * 2) VIRTUAL", "doubled BIGINT AS (counter * 2) STORED",
+		generic.IfElse(w.isMariaDB, "note TEXT DEFAULT 'x'", "doubled BIGINT AS (counter * 2) VIRTUAL"), "doubled BIGINT AS (counter * 2) STORED",
 		"updated_at TIMESTAMP(6) NOT NULL DEFAULT CURRENT_TIMESTAMP(6) ON UPDATE CURRENT_TIMESTAMP(6)",
 		w.selectByVersion("hidden INT DEFAULT 5 INVISIBLE", "unchecked INT DEFAULT 5 CHECK (unchecked < 0)"),
 		w.selectByVersion("derived INT DEFAULT (counter + 1)", "label CHAR(3) CHARACTER SET utf8mb4 DEFAULT 'a'")))

@@ -32,6 +32,8 @@ type Workload struct {
 	random  *rand.Rand
 	// isMySQL57 replaces the statements that need MySQL 8.
 	isMySQL57 bool
+	// isMariaDB replaces the definitions that cannot be migrated from it.
+	isMariaDB bool
 	// ignoresNameCase makes the names of tables, and of everything else, uppercase.
 	ignoresNameCase bool
 
@@ -49,7 +51,7 @@ func Create(ctx context.Context, pool *sql.DB, options Options) (*Workload, erro
 		return nil, err
 	}
 	defer connection.Close()
-	if err := connection.QueryRowContext(ctx, "SELECT @@version LIKE '5.7.%', @@lower_case_table_names > 0").Scan(&w.isMySQL57, &w.ignoresNameCase); err != nil {
+	if err := connection.QueryRowContext(ctx, "SELECT @@version LIKE '5.7.%', @@version LIKE '%MariaDB%', @@lower_case_table_names > 0").Scan(&w.isMySQL57, &w.isMariaDB, &w.ignoresNameCase); err != nil {
 		return nil, err
 	}
 	if _, err := connection.ExecContext(ctx, "ALTER DATABASE CHARACTER SET utf8mb4"); err != nil {

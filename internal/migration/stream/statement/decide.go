@@ -7,8 +7,11 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/mariadb"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/binlog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 )
 
@@ -60,6 +63,8 @@ func (p Policy) Decide(statement *Classified) Decision {
 		cause = errUsesInvalidTable
 	case !p.Selection.IncludesStatement(statement.Classification) || DropsUnknownTrigger(statement.Classification, p.Schema):
 		return Decision{Action: Skip}
+	case profile.ForBinlog(p.ServerVersion).HasMariaDBSyntax && !mariadb.IsRepeatable(statement.SQL, statement.Mode, statement.Classification):
+		cause = sqlerror.NewUnsupported("DDL of MariaDB that defines columns or a program")
 	default:
 		cause = p.rejectInexactText(statement)
 	}
