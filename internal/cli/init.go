@@ -2,11 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/transload/transload/internal/node/admin"
 )
 
 // initQuietPeriod covers the delays of an ordinary first start, which are not printed.
@@ -15,14 +18,16 @@ const initQuietPeriod = 3 * time.Second
 type initResult struct {
 	ClusterID string `json:"cluster_id"`
 	Leader    string `json:"leader"`
+	// IsFounded is false if the cluster existed before the command.
+	IsFounded bool `json:"founded"`
 }
 
 func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init",
-		Short: "Found a cluster of running, empty nodes, once",
+		Short: "Found a cluster of running, empty nodes, unless they have one",
 		Long: "Founds a cluster of the nodes' --peers, once all of them run with empty data directories.\n" +
-			"It fails, and changes nothing, if one of them has a cluster. A node that joins or rejoins a cluster does not need it.",
+			"If one of them has a cluster, it changes nothing, and succeeds once that has a leader. A node that joins or rejoins a cluster does not need it.",
 		Example: "  transload init --cluster db1:4000,db2:4000,db3:4000",
 	}
 	timeout := command.Flags().Duration("timeout", time.Minute, "time to wait for nodes that are still starting")
@@ -39,15 +44,22 @@ func newInitCommand() *cobra.Command {
 				fmt.Fprintln(session.progressOutput, "Still", printedCause)
 			}
 		})
-		if err != nil {
+		isFounded, outcome := err == nil, "cluster "+clusterID+" is founded"
+		if errors.Is(err, admin.ErrClusterExists) {
+			outcome = err.Error()
+		} else if err != nil {
 			return err
 		}
 		status, err := session.client.WaitForLeader(ctx)
 		if err != nil {
-			return fmt.Errorf("cluster %s is founded, but its leader is unknown; see `transload status`: %w", clusterID, err)
+			return fmt.Errorf("%s, but its leader is unknown; see `transload status`: %w", outcome, err)
 		}
-		return printResult(session, initResult{clusterID, status.Leader}, func(output io.Writer, result initResult) {
-			fmt.Fprintf(output, "Founded cluster %s. Its leader is %s.\n", result.ClusterID, result.Leader)
+		return printResult(session, initResult{status.Reporter.ClusterID, status.Leader, isFounded}, func(output io.Writer, result initResult) {
+			if result.IsFounded {
+				fmt.Fprintf(output, "Founded cluster %s. Its leader is %s.\n", result.ClusterID, result.Leader)
+			} else {
+				fmt.Fprintf(output, "Cluster %s already exists, and nothing was changed. Its leader is %s.\n", result.ClusterID, result.Leader)
+			}
 		})
 	})
 }

@@ -3,6 +3,7 @@ package operations
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -39,10 +40,11 @@ func TestInitFoundsOneClusterOnce(t *testing.T) {
 	requireCLIFailure(t, "Access denied", "init", "--password-file", passwordPath, "--cluster", cluster.FormatAddresses())
 
 	require.NoError(t, cluster.Nodes[2].Start(t.Context()))
-	require.Contains(t, clustertest.RunCLI(t, "init", "--cluster", cluster.Nodes[2].Address), "Founded cluster")
+	founded := regexp.MustCompile(`Founded cluster (\w+)`).FindStringSubmatch(clustertest.RunCLI(t, "init", "--cluster", cluster.Nodes[2].Address))
+	require.NotNil(t, founded)
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.WaitUntilServing(clustertest.NewContext(t)))
-		requireCLIFailure(t, "a cluster already exists", "init", "--cluster", node.Address)
+		require.Contains(t, clustertest.RunCLI(t, "init", "--cluster", node.Address), "Cluster "+founded[1]+" already exists, and nothing was changed")
 	}
 }
 
@@ -51,4 +53,7 @@ func TestInitRejectsNodesThatWouldFoundDifferentClusters(t *testing.T) {
 	first, second := clustertest.New(t, 1), clustertest.New(t, 1)
 	startWithoutInit(t, first.Nodes[0], second.Nodes[0])
 	requireCLIFailure(t, "different clusters", "init", "--cluster", first.FormatAddresses()+","+second.FormatAddresses())
+	first.RunCLI("init")
+	second.RunCLI("init")
+	requireCLIFailure(t, "belong to different clusters", "init", "--cluster", first.FormatAddresses()+","+second.FormatAddresses())
 }

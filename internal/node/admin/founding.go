@@ -59,7 +59,7 @@ func (c *Client) attemptFounding(ctx context.Context) (clusterID string, err err
 
 // selectEmptyNode returns the address of a running node, unless one has a cluster or two would found different clusters.
 func (c *Client) selectEmptyNode(ctx context.Context) (address string, err error) {
-	var founderAddress string
+	var founderAddress, memberAddress, clusterID string
 	var connectionErrors []error
 	for _, endpoint := range c.listEndpoints() {
 		callContext, cancel := context.WithTimeout(ctx, statusTimeout)
@@ -70,13 +70,18 @@ func (c *Client) selectEmptyNode(ctx context.Context) (address string, err error
 			connectionErrors = append(connectionErrors, err)
 		case err != nil:
 			return "", err
+		case reporter.ClusterID != "" && clusterID != "" && reporter.ClusterID != clusterID:
+			return "", fmt.Errorf("%s and %s belong to different clusters, %s and %s", memberAddress, endpoint.Address, clusterID, reporter.ClusterID)
 		case reporter.ClusterID != "":
-			return "", fmt.Errorf("%w: %s belongs to cluster %s", ErrClusterExists, endpoint.Address, reporter.ClusterID)
+			memberAddress, clusterID = endpoint.Address, reporter.ClusterID
 		case address == "":
 			address, founderAddress = endpoint.Address, reporter.FounderAddress
 		case reporter.FounderAddress != founderAddress:
 			return "", fmt.Errorf("%s and %s would found different clusters: start them with the same --peers", address, endpoint.Address)
 		}
+	}
+	if clusterID != "" {
+		return "", fmt.Errorf("%w: %s belongs to cluster %s", ErrClusterExists, memberAddress, clusterID)
 	}
 	if address == "" {
 		return "", foundingDelayError("a node to start: " + connectionErrors[0].Error())
