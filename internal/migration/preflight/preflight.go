@@ -10,7 +10,6 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/accounts"
-	"github.com/transload/transload/internal/sql/ddl"
 )
 
 // Severity says whether a finding prevents the migration.
@@ -111,11 +110,10 @@ type DefinitionChecker interface {
 }
 
 type checker struct {
-	options Options
-	conn    *source.Conn
-	report  Report
-	// lockedCopyTables is the result of listLockedCopyTables.
-	lockedCopyTables []ddl.Name
+	options    Options
+	conn       *source.Conn
+	report     Report
+	lockedCopy lockedCopyPlan
 	// accountFailures is load.ServerState.AccountFailures.
 	accountFailures map[accounts.Name]error
 	// accountsSize is load.ServerState.GetAccountsSize.

@@ -31,7 +31,7 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if c.lockedCopyTables, err = c.listLockedCopyTables(ctx); err != nil {
+	if c.lockedCopy, err = c.planLockedCopy(ctx); err != nil {
 		return err
 	}
 	plan := load.PlanSchema(&catalog.Catalog{NameCase: c.report.NameCase}, schema)
@@ -77,6 +77,9 @@ func (c *checker) checkDefinitions(ctx context.Context, schema *catalog.Catalog)
 	}
 }
 
+// clusterLimitErrors come from what the cluster lacks or limits, and not from a definition that is invalid on the source too.
+var clusterLimitErrors = []uint16{sqlerror.NotSupportedYet, sqlerror.ParseError, sqlerror.StackOverrunNeedMore, sqlerror.ViewRecursion, sqlerror.CapacityExceeded}
+
 func (c *checker) reportUnsupportedDefinition(kind, database, name string, cause error) {
 	if !slices.Contains(c.report.Databases, database) {
 		return
@@ -92,7 +95,7 @@ func (c *checker) reportUnsupportedDefinition(kind, database, name string, cause
 	}
 	subject, problem := kind+" "+catalog.QuoteQualifiedName(database, name), "it is copied, but the cluster refuses "+effect+": "+cause.Error()
 	const hint = "change or drop it on the source before the cutover"
-	if sqlerror.HasNumber(cause, sqlerror.NotSupportedYet) || sqlerror.HasNumber(cause, sqlerror.ParseError) {
+	if kind == "TABLE" || slices.ContainsFunc(clusterLimitErrors, func(number uint16) bool { return sqlerror.HasNumber(cause, number) }) {
 		c.addOmission(strings.ToLower(kind), database+"."+name, subject, problem, hint)
 	} else {
 		// It may be invalid on the source too, as a view of a dropped table is.
@@ -125,9 +128,12 @@ func (c *checker) readSchema(ctx context.Context) (*source.Schema, error) {
 
 func (c *checker) checkTable(table *catalog.Table, summary source.TableSummary) {
 	subject := "TABLE " + table.QualifiedName()
-	if slices.Contains(c.lockedCopyTables, ddl.GetTableName(table)) {
+	if slices.Contains(c.lockedCopy.copied, ddl.GetTableName(table)) {
 		c.addWarning(subject, "its engine is "+summary.Engine+", so it is copied under a read lock and compared during the cutover; on the cluster it is transactional and durable",
 			"check that the application does not expect writes to it to survive a ROLLBACK")
+	} else if byteCount, isOversized := c.lockedCopy.oversized[ddl.GetTableName(table)]; isOversized && !table.IsCopiedWithoutSnapshot() {
+		c.addError(subject, fmt.Sprintf("its engine %s has no consistent snapshots, and with its %d bytes the MyISAM and MEMORY tables exceed the %d MiB that are copied under a lock",
+			summary.Engine, byteCount, source.MaximumLockedCopyBytes>>20), "ALTER TABLE "+table.QualifiedName()+" ENGINE=InnoDB")
 	} else if !strings.EqualFold(summary.Engine, "InnoDB") && c.conn.Profile().HasStorageEngines && !table.IsCopiedWithoutSnapshot() {
 		c.addError(subject, "its engine "+summary.Engine+" has no consistent snapshots", "ALTER TABLE "+table.QualifiedName()+" ENGINE=InnoDB")
 	}

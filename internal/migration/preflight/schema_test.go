@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 )
 
 func TestEncryptedTableIsRefusedWithoutConsent(t *testing.T) {
@@ -20,4 +21,21 @@ func TestEncryptedTableIsRefusedWithoutConsent(t *testing.T) {
 	require.Equal(t, SeverityError, findings[0].Severity)
 	require.Empty(t, listFindings(Options{StoresUnencrypted: true}, encrypted))
 	require.Empty(t, listFindings(Options{}, "COMMENT='ENCRYPTION=''Y'''"))
+}
+
+func TestUnusableDefinitionBlocksUnlessItIsInvalidOnTheSource(t *testing.T) {
+	for _, test := range []struct {
+		kind     string
+		number   uint16
+		expected Severity
+	}{
+		{"VIEW", sqlerror.StackOverrunNeedMore, SeverityError}, {"VIEW", sqlerror.ViewRecursion, SeverityError},
+		{"TABLE", sqlerror.WrongArguments, SeverityError}, {"VIEW", sqlerror.NoSuchTable, SeverityWarning},
+	} {
+		c := checker{}
+		c.report.Databases = []string{"shop"}
+		c.reportUnsupportedDefinition(test.kind, "shop", "t", sqlerror.New(test.number, "cause"))
+		require.Len(t, c.report.Findings, 1)
+		require.Equal(t, test.expected, c.report.Findings[0].Severity, "%+v", test)
+	}
 }

@@ -32,8 +32,21 @@ type lockedCopy struct {
 
 // ListLockedCopyTables returns the MyISAM and MEMORY tables that isSelected, or none if they exceed MaximumLockedCopyBytes.
 func (c *Conn) ListLockedCopyTables(ctx context.Context, isSelected func(ddl.Name) bool) (tables []ddl.Name, err error) {
+	totalBytes := 0
+	err = c.VisitLockedCopyCandidates(ctx, isSelected, func(name ddl.Name, byteCount int) bool {
+		tables, totalBytes = append(tables, name), totalBytes+byteCount
+		return totalBytes <= MaximumLockedCopyBytes
+	})
+	if err != nil || totalBytes > MaximumLockedCopyBytes {
+		return nil, err
+	}
+	return tables, nil
+}
+
+// VisitLockedCopyCandidates calls visit, until it returns false, with the size of each MyISAM and MEMORY table without partitions that isSelected.
+func (c *Conn) VisitLockedCopyCandidates(ctx context.Context, isSelected func(ddl.Name) bool, visit func(name ddl.Name, byteCount int) bool) error {
 	if isSelected == nil || !c.profile.HasStorageEngines {
-		return nil, nil
+		return nil
 	}
 	// Without a size, this query opens no table.
 	rows, err := c.Query(ctx, "SELECT TABLE_SCHEMA, TABLE_NAME FROM information_schema.TABLES WHERE ENGINE IN ('MyISAM', 'MEMORY') "+
@@ -42,9 +55,8 @@ func (c *Conn) ListLockedCopyTables(ctx context.Context, isSelected func(ddl.Nam
 		err = c.Execute(ctx, DisableStatisticsCache)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	totalBytes := 0
 	for _, row := range rows {
 		name := ddl.Name{Database: row[0], Name: row[1]}
 		if !isSelected(name) {
@@ -53,15 +65,16 @@ func (c *Conn) ListLockedCopyTables(ctx context.Context, isSelected func(ddl.Nam
 		sizes, err := c.Query(ctx, "SELECT DATA_LENGTH + INDEX_LENGTH FROM information_schema.TABLES WHERE TABLE_SCHEMA = "+
 			catalog.QuoteString(name.Database)+" AND TABLE_NAME = "+catalog.QuoteString(name.Name)+
 			" AND CREATE_OPTIONS NOT LIKE '%partitioned%'") // A temporary table cannot have partitions.
-		for _, size := range sizes {
-			byteCount, _ := strconv.Atoi(size[0]) // NULL stays zero.
-			tables, totalBytes = append(tables, name), totalBytes+byteCount
+		if err != nil {
+			return err
 		}
-		if err != nil || totalBytes > MaximumLockedCopyBytes {
-			return nil, err
+		for _, size := range sizes {
+			if byteCount, _ := strconv.Atoi(size[0]); !visit(name, byteCount) { // NULL stays zero.
+				return nil
+			}
 		}
 	}
-	return tables, nil
+	return nil
 }
 
 // startWithLockedCopy calls start, which starts the snapshot's transactions, under a read lock on the tables that isSelected.
