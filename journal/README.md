@@ -121,6 +121,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Where to fold names](name-case.md)
 - [Operators and the planner](operators.md)
 - [Query shapes that no tuning had seen](new-query-shapes.md)
+- [Statements whose cost grew faster than their input](superlinear-statements.md)
 - [An expression evaluator of our own](expression-evaluator.md)
 - [Values that depend on MySQL's execution](plan-dependent-values.md)
 - [Answers that depend on MySQL's plan](plan-dependent-answers.md)

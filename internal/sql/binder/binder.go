@@ -27,8 +27,9 @@ const (
 // SystemTable is a table whose rows are computed.
 type SystemTable struct {
 	Columns []Column
-	// List is plan.SystemScan.List.
-	List func(ctx *expression.Context, request plan.SystemRequest) ([]expression.Row, error)
+	// The other fields are those of plan.SystemScan.
+	DatabaseColumns, TableColumns []int
+	List                          func(ctx *expression.Context, request plan.SystemRequest) ([]expression.Row, error)
 }
 
 // Relation is what a table name stands for. Exactly one pointer is set.

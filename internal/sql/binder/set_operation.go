@@ -82,30 +82,28 @@ func (b *binder) combineRelations(operator plan.SetOperator, isDistinct bool, le
 			IsDeclaredNotNull: first.IsDefinedNotNull() && second.IsDefinedNotNull(),
 		}
 	}
-	if operator == plan.Union {
-		retypeUnions(left.node, columns)
-	}
+	retypeSetOperations(left.node, columns)
+	retypeSetOperations(right.node, columns)
 	node := &plan.SetOperation{Operator: operator, IsDistinct: isDistinct, Left: left.node, Right: right.node, Output: b.allocateColumns(columns)}
 	return relation{node: node, columns: columns}
 }
 
-// retypeUnions converts the operands of a chain of unions directly to the types of columns, as MySQL does. 1, 1.00 and 'a' then give
-// '1', not '1.00'.
-func retypeUnions(node plan.Node, columns []Column) {
+// retypeSetOperations converts the operands of nested set operations directly to the types of columns, as MySQL does. 1, 1.00 and 'a' then
+// give '1', not '1.00'.
+func retypeSetOperations(node plan.Node, columns []Column) {
 	hasSimilarType := func(output *plan.Column, target Column) bool {
 		return output.ValueType.Class() == target.Type.Class() && output.ValueType.Collation == target.Type.Collation &&
 			output.ValueType.Kind != catalog.KindBinary
 	}
-	for {
-		union, isOperation := node.(*plan.SetOperation)
-		if !isOperation || union.Operator != plan.Union || slices.EqualFunc(union.Output, columns, hasSimilarType) {
-			return
-		}
-		for i, output := range union.Output {
-			output.ValueType = columns[i].Type
-		}
-		node = union.Left
+	operation, isOperation := node.(*plan.SetOperation)
+	if !isOperation || slices.EqualFunc(operation.Output, columns, hasSimilarType) {
+		return
 	}
+	for i, output := range operation.Output {
+		output.ValueType = columns[i].Type
+	}
+	retypeSetOperations(operation.Left, columns)
+	retypeSetOperations(operation.Right, columns)
 }
 
 // mergeColumnTypes returns the type of a column that holds the values of both types.

@@ -137,7 +137,8 @@ func (s *scope) bindStoredTable(node *ast.Table, reference *Reference) *table {
 
 func (s *scope) bindSystemTable(node *ast.Table, reference *Reference) *table {
 	name, columns := cmp.Or(node.Alias, reference.Name), reference.System.Columns
-	scan := &plan.SystemScan{Name: name, Output: s.allocateColumns(columns), List: reference.System.List}
+	scan := &plan.SystemScan{Name: name, Output: s.allocateColumns(columns), List: reference.System.List,
+		DatabaseColumns: reference.System.DatabaseColumns, TableColumns: reference.System.TableColumns}
 	bound := s.newTable(name, reference, relation{node: scan, columns: columns})
 	if strings.EqualFold(reference.Database, InformationSchema) {
 		bound.ignoresCase = true

@@ -71,6 +71,7 @@ func (d *derivedCache) add(key cacheKey, value any) {
 const (
 	variantOnly = -1 - iota
 	variantValue
+	variantExternal
 )
 
 // deriveOnce returns derive's result, which is kept for the statement if the argument is constant.
@@ -93,4 +94,15 @@ func deriveKeyed[T any](c *Call, index, variant int, derive func() T) T {
 		c.cache.add(key, result)
 	}
 	return result
+}
+
+// FindDerived returns the value that StoreDerived has kept for function since the last ClearCache, or nil.
+func (e *Environment) FindDerived(function *Function) any {
+	value, _ := e.cache.find(cacheKey{function, 0, variantExternal})
+	return value
+}
+
+// StoreDerived keeps a value that the caller derived from the constants of function. It requires that FindDerived returns nil or value.
+func (e *Environment) StoreDerived(function *Function, value any) {
+	e.cache.add(cacheKey{function, 0, variantExternal}, value)
 }

@@ -66,7 +66,9 @@ func (a *Argument) isComputedString() bool {
 
 // Function is an operator or function that is bound to its arguments. It is immutable.
 type Function struct {
-	Type *sqlvalue.Type
+	// ReadsPartOfDocument says that the first argument may be a JSON document, whose tree the function does not keep.
+	ReadsPartOfDocument bool
+	Type                *sqlvalue.Type
 	// IsVolatile says that equal arguments may give different results, as with RAND.
 	IsVolatile bool
 	// ReadsClock says that the function or one of its arguments depends on the statement's time, as NOW does.

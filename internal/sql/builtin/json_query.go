@@ -18,17 +18,17 @@ type node = binaryjson.Node
 var typeJSONResultText = sqlvalue.NewString(catalog.CollationUTF8MB4Binary, sqlvalue.CoercibilityLiteral, math.MaxUint32)
 
 var jsonQueryDefinitions = map[string]definition{
-	"json_extract":           {2, anyCount, bindJSONExtract},
+	"json_extract":           {2, anyCount, markPartialRead(bindJSONExtract)},
 	"exact temporal":         {2, 2, bindExactTemporal},
 	"truncated temporal":     {2, 2, bindTruncatedTemporal},
 	"untruncated json_value": {onErrorIndex + 2, onErrorIndex + 2, bindUntruncatedJSONValue},
-	"json_value":             {2, onErrorIndex + 2, bindJSONValue},
+	"json_value":             {2, onErrorIndex + 2, markPartialRead(bindJSONValue)},
 	"json_schema_valid":      {2, 2, bindJSONSchemaValid},
 	"json_unquote":           {1, 1, bindJSONUnquote},
 	"json_quote":             {1, 1, bindJSONQuote},
 	"json_valid":             {1, 1, bindJSONValid},
-	"json_contains":          {2, 3, bindJSONContains},
-	"json_contains_path":     {3, anyCount, bindJSONContainsPath},
+	"json_contains":          {2, 3, markPartialRead(bindJSONContains)},
+	"json_contains_path":     {3, anyCount, markPartialRead(bindJSONContainsPath)},
 	"json_overlaps":          {2, 2, bindJSONOverlaps},
 	"member of":              {2, 2, bindMemberOf},
 	"json_type": defineJSONProperty(1, sqlvalue.NewString(catalog.CollationUTF8MB4Binary, sqlvalue.CoercibilityLiteral, 17),
@@ -54,6 +54,17 @@ var jsonQueryDefinitions = map[string]definition{
 	"transload_json_binary": {1, 1, func(b *binder) *Function {
 		return newStrict(newBinaryType(math.MaxUint32), func(c *Call) datum { return string(c.getJSON(b.name, 0).AppendBinary(&c.Context, nil)) })
 	}},
+}
+
+// markPartialRead returns bind with Function.ReadsPartOfDocument.
+func markPartialRead(bind func(*binder) *Function) func(*binder) *Function {
+	return func(b *binder) *Function {
+		function := bind(b)
+		if function != nil {
+			function.ReadsPartOfDocument = true
+		}
+		return function
+	}
 }
 
 func isContainer(n *node) bool {
@@ -105,10 +116,18 @@ func (c *Call) getJSON(name string, index int) *sqlvalue.JSON {
 
 // getRoot returns nil if the argument is NULL.
 func (c *Call) getRoot(name string, index int) *node {
+	if document := c.getDocument(name, index); document != nil {
+		return document.GetRoot(&c.Context)
+	}
+	return nil
+}
+
+// getDocument returns nil if the argument is NULL.
+func (c *Call) getDocument(name string, index int) *sqlvalue.JSON {
 	if c.get(index).IsNull() {
 		return nil
 	}
-	return c.getJSON(name, index).GetRoot(&c.Context)
+	return c.getJSON(name, index)
 }
 
 // getPath reports false if the argument is NULL or invalid.
@@ -128,13 +147,15 @@ func (c *Call) getPath(index int, mustBeSingular bool) (path jsonpath.Path, isVa
 	return path, !c.HasFailed()
 }
 
-// findOne returns the value at the path in the argument at index, or root if there is no such argument.
-func (c *Call) findOne(root *node, index int) *node {
-	if root == nil || index >= c.count() {
-		return root
+// findOne returns the value at the path in the argument at index, or the root if there is no such argument. document may be nil.
+func (c *Call) findOne(document *sqlvalue.JSON, index int) *node {
+	if document == nil {
+		return nil
+	} else if index >= c.count() {
+		return document.GetRoot(&c.Context)
 	}
 	if path, isValid := c.getPath(index, true); isValid {
-		if matches := path.Find(root); len(matches) > 0 {
+		if matches := document.Find(&c.Context, path); len(matches) > 0 {
 			return matches[0]
 		}
 	}
@@ -142,33 +163,35 @@ func (c *Call) findOne(root *node, index int) *node {
 }
 
 func defineJSONProperty(maximumCount int, resultType *sqlvalue.Type, getProperty func(*node) datum) definition {
-	return definition{1, maximumCount, func(b *binder) *Function {
+	return definition{1, maximumCount, markPartialRead(func(b *binder) *Function {
 		return newLazy(resultType, func(c *Call) datum {
-			root := c.getRoot(b.name, 0)
-			if b.name == "json_length" && c.count() == 2 {
-				root = c.extractJSON(root)
+			var root *node
+			if document := c.getDocument(b.name, 0); b.name == "json_length" && c.count() == 2 {
+				root = c.extractJSON(document)
+			} else if document != nil && c.count() == 1 && b.name != "json_depth" {
+				root = document.GetOutline(&c.Context)
 			} else {
-				root = c.findOne(root, 1)
+				root = c.findOne(document, 1)
 			}
 			if root == nil {
 				return nil
 			}
 			return getProperty(root)
 		})
-	}}
+	})}
 }
 
 // extractJSON follows the paths in all arguments but the first. It returns nil for NULL.
-func (c *Call) extractJSON(root *node) *node {
+func (c *Call) extractJSON(document *sqlvalue.JSON) *node {
 	var matches []node
 	isSingular := c.count() == 2
-	for i := 1; i < c.count() && root != nil; i++ {
+	for i := 1; i < c.count() && document != nil; i++ {
 		path, isValid := c.getPath(i, false)
 		if !isValid {
 			return nil
 		}
 		isSingular = isSingular && path.IsSingular()
-		for _, match := range path.Find(root) {
+		for _, match := range document.Find(&c.Context, path) {
 			matches = append(matches, *match)
 		}
 	}
@@ -185,7 +208,7 @@ func (c *Call) extractJSON(root *node) *node {
 
 func bindJSONExtract(b *binder) *Function {
 	return newLazy(sqlvalue.TypeJSON, func(c *Call) datum {
-		if result := c.extractJSON(c.getRoot(b.name, 0)); result != nil {
+		if result := c.extractJSON(c.getDocument(b.name, 0)); result != nil {
 			return sqlvalue.NewJSON(*result)
 		}
 		return nil
@@ -271,12 +294,14 @@ func (c *Call) containsJSON(target, candidate *node) bool {
 	}
 }
 
-// newJSONPredicate returns a function that is NULL if one of its first two documents is.
+// newJSONPredicate returns a function that is NULL if one of its first two documents is. A third argument is a path in the first one.
 func newJSONPredicate(b *binder, test func(c *Call, first, second *node) datum) *Function {
 	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
-		if first := c.getRoot(b.name, 0); first != nil {
+		if document := c.getDocument(b.name, 0); document != nil {
 			if second := c.getRoot(b.name, 1); second != nil {
-				return test(c, first, second)
+				if first := c.findOne(document, 2); first != nil {
+					return test(c, first, second)
+				}
 			}
 		}
 		return nil
@@ -285,9 +310,6 @@ func newJSONPredicate(b *binder, test func(c *Call, first, second *node) datum) 
 
 func bindJSONContains(b *binder) *Function {
 	return newJSONPredicate(b, func(c *Call, target, candidate *node) datum {
-		if target = c.findOne(target, 2); target == nil {
-			return nil
-		}
 		return sqlvalue.NewBoolean(c.containsJSON(target, candidate))
 	})
 }
@@ -334,8 +356,8 @@ func bindMemberOf(b *binder) *Function {
 
 func bindJSONContainsPath(b *binder) *Function {
 	return newLazy(sqlvalue.TypeBoolean, func(c *Call) datum {
-		root := c.getRoot(b.name, 0)
-		if root == nil || c.get(1).IsNull() {
+		document := c.getDocument(b.name, 0)
+		if document == nil || c.get(1).IsNull() {
 			return nil
 		}
 		needsAll := c.getSearchesAll(b.name, 1)
@@ -344,7 +366,7 @@ func bindJSONContainsPath(b *binder) *Function {
 			if !isValid {
 				return nil
 			}
-			if isFound := len(path.Find(root)) > 0; isFound != needsAll {
+			if isFound := len(document.Find(&c.Context, path)) > 0; isFound != needsAll {
 				return sqlvalue.NewBoolean(isFound)
 			}
 		}

@@ -62,8 +62,10 @@ func bindJSONSearch(b *binder) *Function {
 		if root == nil || c.get(1).IsNull() {
 			return nil
 		}
-		// The search identifies a value by its address, so no two may share one.
-		root, searchesAll := new(cloneTree(*root)), c.getSearchesAll(b.name, 1)
+		searchesAll, hasPaths := c.getSearchesAll(b.name, 1), c.count() > firstPathIndex
+		if hasPaths { // The search identifies a value by its address, so no two may share one.
+			root = new(cloneTree(*root))
+		}
 		var starts []searchStart
 		for i := firstPathIndex; i < c.count(); i++ {
 			path, isValid := c.getPath(i, false)
@@ -74,25 +76,27 @@ func bindJSONSearch(b *binder) *Function {
 				starts = append(starts, searchStart{found, formatPathFromEnd(path)})
 			}
 		}
-		if c.count() <= firstPathIndex {
-			starts = []searchStart{{node: root}}
-		}
 		if c.HasFailed() || c.get(patternIndex).IsNull() {
 			return nil
 		}
 		pattern, paths := c.getLikePattern(patternIndex, escapeIndex, collation), map[*node][]byte{}
 		totalSize := 0
-		visitStrings(root, []byte("$"), func(text *node, path []byte) {
-			isComplete := !searchesAll && c.count() <= firstPathIndex && len(paths) > 0
+		var found []node
+		visitStrings(root, append(make([]byte, 0, 256), '$'), func(text *node, path []byte) {
+			isComplete := !searchesAll && len(found) > 0
 			if isComplete || c.shouldStop() || !pattern.match(sqlvalue.ViewString(text.Bytes)) || !c.fitsPacket(b.name, len(path)) {
 				return
 			}
 			// listFoundPaths makes a second copy.
-			if totalSize += 2 * len(path); c.FitsMemory(totalSize) {
+			switch totalSize += 2 * len(path); {
+			case !c.FitsMemory(totalSize):
+			case hasPaths:
 				paths[text] = bytes.Clone(path)
+			default:
+				found = append(found, node{Kind: binaryjson.KindString, Bytes: bytes.Clone(path)})
 			}
 		})
-		switch found := listFoundPaths(starts, paths); {
+		switch found = append(found, listFoundPaths(starts, paths)...); {
 		case len(found) == 0:
 			return nil
 		case len(found) == 1 || !searchesAll:
@@ -165,7 +169,7 @@ func visitStrings(n *node, path []byte, visit func(text *node, path []byte)) {
 	for i := range n.Children {
 		if child := &n.Children[i]; n.Kind == binaryjson.KindArray {
 			visitStrings(child, append(strconv.AppendInt(append(path, '['), int64(i), 10), ']'), visit)
-		} else {
+		} else if child.Kind == binaryjson.KindString || isContainer(child) {
 			visitStrings(child, appendMemberStep(path, child.Key), visit)
 		}
 	}

@@ -88,22 +88,21 @@ func bindJSONValue(b *binder) *Function {
 	}
 	b.checkConstants(step{1, func(c *Call, index int) { c.getPath(index, false) }})
 	return newLazy(resultType, func(c *Call) datum {
-		var root *node
+		var document *sqlvalue.JSON
 		if v := c.get(0); v.Type.Kind.IsText() && !v.IsNull() {
-			document, syntaxError := c.ParseJSON(v)
-			if syntaxError != nil {
+			var syntaxError *binaryjson.SyntaxError
+			if document, syntaxError = c.ParseJSON(v); syntaxError != nil {
 				c.Advise(sqlerror.InvalidJSONTextInParameter, messageInvalidJSON, 1, b.name, syntaxError.Cause, syntaxError.Offset)
 				return c.applyResponse(onErrorIndex, sqlerror.InvalidJSONTextInParameter, messageInvalidJSON, 1, b.name, syntaxError.Cause, syntaxError.Offset)
 			}
-			root = document.GetRoot(&c.Context)
 		} else {
-			root = c.getRoot(b.name, 0)
+			document = c.getDocument(b.name, 0)
 		}
 		path, isValid := c.getPath(1, false)
-		if root == nil || !isValid {
+		if document == nil || !isValid {
 			return nil
 		}
-		switch matches := path.Find(root); {
+		switch matches := document.Find(&c.Context, path); {
 		case len(matches) == 0:
 			return c.applyResponse(onEmptyIndex, sqlerror.MissingJSONValue, "No value was found by 'json_value' on the specified path.")
 		case len(matches) > 1:

@@ -158,7 +158,10 @@ func (f *regexpFunction) startSearch(c *Call, defaultOccurrence int) *search {
 	if c.HasFailed() {
 		return nil
 	}
-	s.Matcher = icuregex.NewMatcher(pattern)
+	// A key that exceeds the library's limit is stored as unknown, and must remain so.
+	if s.Matcher = icuregex.NewMatcher(pattern); !c.IsIndexKey {
+		setTimeLimit(s.Matcher, regexpTimeLimit)
+	}
 	s.Reset(s.text[s.start:])
 	return s
 }

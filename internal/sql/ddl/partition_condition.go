@@ -77,7 +77,17 @@ func formatPartitionCondition(table *catalog.Table, isSelected func(catalog.Part
 			alternatives = append(alternatives, "("+strings.Join(terms, " and ")+")")
 		}
 	}
-	return "(" + strings.Join(alternatives, " or ") + ")"
+	return "(" + joinAlternatives(alternatives) + ")"
+}
+
+// joinAlternatives returns the OR of conditions. It nests a long list, so that the height of its syntax tree is logarithmic.
+func joinAlternatives(conditions []string) string {
+	const maxChainLength = 256
+	if len(conditions) <= maxChainLength {
+		return strings.Join(conditions, " or ")
+	}
+	middle := len(conditions) / 2
+	return "(" + joinAlternatives(conditions[:middle]) + ") or (" + joinAlternatives(conditions[middle:]) + ")"
 }
 
 // formatHashFunction returns an expression for the number of a row's partition among count. MySQL hashes NULL as the smallest BIGINT.

@@ -23,7 +23,7 @@ func FormatPartitionSelection(table *catalog.Table, names []string) (membership,
 	for _, r := range listColumnRanges(table, isSelected, maxZoneOffset) {
 		alternatives = append(alternatives, r.formatCondition(catalog.QuoteIdentifier(table.Columns[findPartitionColumn(table)].Name)))
 	}
-	return formatPartitionCondition(table, isSelected), strings.Join(alternatives, " or "), nil
+	return formatPartitionCondition(table, isSelected), joinAlternatives(alternatives), nil
 }
 
 // ListSelectablePartitions returns the names of the partitions of table, or nil if it has none or is partitioned by KEY.

@@ -18,8 +18,7 @@ import (
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
-// compiledObjects caches the table expressions and stored programs of one catalog version. Expressions keep state while they
-// are evaluated, so sessions do not share them.
+// compiledObjects caches the table expressions and stored programs of one catalog version for one session.
 type compiledObjects struct {
 	// writtenTables has the results of listExclusiveTables. It may be nil.
 	writtenTables  map[*catalog.Object][]*catalog.Table
@@ -62,9 +61,13 @@ func (s *Session) getCompiled(schema *catalog.Catalog) *compiledObjects {
 	return &s.compiled
 }
 
+func (s *Session) newCompiledTableKey(table *catalog.Table) compiledTableKey {
+	return compiledTableKey{table, s.values.Mode, s.values.DivisionScaleIncrement, s.values.DefaultWeekFormat}
+}
+
 func (s *Session) getCompiledTable(table *catalog.Table) *compiledTable {
 	cache := s.getCompiled(s.statement.catalog)
-	key := compiledTableKey{table, s.values.Mode, s.values.DivisionScaleIncrement, s.values.DefaultWeekFormat}
+	key := s.newCompiledTableKey(table)
 	if key != cache.lastKey {
 		if cache.tables[key] == nil {
 			cache.tables[key] = newCompiledTable(table)
@@ -114,7 +117,7 @@ func (h writeHost) GetRules(ctx *expression.Context, table *catalog.Table) (*dml
 	if compiled.rules != nil {
 		return compiled.rules, nil
 	}
-	rules, err := dml.NewRules(table, func(text string) (*dml.RowExpression, error) { return h.session.compileRowExpression(ctx, table, text) })
+	rules, err := dml.NewRules(table, func(text string) (*dml.RowExpression, error) { return h.session.getRowExpression(ctx, table, text) })
 	if err == nil {
 		compiled.rules = rules
 	}

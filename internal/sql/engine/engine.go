@@ -68,10 +68,11 @@ type Engine struct {
 	memory     expression.MemoryPool
 	startTime  time.Time
 
-	statements     *plancache.Statements
-	plans          plancache.Plans[planKey, *queryPlan]
-	planBuildCount atomic.Int64
-	handles        handleMemory
+	statements      *plancache.Statements
+	plans           plancache.Plans[planKey, *queryPlan]
+	planBuildCount  atomic.Int64
+	handles         handleMemory
+	longExpressions sharedExpressions
 	// userVariableMemory has the size of the user variables of all sessions.
 	userVariableMemory memorybudget.Share
 	// lastQueriedTableID is the largest ID of a permanent table in any executed query, or in the catalog at the start.

@@ -1,13 +1,11 @@
 package executor
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
-	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // Values emits a row for each list of conversions.
@@ -29,33 +27,6 @@ type JSONTable plan.JSONTable
 // Run implements Operator.
 func (j *JSONTable) Run(ctx *expression.Context, emit func() error) error {
 	return j.Table.VisitRows(ctx, j.Document, j.Output, emit)
-}
-
-// SystemScan reads a system table. IsUsed and Required are as in plan.SystemRequest.
-type SystemScan struct {
-	Source   *plan.SystemScan
-	IsUsed   []bool
-	Required []expression.Expression
-}
-
-// Run implements Operator.
-func (s *SystemScan) Run(ctx *expression.Context, emit func() error) (err error) {
-	request := plan.SystemRequest{IsUsed: s.IsUsed, Required: make([]sqlvalue.Value, len(s.Required))}
-	for i, required := range s.Required {
-		if required != nil {
-			if request.Required[i], err = expression.EvaluateValue(ctx, required); err != nil {
-				return err
-			}
-		}
-	}
-	rows, err := s.Source.List(ctx, request)
-	for i := 0; i < len(rows) && err == nil; i++ {
-		for columnIndex, column := range s.Source.Output {
-			ctx.Registers[column.ID] = expression.NewValue(rows[i][columnIndex], column.ValueType).Datum
-		}
-		err = cmp.Or(emit(), ctx.CheckProgress())
-	}
-	return err
 }
 
 // Filter emits the rows of Input that satisfy all Conditions.

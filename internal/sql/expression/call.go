@@ -52,7 +52,9 @@ func NewCall(ctx *Context, name string, operands ...Expression) (_ Expression, e
 	if created.Function, err = builtin.Bind(&ctx.Settings, name, arguments); err != nil {
 		return nil, err
 	}
-	created.shortcut = findShortcut(name, operands)
+	if created.shortcut = findShortcut(name, operands); name == "or" && created.shortcut != nil && len(operands) >= minHashedAlternativeCount {
+		created.shortcut = newHashedDisjunction(created.Function, created.shortcut)
+	}
 	created.computeKnown(ctx)
 	return created, nil
 }
@@ -164,7 +166,13 @@ type callFrame struct {
 
 func (f *callFrame) EvaluateOperand(index int) sqlvalue.Datum {
 	datum, err := f.call.operandList[index].Eval(f.ctx)
-	if size := EstimateContentSize(datum); size >= minChargedValueSize && err == nil {
+	var size int
+	if document, isJSON := datum.(*sqlvalue.JSON); isJSON && index == 0 && f.call.Function.ReadsPartOfDocument {
+		size = document.GetCurrentSize()
+	} else {
+		size = EstimateContentSize(datum)
+	}
+	if size >= minChargedValueSize && err == nil {
 		err = f.memory.Grow(f.ctx, operandExpansion*size)
 	}
 	if err != nil {

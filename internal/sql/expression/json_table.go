@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/jsonpath"
+	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -127,6 +128,11 @@ func (c *JSONTableColumn) evaluate(state *State, element *binaryjson.Node, index
 
 // Convert fails for a value that a strict INSERT would not store.
 func (c *JSONTableColumn) Convert(state *State, node *binaryjson.Node) (sqlvalue.Datum, error) {
+	if number := int64(node.Bits); node.Kind == binaryjson.KindInt && c.Type.Kind.IsInteger() && !c.Type.Unsigned {
+		if minimum, maximum := rowcodec.GetIntegerRange(&c.Type); number >= minimum && number <= int64(maximum) {
+			return number, nil
+		}
+	}
 	detached := *node
 	detached.Key = nil
 	dryRun := sqlvalue.Context{Settings: state.Settings, Now: state.Now, IsStrict: true, RowNumber: 1, CheckMemory: state.CheckMemory}

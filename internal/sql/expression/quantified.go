@@ -99,7 +99,18 @@ func (q *Quantified) Eval(ctx *Context) (sqlvalue.Datum, error) {
 func (q *Quantified) getSet(ctx *Context) (*valueSet, error) {
 	return GetCached(ctx, q, func() (*valueSet, error) {
 		set := &valueSet{rows: q.rows, buckets: map[string][]sqlvalue.Datum{}}
-		err := q.Query.Operator.Run(ctx, func() error { return set.add(ctx, q.Query.getCurrentValue(ctx), q.NewOverflow) })
+		extremes := q.newExtremeMembers()
+		err := q.Query.Operator.Run(ctx, func() error {
+			if member := q.Query.getCurrentValue(ctx); extremes == nil || !extremes.add(ctx, member) {
+				return set.add(ctx, member, q.NewOverflow)
+			}
+			return nil
+		})
+		for _, member := range extremes.listMembers() {
+			if err == nil {
+				err = set.add(ctx, member, q.NewOverflow)
+			}
+		}
 		if err == nil && set.overflow != nil {
 			err = set.overflow.FinishWriting(ctx)
 		}

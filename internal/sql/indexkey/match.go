@@ -3,6 +3,7 @@ package indexkey
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
@@ -161,4 +162,22 @@ func listSignificantOperands(call *expression.Call) []plan.Expression {
 		return operands[:1]
 	}
 	return operands
+}
+
+// ComputesColumn reports whether e has the value of the generated column at columnIndex. As in MySQL, that ignores the rows for which a
+// write outside strict mode has cut the value to the column's length or range.
+func (m *Matcher) ComputesColumn(columnIndex int, e plan.Expression) bool {
+	column, t := &m.Table.Columns[columnIndex], e.Type()
+	switch kind := column.Type.Kind; {
+	case kind.IsInteger() && t.Kind.IsInteger(), kind == catalog.KindDate && t.Kind == kind:
+	case kind == catalog.KindDateTime && t.Kind == kind && column.Type.Scale >= t.Scale:
+	case (kind == catalog.KindVarChar || kind == catalog.KindText || kind == catalog.KindChar) && t.Kind.IsText() && t.Collation == column.Type.Collation &&
+		(kind != catalog.KindChar || !strings.Contains(t.Collation.Name(), "_0900_")): // CHAR drops trailing spaces, which a NO PAD collation compares.
+	case kind == catalog.KindVarBinary && t.IsBinaryString():
+	default:
+		return false
+	}
+	key := compileKey(m.Table, column.Generated.Expression)
+	return key != nil && !key.dependsOnTimeZone && !key.extractsWeek && !key.hasQuotient && !expression.Contains(key.Value, isUnstable) &&
+		m.isEquivalent(key, key.Value, e) && m.hasSameResults(key)
 }

@@ -3,10 +3,8 @@ package parser
 import "github.com/transload/transload/internal/mysql/sqlerror"
 
 const (
-	// MaxParenthesisDepth bounds nested parentheses.
-	MaxParenthesisDepth = 256
-	// maxDefinitionDepth replaces it in a table definition, whose stored text has parentheses around each operator of a chain.
-	maxDefinitionDepth = 4096
+	// MaxParenthesisDepth bounds nested parentheses. MySQL prints a view or table definition with a pair around each operator of a chain.
+	MaxParenthesisDepth = 4096
 	// MaxTreeHeight bounds the levels of a syntax tree, and so the stack of its recursive visitors. Each operator of a chain
 	// adds a level.
 	MaxTreeHeight = 20_000
@@ -37,10 +35,11 @@ func (c *cursor) addTreeLevel() {
 
 // checkLimits must be called for each element of any list, so that memory is reserved while the tree grows.
 func (c *cursor) checkLimits() {
-	if c.definition != nil && (c.ParenthesisDepth > maxDefinitionDepth || c.depth+c.height > MaxTreeHeight) {
-		c.Fail(sqlerror.NewUnsupported("a definition with more than %d nested parentheses or %d levels of operators", maxDefinitionDepth, MaxTreeHeight))
-	}
-	if c.ParenthesisDepth > MaxParenthesisDepth && c.definition == nil || c.depth+c.height > MaxTreeHeight {
+	switch {
+	case c.ParenthesisDepth <= MaxParenthesisDepth && c.depth+c.height <= MaxTreeHeight:
+	case c.definition != nil:
+		c.Fail(sqlerror.NewUnsupported("a definition with more than %d nested parentheses or %d levels of operators", MaxParenthesisDepth, MaxTreeHeight))
+	default:
 		c.Fail(sqlerror.New(sqlerror.StackOverrunNeedMore, "Thread stack overrun: the statement exceeds %d nested parentheses or %d levels of operators",
 			MaxParenthesisDepth, MaxTreeHeight))
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/expression"
-	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 type (
@@ -96,16 +95,20 @@ func (s *Scan) CanUseIndex(index *catalog.Index) bool {
 type SystemScan struct {
 	Name   string
 	Output []*Column
+	// DatabaseColumns and TableColumns have the indexes of the columns that name the database and the table which a row describes.
+	DatabaseColumns, TableColumns []int
 	// List returns rows that are aligned with Output. It must reach the session through ctx, because sessions share plans.
 	List func(ctx *expression.Context, request SystemRequest) ([]expression.Row, error)
 }
 
-// SystemRequest lets a system table omit work. Both slices are aligned with its columns.
+// SystemRequest lets a system table omit work. It may return rows that the request excludes.
 type SystemRequest struct {
-	// IsUsed is false for a column whose values are ignored.
+	// IsUsed is aligned with the columns, and false for one whose values are ignored.
 	IsUsed []bool
-	// Required has, where its Type is not nil, a value that the column must equal. Other rows may be returned too.
-	Required []sqlvalue.Value
+	// Database and Table, unless empty, are the required values of the DatabaseColumns and the TableColumns.
+	Database, Table string
+	// AcceptsName reports whether a row with these values in those columns may satisfy the query.
+	AcceptsName func(database, table string) bool
 }
 
 // Values returns rows of expressions, converted to the types of Output.

@@ -9,10 +9,14 @@ import (
 
 // analyze records the facts of a bound tree of which outputs are read, and counts the references to its columns.
 func (b *Builder) analyze(root plan.Node, outputs expression.ColumnSet) {
+	b.countOutputs(outputs)
+	b.analyzeNode(root)
+}
+
+func (b *Builder) countOutputs(outputs expression.ColumnSet) {
 	for _, id := range outputs {
 		b.referenceCounts[id]++
 	}
-	b.analyzeNode(root)
 }
 
 // analyzeNode visits the readers of a column before the node that defines it, so it skips the expressions of unread columns.
@@ -50,7 +54,10 @@ func (b *Builder) analyzeNode(node plan.Node) {
 			b.referenceCounts[key.Column.ID]++
 		}
 	case *plan.Derived:
-		if node.IsStoredOnce() {
+		if b.isReusable(node) {
+			b.reusableTables[node.Shared] = true
+		}
+		if b.isSharedByReferences(node) {
 			b.recordSharedUse(node)
 			b.countReferences(expression.ToExpressions(node.Columns())...)
 		}
@@ -58,8 +65,18 @@ func (b *Builder) analyzeNode(node plan.Node) {
 		b.countReferences(expressions...)
 	}
 	for _, input := range slices.Backward(inputs) {
-		b.analyzeNode(input)
+		recursion, isRecursion := node.(*plan.Recursion)
+		b.analyzeInput(input, isRecursion && input == recursion.Step)
 	}
+}
+
+// analyzeInput is analyzeNode for a node that, if isRepeated, is evaluated several times for each evaluation of its reader.
+func (b *Builder) analyzeInput(node plan.Node, isRepeated bool) {
+	if isRepeated {
+		b.repetitionDepth++
+		defer func() { b.repetitionDepth-- }()
+	}
+	b.analyzeNode(node)
 }
 
 // isComputed reports whether the statement may have to evaluate item.
@@ -78,9 +95,10 @@ func (b *Builder) countReferences(expressions ...plan.Expression) {
 		case *plan.Column:
 			b.referenceCounts[e.ID]++
 		case *expression.Exists:
-			b.analyzeNode(e.Query.Plan)
+			b.analyzeInput(e.Query.Plan, len(e.Query.Outer) > 0)
 		case *expression.Subquery:
-			b.analyze(e.Plan, expression.NewColumnSet(e.Columns...))
+			b.countOutputs(expression.NewColumnSet(e.Columns...))
+			b.analyzeInput(e.Plan, len(e.Outer) > 0)
 		default:
 			b.countReferences(e.Operands()...)
 		}

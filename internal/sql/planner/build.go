@@ -141,29 +141,10 @@ func (b *Builder) buildFilter(filter *plan.Filter, above request) (_ executor.Op
 	operator := &executor.Filter{Conditions: b.compileConditions(filter.Conditions)}
 	if scan, isSystemTable := filter.Input.(*plan.SystemScan); isSystemTable {
 		operator.Input = b.buildSystemScan(scan, filter.Conditions, below.required)
-	} else {
+	} else if operator.Input = b.buildStoredLookup(filter.Input, filter.Conditions, below.required); operator.Input == nil {
 		operator.Input, isOrdered = b.build(filter.Input, below)
 	}
 	return operator, isOrdered
-}
-
-// buildSystemScan passes on the equalities among conditions. Frameworks query each of their tables in turn, which would otherwise take
-// quadratic time.
-func (b *Builder) buildSystemScan(scan *plan.SystemScan, conditions []plan.Expression, required expression.ColumnSet) executor.Operator {
-	operator := &executor.SystemScan{Source: scan, IsUsed: make([]bool, len(scan.Output)), Required: make([]plan.Expression, len(scan.Output))}
-	own := expression.NewColumnSet(scan.Output...)
-	for i, output := range scan.Output {
-		operator.IsUsed[i] = required.Contains(output.ID)
-		for _, condition := range conditions {
-			operands := matchCall(condition, string(expression.Equal))
-			for side, value := range operands {
-				if column, isColumn := operands[1-side].(*plan.Column); isColumn && column.ID == output.ID && isFixed(value, own) {
-					operator.Required[i] = b.compile(value)
-				}
-			}
-		}
-	}
-	return operator
 }
 
 // isFixed reports whether e has one value while only the columns own change.
@@ -200,7 +181,9 @@ func (b *Builder) buildProject(project *plan.Project, above request) (executor.O
 		return input, isOrdered
 	}
 	slices.Reverse(items)
-	return &executor.Project{Input: input, Items: items}, isOrdered
+	operator := &executor.Project{Input: input, Items: items}
+	b.reduceBeforeSort(operator, above.required)
+	return operator, isOrdered
 }
 
 // listOrderColumns returns nil unless all keys are columns.

@@ -34,10 +34,16 @@ type Builder struct {
 	commonTables map[*plan.CommonTable]sharedRows
 	// sharedUses has, for each stored result, the columns that each analyzed reference reads, by the id of its first column.
 	sharedUses map[*plan.CommonTable]map[expression.ColumnID][]int
-	estimates  map[plan.Node]estimate
-	ranges     map[rangeKey]*measuredRange
+	// reusableTables has the tables for which isReusable held. repetitionDepth counts the correlated subqueries and recursive steps
+	// that are being analyzed, and restrictedTableCount the estimates of such tables with the conditions of a reference.
+	reusableTables                        map[*plan.CommonTable]bool
+	repetitionDepth, restrictedTableCount int
+	estimates                             map[plan.Node]estimate
+	ranges                                map[rangeKey]*measuredRange
 	// uncommittedCounts has the results of estimateUncommittedRows by table ID.
 	uncommittedCounts map[uint32]int
+	// generatedColumns is nil, or has the results of findGeneratedColumn.
+	generatedColumns map[generatedColumnKey]*plan.Column
 	// rewrittenQueries holds the results of rewriteSubquery.
 	rewrittenQueries map[plan.Node]plan.Node
 	// explainedNodes maps table accesses and joins to what they compute. It is nil except for EXPLAIN.
@@ -60,7 +66,7 @@ func NewBuilder(ctx *expression.Context, statistics *Statistics, columns *plan.A
 	return &Builder{ctx: ctx, statistics: statistics, columns: columns, referenceCounts: map[expression.ColumnID]int{},
 		subqueries: map[plan.Expression]plan.Expression{}, commonTables: map[*plan.CommonTable]sharedRows{}, estimates: map[plan.Node]estimate{},
 		ranges: map[rangeKey]*measuredRange{}, sharedUses: map[*plan.CommonTable]map[expression.ColumnID][]int{}, rewrittenQueries: map[plan.Node]plan.Node{},
-		uncommittedCounts: map[uint32]int{}}
+		uncommittedCounts: map[uint32]int{}, reusableTables: map[*plan.CommonTable]bool{}}
 }
 
 func (b *Builder) fail(err error) { b.err = cmp.Or(b.err, err) }

@@ -80,9 +80,18 @@ func selectColumns(columns []*plan.Column, columnIndexes []int) (selected []*pla
 	return selected
 }
 
+// isSharedByReferences reports whether the references to derived read one stored result, unless it depends on outer columns.
+func (b *Builder) isSharedByReferences(derived *plan.Derived) bool {
+	return b.reusableTables[derived.Shared] && derived.Shared.ReferenceCount > 1 || derived.IsStoredOnce()
+}
+
 func (b *Builder) buildDerived(derived *plan.Derived, above request) (executor.Operator, bool) {
 	columns := derived.Columns()
-	if !derived.IsStoredOnce() || len(plan.ListOuterColumns(derived)) > 0 {
+	if b.reusableTables[derived.Shared] && derived.Shared.ReferenceCount <= 1 {
+		rows := b.addStore(b.buildAll(derived.Input, above.required), columns, above.required)
+		return &executor.HashLookup{Input: rows, Saved: listSaved(derived, above.required), Outer: plan.ListOuterColumns(derived)}, false
+	}
+	if !b.isSharedByReferences(derived) || len(plan.ListOuterColumns(derived)) > 0 {
 		input, isOrdered := b.build(derived.Input, above)
 		return b.addStore(input, columns, above.required), isOrdered
 	}

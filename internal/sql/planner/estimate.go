@@ -55,6 +55,11 @@ func estimateConditionSelectivity(condition plan.Expression) (selectivity float6
 // serves reports whether the ranges of c account for condition.
 func (r *restriction) serves(c candidate, condition plan.Expression) bool {
 	indexes := r.listPositions(expression.ListColumns(condition))
+	for _, operand := range condition.Operands() {
+		if column := r.findGeneratedColumn(operand); column != nil {
+			indexes = append(indexes, r.FindColumnIndex(column.ID))
+		}
+	}
 	if !c.isRestricted || c.index == nil || len(indexes) == 0 {
 		return c.isRestricted || len(indexes) == 0
 	}
@@ -100,7 +105,9 @@ func (b *Builder) computeEstimate(node plan.Node) (total estimate) {
 			total.rowCount = 1
 		}
 	case *plan.Filter:
-		total.rowCount *= estimateSelectivity(node.Conditions...)
+		if total.rowCount *= estimateSelectivity(node.Conditions...); b.selectsOneTable(node) {
+			total.cost = total.rowCount
+		}
 	case *plan.Limit:
 		if node.Count != nil {
 			total.rowCount = min(total.rowCount, b.evaluateLimit(node.Count))

@@ -112,6 +112,9 @@ func (g *joinGraph) selectMethod(step *joinStep, leftRowCount float64) (matchCou
 	if nested.usesKeys || keys == nil {
 		cost = (cost + hashSetupCost) * max(whole.rowCount/maxHashedRows, 1)
 	}
+	if keys != nil && !nested.usesKeys && g.reusesHashTable(input) {
+		cost = leftRowCount * (hashProbeCost + hashMatchCost)
+	}
 	maxHashCost := step.cost
 	if nested.usesKeys && slices.ContainsFunc(append(listExpressions(step.conditions), plan.ListTreeExpressions(input.node)...), containsFallibleCall) {
 		maxHashCost /= fallibleHashPenalty

@@ -15,8 +15,8 @@ func (b *Builder) rewrite(root plan.Node) plan.Node { return b.pushConditions(b.
 func (b *Builder) normalize(node plan.Node) plan.Node {
 	original := node
 	switch typed := node.(type) {
-	case *plan.Derived: // Only one that changes its rows remains.
-		if !typed.IsStoredOnce() && (b.listStoredColumns(typed.Columns()) == nil || !isMaterialized(typed.Input)) {
+	case *plan.Derived: // Only one that is stored or changes its rows remains.
+		if !b.reusableTables[typed.Shared] && !typed.IsStoredOnce() && (b.listStoredColumns(typed.Columns()) == nil || !isMaterialized(typed.Input)) {
 			return b.normalize(typed.Input)
 		}
 	case *plan.Project:

@@ -16,10 +16,29 @@ func (b *Builder) pushConditions(node plan.Node, conditions []plan.Expression) p
 	case *plan.Join:
 		return b.pushIntoJoin(node, conditions)
 	case *plan.SetOperation:
-		return plan.AddFilter(plan.MapInputs(node, func(operand plan.Node) plan.Node {
-			return b.pushConditions(operand, b.copyToOperand(node, operand, conditions))
-		}), conditions)
+		return plan.AddFilter(b.pushIntoOperands(node, conditions), conditions)
+	case *plan.Derived:
+		if b.reusableTables[node.Shared] {
+			return b.pushIntoReusableTable(node, conditions)
+		}
 	}
+	return b.pushIntoInputs(node, conditions)
+}
+
+// pushIntoOperands returns node with copies of conditions on its operands. It puts none between the links of a chain of unions.
+func (b *Builder) pushIntoOperands(node *plan.SetOperation, conditions []plan.Expression) plan.Node {
+	previous := matchPreviousUnion(node)
+	return plan.MapInputs(node, func(operand plan.Node) plan.Node {
+		copies := b.copyToOperand(node, operand, conditions)
+		if previous != nil && operand == plan.Node(previous) {
+			return b.pushIntoOperands(previous, copies)
+		}
+		return b.pushConditions(operand, copies)
+	})
+}
+
+// pushIntoInputs is pushConditions for a node that is neither a filter, a join nor a set operation.
+func (b *Builder) pushIntoInputs(node plan.Node, conditions []plan.Expression) plan.Node {
 	var pushed, kept []plan.Expression
 	for _, condition := range conditions {
 		if moved := b.moveBelow(node, condition); moved != nil {

@@ -211,7 +211,9 @@ func (r *restriction) addComparison(target *keyrange.Conjunction, comparison exp
 func (r *restriction) addTerm(target *keyrange.Conjunction, comparison expression.Comparison, left, operand plan.Expression) bool {
 	column, isColumn := left.(*plan.Column)
 	if !isColumn {
-		return false
+		if column = r.findGeneratedColumn(left); column == nil {
+			return false
+		}
 	}
 	added := keyrange.Term{ColumnIndex: r.FindColumnIndex(column.ID), Comparison: comparison, Operand: len(r.operands)}
 	if added.ColumnIndex < 0 || !r.canSearchColumn(added.ColumnIndex) {

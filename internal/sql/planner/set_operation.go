@@ -16,9 +16,11 @@ func (b *Builder) buildSetOperation(node *plan.SetOperation, required expression
 	if node.Operator == plan.Union && !node.IsDistinct {
 		unread = all.Difference(required)
 	}
-	operator, right := b.buildOperand(node.Left, node.Output, unread, false), b.buildOperand(node.Right, node.Output, unread, false)
+	var operator, right executor.Operator
 	if node.Operator == plan.Union {
-		operator = &executor.Concatenation{Left: operator, Right: right}
+		operator = b.concatenateOperands(node, node, unread)
+	} else {
+		operator, right = b.buildOperand(node.Left, node.Output, nil, false), b.buildOperand(node.Right, node.Output, nil, false)
 	}
 	if node.IsDistinct {
 		operator = &executor.Distinct{Input: operator, Keys: keys, Saved: all}
@@ -27,6 +29,32 @@ func (b *Builder) buildSetOperation(node *plan.SetOperation, required expression
 		operator = &executor.Intersection{Left: operator, Right: right, Keys: keys, Saved: all, IsExcept: node.Operator == plan.Except}
 	}
 	return operator
+}
+
+// concatenateOperands converts the operands of node, a link of the chain of unions that ends at root, directly to the columns of root.
+// So each row is converted once, and only root removes duplicates.
+func (b *Builder) concatenateOperands(root, node *plan.SetOperation, unread expression.ColumnSet) executor.Operator {
+	var left executor.Operator
+	if previous := matchPreviousUnion(node); previous != nil && (root.IsDistinct || !previous.IsDistinct) {
+		left = b.concatenateOperands(root, previous, unread)
+	} else {
+		left = b.buildOperand(node.Left, root.Output, unread, false)
+	}
+	return &executor.Concatenation{Left: left, Right: b.buildOperand(node.Right, root.Output, unread, false)}
+}
+
+// matchPreviousUnion returns the left operand of a union if it is a union whose equal values remain equal in the columns of node, or else nil.
+func matchPreviousUnion(node *plan.SetOperation) *plan.SetOperation {
+	previous, isOperation := node.Left.(*plan.SetOperation)
+	if !isOperation || node.Operator != plan.Union || previous.Operator != plan.Union ||
+		!slices.EqualFunc(previous.Output, node.Output, func(inner, outer *plan.Column) bool {
+			a, b := inner.ValueType, outer.ValueType
+			return a.Class() == b.Class() && a.Collation == b.Collation && a.IsTimestampColumn() == b.IsTimestampColumn() &&
+				(a.Kind != catalog.KindBinary || a.Kind == b.Kind && a.Length == b.Length)
+		}) {
+		return nil
+	}
+	return previous
 }
 
 // buildOperand returns an operator that stores the columns of operand in those of output, except unread.

@@ -24,6 +24,9 @@ type Variable struct {
 	trigger *Invocation
 	// memory, if not nil, is charged for the content of cell.
 	memory *expression.MemoryAccount
+	// document is the last decoded value of a JSON variable, and documentCell the content of cell that it was decoded from.
+	document     *sqlvalue.JSON
+	documentCell rowcodec.Value
 }
 
 // CheckPrivilege requires a privilege of the trigger's definer on a column of NEW or OLD.
@@ -69,6 +72,7 @@ func (v *Variable) setCell(cell rowcodec.Value) {
 	if v.memory != nil {
 		v.memory.Release(len(*v.cell))
 	}
+	v.document, v.documentCell = nil, nil
 	if *v.cell = cell; v.isAssigned != nil {
 		*v.isAssigned = true
 	}
@@ -95,9 +99,17 @@ func (v *Variable) AssignAdjusted(ctx *expression.Context, value sqlvalue.Value)
 	v.setCell(dml.ReplaceNullTimestamp(ctx, v.column, storeAdjustedValue(ctx, v.column, value)))
 }
 
-// Decode is Read without the type.
+// Decode is Read without the type. It keeps a document, so that a loop over its elements takes linear time.
 func (v *Variable) Decode(state *expression.State) (sqlvalue.Datum, error) {
-	return state.Decode(&v.column.Type, *v.cell)
+	cell := *v.cell
+	if v.document != nil && len(cell) == len(v.documentCell) && &cell[0] == &v.documentCell[0] {
+		return v.document, nil
+	}
+	value, err := state.Decode(&v.column.Type, cell)
+	if document, isJSON := value.(*sqlvalue.JSON); isJSON && len(cell) > 0 && v.trigger == nil {
+		v.document, v.documentCell = document, cell
+	}
+	return value, err
 }
 
 // Read returns the value without checking a privilege.

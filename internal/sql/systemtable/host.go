@@ -61,4 +61,6 @@ type source struct {
 	// listed restricts the rows to the database or table of a SHOW statement or a filter. Only the former sees temporary tables.
 	listed            ast.Name
 	listsStoredTables bool
+	// acceptsName is plan.SystemRequest.AcceptsName.
+	acceptsName func(database, table string) bool
 }

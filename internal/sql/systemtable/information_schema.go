@@ -122,7 +122,7 @@ func (l *listing) add(values ...any) { l.rows = append(l.rows, values) }
 func (l *listing) isListed(databaseName, name string) bool {
 	foldName := l.schema.NameCase.FoldName // The tables of information_schema have uppercase names.
 	isSelected := (l.listed.Database == "" || l.listed.Database == databaseName) && (l.listed.Name == "" || foldName(l.listed.Name) == foldName(name))
-	return isSelected && (l.access == nil || l.access.CanSeeTable(databaseName, name))
+	return isSelected && l.acceptsName(databaseName, name) && (l.access == nil || l.access.CanSeeTable(databaseName, name))
 }
 
 func listSchemata(ctx *expression.Context, s *source) ([]expression.Row, error) {
@@ -154,24 +154,47 @@ func listRelations(describeTable func(*listing, *catalog.Table), describeView fu
 			describeTable(l, table)
 			return l.rows, nil
 		}
-		var tables []*catalog.Table
-		if s.listed.Database == "" || s.listed.Name == "" {
-			tables = l.schema.AllTables()
-		} else if table := l.schema.Table(s.listed.Database, s.listed.Name); table != nil {
-			tables = append(tables, table)
-		}
-		for _, table := range tables {
-			if describeTable != nil && l.isListed(table.Database, table.Name) {
-				describeTable(l, table)
+		if describeTable != nil {
+			for _, table := range l.listCandidateTables() {
+				if l.isListed(table.Database, table.Name) {
+					describeTable(l, table)
+				}
 			}
 		}
-		for _, view := range l.schema.AllObjects() {
-			if describeView != nil && view.Kind == catalog.ObjectView && l.isListed(view.Database, view.Name) {
-				describeView(l, view)
+		if describeView != nil {
+			for _, view := range l.listCandidateViews() {
+				if view.Kind == catalog.ObjectView && l.isListed(view.Database, view.Name) {
+					describeView(l, view)
+				}
 			}
 		}
 		return l.rows, nil
 	}
+}
+
+// listCandidateTables returns at least the tables that l.listed selects.
+func (l *listing) listCandidateTables() []*catalog.Table {
+	switch {
+	case l.listed.Database == "":
+		return l.schema.AllTables()
+	case l.listed.Name == "":
+		return l.schema.Tables(l.listed.Database)
+	}
+	if table := l.schema.Table(l.listed.Database, l.listed.Name); table != nil {
+		return []*catalog.Table{table}
+	}
+	return nil
+}
+
+// listCandidateViews returns at least the views that l.listed selects, and possibly other objects.
+func (l *listing) listCandidateViews() []*catalog.Object {
+	if l.listed.Database == "" || l.listed.Name == "" {
+		return l.schema.AllObjects()
+	}
+	if view := l.schema.Object(catalog.ObjectView, l.listed.Database, l.listed.Name); view != nil {
+		return []*catalog.Object{view}
+	}
+	return nil
 }
 
 // withSystemTables adds the tables of the system databases to the result of list.

@@ -22,7 +22,8 @@ func listRoutines(describe func(*listing, *program.Program) error) func(*express
 			return nil, err
 		}
 		for _, object := range l.schema.AllObjects() {
-			if object.Kind != catalog.ObjectProcedure && object.Kind != catalog.ObjectFunction || l.access != nil && !CanSeeRoutine(l.access, object) {
+			if object.Kind != catalog.ObjectProcedure && object.Kind != catalog.ObjectFunction || !l.acceptsName(object.Database, "") ||
+				l.access != nil && !CanSeeRoutine(l.access, object) {
 				continue
 			}
 			// A routine whose body cannot run here is still listed, so that a dump includes it.

@@ -92,8 +92,24 @@ func setCaseInsensitiveNames(columns []binder.Column) {
 
 func (d systemTableDefinition) bindTable(name string) *binder.SystemTable {
 	table := systemTable{d, ParseColumnList(name, d.columns)}
-	return &binder.SystemTable{Columns: table.columns, List: table.listRows}
+	bound := &binder.SystemTable{Columns: table.columns, List: table.listRows}
+	for i, column := range table.columns {
+		switch {
+		case column.Type.Collation != catalog.CollationUTF8MB3Binary:
+		case slices.Contains(databaseColumnNames, column.Name):
+			bound.DatabaseColumns = append(bound.DatabaseColumns, i)
+		case slices.Contains(tableColumnNames, column.Name):
+			bound.TableColumns = append(bound.TableColumns, i)
+		}
+	}
+	return bound
 }
+
+// The case-sensitive columns with these names have the database and the table that a row describes.
+var (
+	databaseColumnNames = strings.Fields("TABLE_SCHEMA INDEX_SCHEMA CONSTRAINT_SCHEMA TRIGGER_SCHEMA EVENT_OBJECT_SCHEMA ROUTINE_SCHEMA SPECIFIC_SCHEMA")
+	tableColumnNames    = strings.Fields("TABLE_NAME EVENT_OBJECT_TABLE")
+)
 
 type systemTable struct {
 	definition systemTableDefinition
@@ -101,12 +117,12 @@ type systemTable struct {
 }
 
 func (t systemTable) listRows(ctx *expression.Context, request plan.SystemRequest) ([]expression.Row, error) {
-	session := &source{Environment: ctx.Session.(Session).BeginSystemTableRead()}
+	session := &source{Environment: ctx.Session.(Session).BeginSystemTableRead(), acceptsName: request.AcceptsName}
 	// Frameworks query each of their tables in turn, which would take quadratic time without this restriction. That of a SHOW
 	// statement has precedence.
 	if session.listed = session.ShownName; session.listed == (ast.Name{}) {
 		foldName := session.GetNameCase().FoldName
-		session.listed = ast.Name{Database: foldName(t.findRequiredName(request, "TABLE_SCHEMA")), Name: foldName(t.findRequiredName(request, "TABLE_NAME"))}
+		session.listed = ast.Name{Database: foldName(request.Database), Name: foldName(request.Table)}
 		session.listsStoredTables = true
 	}
 	rows, err := t.definition.list(ctx, session)
@@ -123,19 +139,4 @@ func (t systemTable) listRows(ctx *expression.Context, request plan.SystemReques
 		}
 	}
 	return rows, err
-}
-
-// findRequiredName returns the value that request requires of a name column, or "".
-func (t systemTable) findRequiredName(request plan.SystemRequest, columnName string) string {
-	index := slices.IndexFunc(t.columns, func(column binder.Column) bool { return column.Name == columnName })
-	if index < 0 {
-		return ""
-	}
-	// Only a literal, a parameter or a function such as DATABASE yields to the column's collation.
-	name, isString := request.Required[index].Datum.(string)
-	if valueType := request.Required[index].Type; !isString || !valueType.Kind.IsText() || valueType.Coercibility <= sqlvalue.CoercibilityImplicit ||
-		!strings.HasPrefix(valueType.Collation.CharsetName(), "utf8") {
-		return ""
-	}
-	return strings.TrimRight(name, " ")
 }

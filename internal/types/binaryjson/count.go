@@ -6,9 +6,14 @@ func CountValues(encoded []byte) int {
 	if len(encoded) == 0 {
 		return 1
 	}
-	remaining := len(encoded) - 1
-	subtractChildren(&remaining, encoded[0], encoded[1:], 0)
-	return len(encoded) - max(remaining, 0)
+	return NewView(encoded).CountValues()
+}
+
+// CountValues returns the number of nodes that Decode would allocate for v.
+func (v View) CountValues() int {
+	remaining := len(v.data)
+	subtractChildren(&remaining, v.valueType, v.data, v.depth)
+	return 1 + len(v.data) - max(remaining, 0)
 }
 
 // subtractChildren subtracts the number of descendants of a value from remaining, and stops when that is exhausted.

@@ -1,6 +1,7 @@
 package binaryjson
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 )
@@ -71,7 +72,7 @@ func decodeDocument(memory *arena, encoded []byte) (root Node, err error) {
 func (d *decoder) decodeValue(n *Node, valueType byte, data []byte, depth int) error {
 	switch {
 	case valueType <= typeLargeArray:
-		return d.decodeContainer(n, valueType, data, depth)
+		return d.decodeContainer(n, View{valueType, data, depth})
 	case valueType <= typeDouble:
 		return decodeScalar(n, valueType, data)
 	case valueType == typeString:
@@ -115,46 +116,27 @@ func decodeScalar(n *Node, valueType byte, data []byte) error {
 	return nil
 }
 
-func (d *decoder) decodeContainer(n *Node, valueType byte, data []byte, depth int) error {
-	if depth >= MaxDepth {
-		return ErrTooDeep
+func (d *decoder) decodeContainer(n *Node, value View) error {
+	container, err := value.Open()
+	if d.budget -= container.headerSize; err != nil || d.budget < 0 {
+		return cmp.Or(err, ErrCorrupt)
 	}
-	isLarge := valueType == typeLargeObject || valueType == typeLargeArray
-	offsetSize, keyEntrySize := getOffsetSize(isLarge), 0
-	if n.Kind = KindArray; valueType <= typeLargeObject {
-		n.Kind, keyEntrySize = KindObject, offsetSize+2
+	if n.Kind = KindArray; value.IsObject() {
+		n.Kind = KindObject
 	}
-	if len(data) < 2*offsetSize {
-		return ErrCorrupt
-	}
-	count, size := int(readUint(data, offsetSize)), int(readUint(data[offsetSize:], offsetSize))
-	headerSize := 2*offsetSize + count*(keyEntrySize+1+offsetSize)
-	if d.budget -= headerSize; size > len(data) || headerSize > size || d.budget < 0 {
-		return ErrCorrupt
-	}
-	data = data[:size]
-	keyEntries, valueEntries := data[2*offsetSize:], data[2*offsetSize+count*keyEntrySize:]
-	n.Children = d.arena.allocateNodes(count)
+	n.Children = d.arena.allocateNodes(container.Count)
 	for i := range n.Children {
 		child := &n.Children[i]
 		if n.Kind == KindObject {
-			entry := keyEntries[i*keyEntrySize:]
-			offset, length := int(readUint(entry, offsetSize)), int(readUint(entry[offsetSize:], 2))
-			if d.budget -= length; offset+length > size || d.budget < 0 {
+			child.Key, err = container.getKey(i)
+			if d.budget -= len(child.Key); err != nil || d.budget < 0 {
 				return ErrCorrupt
 			}
-			child.Key = data[offset : offset+length : offset+length]
 		}
-		entry := valueEntries[i*(1+offsetSize):]
-		value := entry[1:]
-		if !isInlined(entry[0], isLarge) {
-			offset := int(readUint(value, offsetSize))
-			if offset < headerSize || offset > size {
-				return ErrCorrupt
-			}
-			value = data[offset:]
+		if value, err = container.GetChild(i); err == nil {
+			err = d.decodeValue(child, value.valueType, value.data, value.depth)
 		}
-		if err := d.decodeValue(child, entry[0], value, depth+1); err != nil {
+		if err != nil {
 			return err
 		}
 	}

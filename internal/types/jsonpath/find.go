@@ -51,6 +51,16 @@ func (t positionTable) getChild(parent match, index int) match {
 }
 
 func (p Path) find(root *binaryjson.Node, wrapsScalars bool) []*binaryjson.Node {
+	for ; len(p) > 0 && p[0].Kind == StepMember; p = p[1:] {
+		index, isFound := p[0].FindChild(root)
+		if !isFound {
+			return nil
+		}
+		root = &root.Children[index]
+	}
+	if len(p) == 0 {
+		return []*binaryjson.Node{root}
+	}
 	matches := []match{{node: root}}
 	// Only a descendants step can reach one value in two ways.
 	var positions positionTable
@@ -120,4 +130,30 @@ func (s Step) visitMatches(positions positionTable, parent match, visit func(mat
 	for i := first; i <= last; i++ {
 		visit(positions.getChild(parent, i))
 	}
+}
+
+// Descend follows the leading steps of p that select at most one value, without decoding anything. If isFound, Find of the remaining
+// steps in the result gives the matches of p in root.
+func (p Path) Descend(root binaryjson.View) (result binaryjson.View, remaining Path, isFound bool, err error) {
+	for ; len(p) > 0 && p[:1].IsSingular(); p = p[1:] {
+		step := &p[0]
+		if step.Kind == StepElement && !root.IsArray() && step.First.Resolve(1) == 0 {
+			continue
+		}
+		if step.Kind == StepElement && !root.IsArray() || step.Kind == StepMember && !root.IsObject() {
+			return root, nil, false, nil
+		}
+		container, err := root.Open()
+		index := step.First.Resolve(container.Count)
+		if isFound = index >= 0 && index < container.Count; err == nil && step.Kind == StepMember {
+			index, isFound, err = container.FindMember(step.Key)
+		}
+		if isFound && err == nil {
+			root, err = container.GetChild(index)
+		}
+		if !isFound || err != nil {
+			return root, nil, false, err
+		}
+	}
+	return root, p, true, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/types/binaryjson"
 	"github.com/transload/transload/internal/types/decimal"
+	"github.com/transload/transload/internal/types/jsonpath"
 	"github.com/transload/transload/internal/types/scalar"
 )
 
@@ -99,6 +100,8 @@ type JSON struct {
 	root    *binaryjson.Node
 	// size is 0 until Size has computed it.
 	size int
+	// decodedByteCount sums the parts of encoded that Find has decoded.
+	decodedByteCount int
 }
 
 // jsonNodeSize is the memory of one value of a decoded document, without its text.
@@ -121,6 +124,49 @@ func (j *JSON) GetRoot(c *Context) *binaryjson.Node {
 		j.root = &root
 	}
 	return j.root
+}
+
+// Find returns the values that path matches, which must not be modified. It decodes only the part of a stored document that the path
+// selects, until those parts add up to the whole.
+func (j *JSON) Find(c *Context, path jsonpath.Path) []*binaryjson.Node {
+	if j.root != nil || j.decodedByteCount >= len(j.encoded) || len(path) == 0 || !path[:1].IsSingular() {
+		return path.Find(j.GetRoot(c))
+	}
+	part, remaining, isFound, err := path.Descend(binaryjson.NewView(j.encoded))
+	if c.FailWith(err); !isFound || len(j.encoded) > maxUncheckedJSONSize && !c.FitsMemory(jsonNodeSize*part.CountValues()) {
+		return nil
+	}
+	root, byteCount, err := part.Decode()
+	c.FailWith(err)
+	j.decodedByteCount += byteCount
+	return remaining.Find(&root)
+}
+
+// GetOutline is GetRoot for a caller that reads of the children of the root only their number and their keys.
+func (j *JSON) GetOutline(c *Context) *binaryjson.Node {
+	if j.root != nil || j.decodedByteCount >= len(j.encoded) {
+		return j.GetRoot(c)
+	}
+	view := binaryjson.NewView(j.encoded)
+	if !view.IsArray() && !view.IsObject() {
+		return j.GetRoot(c)
+	}
+	container, err := view.Open()
+	if c.FailWith(err); len(j.encoded) > maxUncheckedJSONSize && !c.FitsMemory(jsonNodeSize*container.Count) {
+		return &binaryjson.Node{}
+	}
+	root, byteCount, err := container.DecodeOutline()
+	c.FailWith(err)
+	j.decodedByteCount += byteCount
+	return &root
+}
+
+// GetCurrentSize is Size without the tree of a document that has not been decoded.
+func (j *JSON) GetCurrentSize() int {
+	if j.root == nil {
+		return len(j.encoded)
+	}
+	return j.Size()
 }
 
 // AppendBinary appends the binary form of the document.

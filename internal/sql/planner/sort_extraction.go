@@ -1,0 +1,73 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/sql/executor"
+	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/sql/plan"
+)
+
+// The functions that reduce a large value, their first argument, to a part or a property of it. For valid constants as their other
+// arguments they neither fail nor warn.
+var (
+	jsonReductions = []string{"json_extract", "json_length", "json_type", "json_keys", "json_depth", "json_contains_path", "isnull"}
+	textReductions = []string{"left", "right", "substring", "length", "char_length", "isnull"}
+)
+
+// matchReduction returns the JSON, TEXT or BLOB column that e reduces, or nil.
+func matchReduction(e plan.Expression) *plan.Column {
+	call, isCall := e.(*expression.Call)
+	if !isCall || len(call.Operands()) == 0 {
+		return nil
+	}
+	column, isColumn := call.Operands()[0].(*plan.Column)
+	if !isColumn {
+		return nil
+	}
+	kind := column.ValueType.Kind
+	isJSON := kind == catalog.KindJSON && slices.Contains(jsonReductions, call.Name)
+	isText := (kind == catalog.KindText || kind == catalog.KindBlob) && slices.Contains(textReductions, call.Name)
+	if !isJSON && !isText || !isTrueForAll(call.Operands()[1:], func(argument plan.Expression) bool {
+		return expression.IsConstant(argument) && expression.IsMovable(argument) && (isJSON || argument.Type().Kind.IsInteger())
+	}) {
+		return nil
+	}
+	return column
+}
+
+// reduceBeforeSort changes project, and its input if that is a sort, so that the sort saves the parts of large values that project reads
+// instead of the values. required has the columns that the nodes above project read.
+func (b *Builder) reduceBeforeSort(project *executor.Project, required expression.ColumnSet) {
+	sort, isSort := project.Input.(*executor.Sort)
+	if !isSort {
+		return
+	}
+	var reduced []*plan.Column
+	for _, item := range project.Items {
+		required = required.Union(expression.ListColumns(expression.Replace(item.Value, func(e plan.Expression) plan.Expression {
+			if column := matchReduction(e); column != nil {
+				reduced = append(reduced, column)
+				return expression.Null
+			}
+			return nil
+		})))
+	}
+	omitted := expression.NewColumnSet(reduced...).Intersection(sort.Saved).Difference(required)
+	if len(omitted) == 0 {
+		return
+	}
+	early, saved := &executor.Project{Input: sort.Input}, sort.Saved.Difference(omitted)
+	for i, item := range project.Items {
+		project.Items[i].Value = expression.Replace(item.Value, func(e plan.Expression) plan.Expression {
+			if column := matchReduction(e); column == nil || !omitted.Contains(column.ID) {
+				return nil
+			}
+			part := b.NewColumn(e.Type())
+			early.Items, saved = append(early.Items, plan.Definition{Column: part, Value: e}), saved.Union(expression.NewColumnSet(part))
+			return part
+		})
+	}
+	sort.Input, sort.Saved = early, saved
+}
