@@ -3,6 +3,21 @@
 **Problem.** Half of a node's writes were its two logs: for a freight transaction 9.9 KB of Raft entries, up to 6.5 KB of zeros for new segments, and 14.1 KB of binlog.
 A day of binlog at 6,000 tx/s needed 7.3 TB.
 
+## Gains
+
+Bytes at the device for each freight transaction, each step added to the one before. One node with 200 MB at the start, 2,000 tx/s, 60 s after a warm-up of 70 s,
+one run each on a busy host: `MEMORY=5GiB WARMUP_SECONDS=70 bench/limited-disk.sh`. The LSM of so little data writes about 5 KB; that of 1.5 TB writes about 30.
+
+| Step | Written, KB | CPU, µs |
+|---|---|---|
+| `89daf07a` | 36.9 | 725 |
+| Recycle 24 segments | 29.4 | 729 |
+| Compress entries | 22.9 | 738 |
+| Compress the binlog | 12.7 | 793 |
+
+With `--memory 3GiB`, recycling gained nothing (30.5 and 31.0 KB), probably because a smaller memtable releases few segments at once.
+A single node pays for the compression of entries; the leader of a cluster paid for it before.
+
 ## Raft entries
 
 The leader already compressed each entry for the network, and every member stored the original. It now compresses once, in `Propose`.

@@ -25,8 +25,8 @@ const (
 	maximumRetainedCount = 16 << 20
 	// tailSegmentCount sets the log that is kept although no member needs it.
 	tailSegmentCount = 2
-	// flushSegmentCount sets the log that a restart may have to replay.
-	flushSegmentCount = 16
+	// flushSegmentCount sets the log that a restart may have to replay. It exceeds the log of a memtable and of the time of its paced flush.
+	flushSegmentCount = 24
 
 	// A pinned log may take pinBudgetFraction of the space that it could grow into. Beyond that the pin is released, and its member
 	// continues with a delta. No pin slows the writes: a member that a quorum needs holds the commits back by itself.

@@ -18,8 +18,8 @@ const (
 	// as many, so an idle log stays small.
 	initialSegmentSize = 1 << 20
 	zeroFillChunkSize  = 64 << 10
-	// maximumRecycledCount bounds the compacted files that await reuse. One flush releases up to 16 segments and those that were
-	// written during it, and each one that is removed instead is later filled with zeros again. Files beyond minimumRecycledCount
+	// maximumRecycledCount bounds the compacted files that await reuse. One flush releases up to 24 segments,
+	// and each one that is removed instead is later filled with zeros again. Files beyond minimumRecycledCount
 	// are kept only while the free space is freeSpaceFactor times their size, which is checked every spaceCheckInterval.
 	minimumRecycledCount, maximumRecycledCount = 4, 24
 	freeSpaceFactor                            = 8

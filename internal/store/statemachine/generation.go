@@ -129,7 +129,7 @@ func (m *Machine) activateGeneration(number int, mustExist bool) error {
 
 func (m *Machine) getStorageOptions() storage.Options {
 	options := storage.Options{
-		FS: m.options.FS, MemoryBudget: m.options.MemoryBudget, CachesRows: true, ShrinksCache: true, Logger: m.options.Logger,
+		FS: m.options.FS, MemoryBudget: m.options.MemoryBudget, CachesRows: true, ShrinksCache: true, PacesWrites: true, Logger: m.options.Logger,
 		OnFailure: func(err error) { _ = m.reportFailure(err) }, HasCompactionSpace: m.options.HasCompactionSpace,
 	}
 	if m.feed != nil {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"errors"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,8 +15,9 @@ type bufferedFile struct {
 	buffer *bufio.Writer
 }
 
-func newBufferedFile(file vfs.File) bufferedFile {
-	return bufferedFile{file, bufio.NewWriterSize(file, 256<<10)}
+// newBufferedFile writes to file through output.
+func newBufferedFile(file vfs.File, output io.Writer) bufferedFile {
+	return bufferedFile{file, bufio.NewWriterSize(output, 256<<10)}
 }
 
 func (f bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }

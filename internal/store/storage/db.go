@@ -24,6 +24,7 @@ type DB struct {
 	// stopCacheLimiter is nil without Options.ShrinksCache.
 	stopCacheLimiter func()
 	compactions      *compactionScheduler
+	pacer            *pacer
 	// unreclaimedBytes is the size of the largest key range that the last ReclaimSpace lacked the space to compact.
 	unreclaimedBytes atomic.Uint64
 	// rows is nil without Options.CachesRows, and after ReleaseRowCache.
@@ -51,6 +52,9 @@ func Open(directory string, options Options) (*DB, error) {
 	pebbleOptions.Experimental.CompactionScheduler = compactions
 	boundaries := &indexBoundaries{isBulkLoading: compactions.isBulkLoading}
 	pebbleOptions.Experimental.SpanPolicyFunc = boundaries.findSpanPolicy
+	pacer := &pebbleOptions.FS.(*orderingFS).pacer
+	pacer.isBulkLoading = compactions.isBulkLoading
+	pebbleOptions.AddEventListener(pacer.newEventListener())
 	if options.Predecessor != nil {
 		pebbleOptions.Cache = options.Predecessor.blockCache
 	} else {
@@ -69,6 +73,9 @@ func Open(directory string, options Options) (*DB, error) {
 	opened := &DB{pebbleReader: pebbleReader{reader: db}, db: db, emptyRanges: newEmptyRangeCache(db), filesystem: options.FS, directory: directory, failure: failure, blockCache: pebbleOptions.Cache}
 	opened.compactions = compactions
 	boundaries.db.Store(db)
+	if opened.pacer = pacer; options.PacesWrites {
+		pacer.db.Store(db)
+	}
 	if options.ShrinksCache {
 		opened.stopCacheLimiter = startCacheLimiter(opened.blockCache)
 	}
@@ -100,6 +107,7 @@ func (d *DB) Close() error {
 	if d.stopCacheLimiter != nil {
 		d.stopCacheLimiter()
 	}
+	defer d.pacer.suspend()()
 	return d.db.Close()
 }
 
@@ -132,6 +140,7 @@ func (b Batch) DeleteRange(start, end []byte) error { return b.batch.DeleteRange
 // Commit makes batch visible and releases it.
 func (d *DB) Commit(batch Batch) error {
 	d.hasUnflushedBatch = true
+	d.pacer.committedBytes.Add(int64(batch.batch.Len()))
 	if err := d.rows.Load().recordBatch(batch.batch, d.emptyRanges.getNextVersion()); err != nil {
 		return err
 	}
@@ -159,6 +168,7 @@ func (d *DB) Flush() error {
 
 // FlushConcurrently makes the batches committed before the call durable, while writes go on.
 func (d *DB) FlushConcurrently() error {
+	defer d.pacer.suspend()()
 	flushed, err := d.db.AsyncFlush()
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/generic"
 )
 
 // flushCategory is the category with which Pebble creates the output files of a flush.
@@ -23,6 +24,7 @@ type orderingFS struct {
 	onFailure          func(error)
 	// isOpening defers compactions, because pebble.Open starts one that is due and waits for its end.
 	isOpening atomic.Bool
+	pacer     pacer
 }
 
 func (fs *orderingFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
@@ -45,7 +47,7 @@ func (fs *orderingFS) Create(name string, category vfs.DiskWriteCategory) (file 
 		file = &compactionFile{File: file, hasSpace: fs.hasCompactionSpace, allowedBytes: spaceCheckInterval}
 	}
 	if err == nil && (category == compactionCategory || category == flushCategory) {
-		file = newBufferedFile(file)
+		file = newBufferedFile(file, pacedWriter{file, &fs.pacer, generic.IfElse(category == flushCategory, flushOutput, compactionOutput)})
 	}
 	return file, err
 }

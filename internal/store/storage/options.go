@@ -23,7 +23,8 @@ const (
 	// denseBlockSize applies with scale.UsesDenseStorage.
 	denseBlockSize = 64 << 10
 	// memtableCount is the number of memtables at which writes stall.
-	memtableCount = 4
+	memtableCount         = 4
+	l0CompactionThreshold = 16
 	// MaxReadAmplification is a value of Statistics.ReadAmplification above which a compaction is always due, so that a
 	// writer may wait for it to fall. It is far below the value at which storage stalls all writes.
 	MaxReadAmplification = 200
@@ -39,6 +40,8 @@ type Options struct {
 	CachesRows bool
 	// ShrinksCache makes the block cache smaller while the live heap is near the memory limit of the process.
 	ShrinksCache bool
+	// PacesWrites spreads the output of flushes and compactions over time, for a database that shares its disk with a log.
+	PacesWrites bool
 	// Predecessor, if set, is an open database whose block cache this one shares, so that one MemoryBudget bounds both.
 	Predecessor *DB
 	// MustExist refuses to create a database.
@@ -121,7 +124,7 @@ func newPebbleOptions(o Options) *pebble.Options {
 	options.LBaseMaxBytes = scale.Divide[int64](512 << 20)
 	// Pebble compacts L0 at half this many sublevels. Merging eight at once instead of two rewrites
 	// the level below a quarter as often; see journal/storage-tuning.md.
-	options.L0CompactionThreshold = 16
+	options.L0CompactionThreshold = l0CompactionThreshold
 	// That threshold counts the files that overlap at one key, but a chain of files that each overlap only the previous
 	// one also adds a sublevel for each. Only the number of files bounds the number of sublevels.
 	options.L0CompactionFileThreshold = MaxReadAmplification / 2

@@ -46,6 +46,7 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 func (d *DB) ReclaimSpace(ctx context.Context) error {
 	d.compactions.manualCount.Add(1)
 	defer d.compactions.manualCount.Add(-1)
+	defer d.pacer.suspend()()
 	if err := d.FlushConcurrently(); err != nil {
 		return err
 	}
