@@ -12,12 +12,13 @@ const (
 	estimateLifetime = time.Minute
 )
 
-// queueTimeout is half of the wait after which clients give up. The zero value is ready.
+// queueTimeout is two thirds of the longest wait after which clients give up, and at most their mean wait. A shorter one would spend
+// the processors on rejections and retries; see journal/login-admission.md. The zero value is ready.
 type queueTimeout struct {
 	// These describe the current series of abandoned waits.
 	firstTime, lastTime time.Time
 	waitCount           int
-	waitSum             time.Duration
+	waitSum, maxWait    time.Duration
 
 	estimate   time.Duration
 	expiryTime time.Time
@@ -26,11 +27,11 @@ type queueTimeout struct {
 func (q *queueTimeout) recordAbandonment(wait time.Duration) {
 	now := time.Now()
 	if now.Sub(q.lastTime) > maxSeriesGap || now.Sub(q.firstTime) > estimateLifetime {
-		q.firstTime, q.waitCount, q.waitSum = now, 0, 0
+		q.firstTime, q.waitCount, q.waitSum, q.maxWait = now, 0, 0, 0
 	}
-	q.lastTime, q.waitCount, q.waitSum = now, q.waitCount+1, q.waitSum+wait
+	q.lastTime, q.waitCount, q.waitSum, q.maxWait = now, q.waitCount+1, q.waitSum+wait, max(q.maxWait, wait)
 	if q.waitCount >= minSeriesLength && now.Sub(q.firstTime) >= minSeriesDuration {
-		q.estimate, q.expiryTime = max(minQueueTimeout, q.waitSum/time.Duration(2*q.waitCount)), now.Add(estimateLifetime)
+		q.estimate, q.expiryTime = max(minQueueTimeout, min(q.waitSum/time.Duration(q.waitCount), 2*q.maxWait/3)), now.Add(estimateLifetime)
 	}
 }
 

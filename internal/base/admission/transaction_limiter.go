@@ -20,7 +20,8 @@ const (
 	controlInterval, maxSchedulingDelay = 10 * time.Millisecond, 5 * time.Millisecond
 	// A transaction counts in its generation and the next, so that idle and blocked ones do not exclude others.
 	generationDuration = 500 * time.Millisecond
-	// After maxOrderedWait, the oldest waiter may be about to give up. It then gets only every oldestPeriod-th ticket, and the newest the others.
+	// After maxOrderedWait, or half of the queue's timeout, the oldest waiter may be about to give up. It then gets only every
+	// oldestPeriod-th ticket, and the newest the others.
 	maxOrderedWait, oldestPeriod = 2 * time.Second, 4
 )
 
@@ -138,7 +139,7 @@ func (l *TransactionLimiter) resolveWaiter(element *list.Element, ticket Ticket)
 func (l *TransactionLimiter) admitWaiters() {
 	for l.waiters.Len() > 0 && l.countOpen() < l.limit {
 		next := l.waiters.Front()
-		if l.admittedCount++; l.admittedCount%oldestPeriod != 0 && l.hasWaiterOlderThan(maxOrderedWait) {
+		if l.admittedCount++; l.admittedCount%oldestPeriod != 0 && l.hasWaiterOlderThan(min(maxOrderedWait, l.queueTimeout.getDuration()/2)) {
 			next = l.waiters.Back()
 		}
 		l.resolveWaiter(next, l.issueTicket())

@@ -106,3 +106,15 @@ func TestCrashOfAnApplicationDoesNotShortenTheQueueTimeout(t *testing.T) {
 		require.Equal(t, maxQueueTimeout, timeout.getDuration())
 	})
 }
+
+// A client that has spent a part of its timeout on a login gives up early. Halving such waits would multiply the rejections.
+func TestShortenedWaitsDoNotMultiplyTheRejections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var timeout queueTimeout
+		for index := range 10 * minSeriesLength {
+			time.Sleep(10 * time.Millisecond)
+			timeout.recordAbandonment(time.Duration(1+index%10) * 100 * time.Millisecond)
+		}
+		require.Equal(t, 550*time.Millisecond, timeout.getDuration())
+	})
+}
