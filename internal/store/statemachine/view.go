@@ -110,6 +110,16 @@ func (m *Machine) View() *View {
 	return view
 }
 
+// TakeReadTrace is storage.Snapshot.TakeReadTrace for the views. After the Machine has stopped, the trace is empty.
+func (m *Machine) TakeReadTrace(knownNumber uint64) storage.ReadTrace {
+	current, err := m.acquireVersion()
+	if err != nil {
+		return storage.ReadTrace{}
+	}
+	defer current.release()
+	return current.snapshot.TakeReadTrace(knownNumber)
+}
+
 // WaitForChange returns the applied state once its AppliedIndex is above index.
 func (m *Machine) WaitForChange(ctx context.Context, index uint64) (*State, error) {
 	for {

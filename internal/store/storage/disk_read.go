@@ -34,6 +34,8 @@ type readQueue struct {
 	// activityEnd is the end of the last diskActivityPeriod, as a time.Duration since creationTime.
 	activityEnd atomic.Int64
 	readerCount atomic.Int32
+	// missCount is the number of reads that have missed the page cache.
+	missCount atomic.Uint64
 
 	mutex       sync.Mutex
 	pending     []*pendingRead
@@ -79,6 +81,7 @@ func (q *readQueue) readAt(file vfs.File, buffer []byte, offset int64) (int, err
 	case !wouldBlock:
 		return file.ReadAt(buffer, offset)
 	}
+	q.missCount.Add(1)
 	defer func() {
 		q.readerCount.Add(-1)
 		q.activityEnd.Store(int64(time.Since(q.creationTime) + diskActivityPeriod))

@@ -33,6 +33,7 @@ type rowCache struct {
 	gaps             insertionGaps
 	prefixes         watchedPrefixes
 	readAroundScores [indexSlotCount]atomic.Int32
+	tracer           readTracer
 }
 
 func newRowCache(size int64) *rowCache {
@@ -57,6 +58,13 @@ type searchFunction func(dst, key []byte) (value []byte, found bool, err error)
 func (c *rowCache) readKey(snapshot pebbleReader, search searchFunction, dst, key []byte) (value []byte, found bool, err error) {
 	if c == nil {
 		return search(dst, key)
+	}
+	if c.tracer.isRecording.Load() {
+		defer func() {
+			if len(value)-len(dst) <= maxCachedValueSize {
+				c.tracer.recordRead(TracedRead{Key: key})
+			}
+		}()
 	}
 	rowKey := newCacheKey(recordOfRow, key)
 	if value, found, err = c.readCachedRow(snapshot.version, dst, rowKey); found {

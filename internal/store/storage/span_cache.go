@@ -85,6 +85,9 @@ type uncachedScanner interface {
 
 // openIterator is OpenIterator on the snapshot at version, which scanner reads. c may be nil.
 func (c *rowCache) openIterator(scanner uncachedScanner, version uint64, lower, upper []byte, reverse bool) (Iterator, error) {
+	if c != nil && upper != nil && c.tracer.isRecording.Load() {
+		c.tracer.recordRead(TracedRead{lower, upper, reverse})
+	}
 	if c == nil || !isSpan(lower, upper) || !c.isSpanUnchanged(lower, version) {
 		return scanner.openIterator(lower, upper, reverse)
 	}
