@@ -66,6 +66,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [What a rollback and `finish` left wrong on the old source](old-source-after-a-switch.md)
 - [The migration as a state machine](migration-state-machine.md)
 - [A freeze of a fixed number of round trips](fixed-freeze.md)
+- [Long writes and many counters at a cutover](long-writes-and-locked-instruments.md)
 - [Refused statements block the cutover](refused-statements-at-cutover.md)
 - [Writes in a freeze whose source is down](stalled-freeze.md)
 
@@ -74,6 +75,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [The Raft log and the Raft loop](raft-log.md)
 - [Linearizable reads](read-index.md)
 - [Failover time](failover.md)
+- [A new leader's caches](warm-successor.md)
 - [Old and empty disks](old-disks.md)
 - [Snapshots and bulk files](snapshots.md)
 - [Where a commit waits](commit-latency.md)

@@ -73,7 +73,7 @@ func (c *leaderController) drainStream(ctx context.Context, session fence.Sessio
 	if err := c.identifySource(ctx, session.Conn, current.Source.Address); err != nil {
 		return err
 	}
-	if err := c.comparer.ValidateSchemaInFreeze(ctx, session.Conn, current); err != nil {
+	if err := c.comparer.RevalidateSchema(ctx, session.Conn, current); err != nil {
 		return err
 	}
 	if err := c.unstreamed.ValidateInFreeze(ctx, session.Conn); err != nil {

@@ -30,6 +30,7 @@ type switchLeader struct {
 	controller *leaderController
 	// freezeStart is set by the first try to fence the source, so that the reported freeze includes retries.
 	freezeStart time.Time
+	longWrites  fence.LongWriteWaiter
 }
 
 func (l *switchLeader) OpenSession(ctx context.Context, current state.Record) (switchover.Session, error) {
@@ -109,6 +110,11 @@ func (s *switchSession) StopWrites(ctx context.Context) error {
 	}
 	if err := s.DisableSourceEvents(ctx, current); err != nil {
 		return err
+	}
+	if isRetry := !s.leader.freezeStart.IsZero(); isRetry && !current.Fence.IsExternal {
+		if err := s.leader.longWrites.WaitForFenceChance(ctx, s.Conn); err != nil {
+			return err
+		}
 	}
 	request := proxy.DrainRequest{AttemptNumber: current.AttemptNumber, IsCommitted: true}
 	drainedNodes, areAllDrained := s.leader.controller.drainProxies(ctx, current, request, func() {

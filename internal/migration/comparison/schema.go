@@ -50,8 +50,9 @@ func (c *Comparer) ValidateSchema(ctx context.Context, conn *source.Conn, curren
 	return err
 }
 
-// ValidateSchemaInFreeze repeats ValidateSchema, unless the fenced source of conn has executed no DDL since that began.
-func (c *Comparer) ValidateSchemaInFreeze(ctx context.Context, conn *source.Conn, current state.Record) error {
+// RevalidateSchema repeats ValidateSchema, unless the source of conn has executed no DDL since that began. Its call shortly before the
+// freeze usually leaves no work to the one in the freeze.
+func (c *Comparer) RevalidateSchema(ctx context.Context, conn *source.Conn, current state.Record) error {
 	if !conn.Profile().HasReplication {
 		return nil
 	}
@@ -59,7 +60,7 @@ func (c *Comparer) ValidateSchemaInFreeze(ctx context.Context, conn *source.Conn
 	if earlier := c.definitionsProof.Load(); err != nil || proof != "" && earlier != nil && *earlier == proof {
 		return err
 	}
-	return c.rejectMismatches(ctx, current)
+	return c.ValidateSchema(ctx, conn, current)
 }
 
 func (c *Comparer) rejectMismatches(ctx context.Context, current state.Record) error {

@@ -37,6 +37,16 @@ const proxiedWaitEndsCondition = "t.PROCESSLIST_ID IN " + proxiedSessionIDs + ` 
 	SELECT THREAD_ID FROM performance_schema.events_statements_current statement JOIN performance_schema.events_transactions_current USING (THREAD_ID)
 	WHERE AUTOCOMMIT = 'YES' AND statement.EVENT_NAME RLIKE '^statement/sql/(insert|replace|update|delete|load)')`
 
+// queryRowLockWaiters returns the connection IDs of the statements that wait for a row lock. condition needs Profile.ShowsRowLocks.
+func queryRowLockWaiters(ctx context.Context, conn *source.Conn, condition string) ([][]string, error) {
+	if !conn.Profile().ShowsRowLocks {
+		defer func() { _ = poll.Sleep(ctx, TransactionCacheIdleTime) }()
+		return conn.Query(ctx, "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX WHERE trx_state = 'LOCK WAIT'")
+	}
+	return conn.Query(ctx, "SELECT DISTINCT t.PROCESSLIST_ID FROM performance_schema.data_lock_waits w "+
+		"JOIN performance_schema.threads t ON t.THREAD_ID = w.REQUESTING_THREAD_ID WHERE t.PROCESSLIST_ID IS NOT NULL"+condition)
+}
+
 // interruptRowLockWaits interrupts each statement that waits for a row lock.
 //
 // The fence waits for running write statements, and blocks new ones. If a running one waits for a row
@@ -44,16 +54,10 @@ const proxiedWaitEndsCondition = "t.PROCESSLIST_ID IN " + proxiedSessionIDs + ` 
 // times out. With hot rows that is the normal case. The interrupted transactions could not have
 // committed after the fence anyway. An error with errKillDenied names a statement that keeps waiting.
 func interruptRowLockWaits(ctx context.Context, conn *source.Conn) error {
-	query := "SELECT DISTINCT t.PROCESSLIST_ID FROM performance_schema.data_lock_waits w " +
-		"JOIN performance_schema.threads t ON t.THREAD_ID = w.REQUESTING_THREAD_ID WHERE t.PROCESSLIST_ID IS NOT NULL"
-	if !conn.Profile().ShowsRowLocks {
-		query = "SELECT trx_mysql_thread_id FROM information_schema.INNODB_TRX WHERE trx_state = 'LOCK WAIT'"
-		defer func() { _ = poll.Sleep(ctx, TransactionCacheIdleTime) }()
-	}
-	rows, err := conn.Query(ctx, query)
+	rows, err := queryRowLockWaiters(ctx, conn, "")
 	if len(rows) > 0 && conn.Profile().ShowsRowLocks {
 		// Without the privileges for this query, the proxy is not in use.
-		if remaining, err := conn.Query(ctx, query+" AND NOT ("+proxiedWaitEndsCondition+")"); err == nil {
+		if remaining, err := queryRowLockWaiters(ctx, conn, " AND NOT ("+proxiedWaitEndsCondition+")"); err == nil {
 			rows = remaining
 		}
 	}

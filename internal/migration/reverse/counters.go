@@ -14,6 +14,8 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/unlogged"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -53,7 +55,7 @@ func (s *Stream) PrepareCounters(ctx context.Context, current state.Record) {
 		if WaitUntilSourceHasState(ctx, current, applied) != nil {
 			return
 		}
-		lagging, err := s.listLaggingCounters(ctx, conn, current, applied.Catalog.AllTables())
+		lagging, err := s.listLaggingCounters(ctx, conn, current, applied.Catalog.AllTables(), nil)
 		if err != nil || len(lagging) <= fence.MaintenanceBatchSize || passCount == maxPassCount {
 			return
 		}
@@ -85,8 +87,9 @@ func (c laggingCounter) estimateGrowth(earlierValue uint64) uint64 {
 	return growthFactor * min(c.nextValue-earlierValue, (maximum-min(c.nextValue, maximum))/rangeDivisor/growthFactor)
 }
 
-// listLaggingCounters requires a source that has the DDL of tables.
-func (s *Stream) listLaggingCounters(ctx context.Context, conn *source.Conn, current state.Record, tables []*catalog.Table) ([]laggingCounter, error) {
+// listLaggingCounters requires a source that has the DDL of tables. If it also has every row of sourceRows, which may be nil, a row with the
+// last value of a counter shows that the source's counter is beyond that value.
+func (s *Stream) listLaggingCounters(ctx context.Context, conn *source.Conn, current state.Record, tables []*catalog.Table, sourceRows *statemachine.View) ([]laggingCounter, error) {
 	cache := &s.counters
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -106,9 +109,17 @@ func (s *Stream) listLaggingCounters(ctx context.Context, conn *source.Conn, cur
 		if err != nil {
 			return nil, err
 		}
-		if cache.nextValues[table] = previous[table]; lastValue > 0 && lastValue >= previous[table] {
-			candidates, names = append(candidates, laggingCounter{table, min(lastValue, math.MaxUint64-1) + 1}), append(names, ddl.GetTableName(table))
+		if cache.nextValues[table] = previous[table]; lastValue == 0 || lastValue < previous[table] {
+			continue
 		}
+		if sourceRows != nil && table.FindIndexStartingWith([]int{table.FindAutoIncrementColumn()}) != nil {
+			if largest, err := schemachange.FindLargestAutoIncrement(ctx, sourceRows, table); err != nil {
+				return nil, err
+			} else if largest == lastValue {
+				continue
+			}
+		}
+		candidates, names = append(candidates, laggingCounter{table, min(lastValue, math.MaxUint64-1) + 1}), append(names, ddl.GetTableName(table))
 	}
 	if len(names) == 0 {
 		return nil, nil
@@ -134,7 +145,13 @@ func (s *Stream) copyCounters(ctx context.Context, session fence.Session, curren
 	if current.Reverse == nil {
 		return nil
 	}
-	lagging, err := s.listLaggingCounters(ctx, session.Conn, current, s.store.Machine.State().Catalog.AllTables())
+	view := s.store.Machine.View()
+	defer view.Close()
+	sourceRows := view
+	if session.Profile().UpdateKeepsCounter {
+		sourceRows = nil
+	}
+	lagging, err := s.listLaggingCounters(ctx, session.Conn, current, view.Catalog.AllTables(), sourceRows)
 	if err != nil {
 		return err
 	}

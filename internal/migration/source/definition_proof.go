@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+
+	"github.com/transload/transload/internal/sql/lexer"
 )
 
 // definitionCommands are the status counters of the statements that can change a table, a view, a trigger or a routine.
@@ -13,6 +15,20 @@ var definitionCommands = strings.Fields(`Com_alter_function Com_alter_procedure 
 	Com_drop_table Com_drop_trigger Com_drop_view Com_rename_table`)
 
 var definitionKeywordPattern = regexp.MustCompile(`(?i)(?:\b|\d)(?:ALTER|CREATE|DROP|RENAME)\b`)
+
+// mayChangeDefinition is false for a statement whose first token rules out DDL, whatever words its literals have. While a routine or
+// a prepared statement runs DDL, the process list shows that. The source may read a version comment differently, and MariaDB has SET STATEMENT.
+func mayChangeDefinition(statement string) bool {
+	if !definitionKeywordPattern.MatchString(statement) {
+		return false
+	}
+	cursor := lexer.NewCursor(statement, lexer.Mode{})
+	if cursor.Err() != nil || lexer.HasVersionComment(statement[:cursor.Token.Offset]) {
+		return true
+	}
+	return !cursor.IsAt("SELECT", "WITH", "(", "INSERT", "REPLACE", "UPDATE", "DELETE", "LOAD", "DO", "SHOW", "EXPLAIN", "PREPARE", "SET") ||
+		cursor.IsAt("SET") && cursor.Peek().Is("STATEMENT")
+}
 
 // ReadDefinitionsProof returns a value that differs after any DDL on a MySQL server, logged or not. It is "" while DDL may be running,
 // because the server counts a statement at its start.
@@ -27,7 +43,7 @@ func (c *Conn) ReadDefinitionsProof(ctx context.Context) (string, error) {
 	}
 	sessions, err := c.listSessions(ctx)
 	for _, running := range sessions {
-		if definitionKeywordPattern.MatchString(running.statement) {
+		if mayChangeDefinition(running.statement) {
 			return "", nil
 		}
 	}

@@ -31,6 +31,10 @@ const idColumn, commandColumn, timeColumn, stateColumn, statementColumn = 0, 4, 
 // sessionActivity is what a session of the source is doing.
 type sessionActivity struct{ state, statement string }
 
+func (a sessionActivity) isWaitingForTable() bool {
+	return a.state == stateMetadataLockWait || a.state == stateFlushWait
+}
+
 // listSessions returns the source's sessions by connection ID.
 func (c *Conn) listSessions(ctx context.Context) (map[uint32]sessionActivity, error) {
 	// information_schema.PROCESSLIST fails while any statement has a character beyond U+FFFF.
@@ -62,9 +66,7 @@ func (s *Snapshot) listLockWaiters(ctx context.Context, control *Conn) (map[uint
 		if err != nil {
 			return nil, err
 		}
-		maps.DeleteFunc(waiters, func(_ uint32, session sessionActivity) bool {
-			return session.state != stateMetadataLockWait && session.state != stateFlushWait
-		})
+		maps.DeleteFunc(waiters, func(_ uint32, session sessionActivity) bool { return !session.isWaitingForTable() })
 		for _, conn := range s.readers {
 			delete(waiters, conn.ConnectionID())
 		}

@@ -16,6 +16,8 @@ const MinProvenTableCount = 100
 
 // Counters has the next AUTO_INCREMENT value of each table.
 type Counters struct {
+	// lock is nil before LockInstruments.
+	lock   *instrumentLock
 	proof  counterProof
 	byName map[ddl.Name]sourceCounter
 }
@@ -32,10 +34,13 @@ func (c *Counters) Update(ctx context.Context, conn *source.Conn, selection sour
 	tables := slices.DeleteFunc(schema.AllTables(), func(table *catalog.Table) bool {
 		return table.FindAutoIncrementColumn() < 0 || table.IsInvalid() || !selection.IncludesDatabase(table.Database)
 	})
-	latest := Counters{byName: make(map[ddl.Name]sourceCounter, len(tables))}
+	latest := Counters{lock: c.lock, byName: make(map[ddl.Name]sourceCounter, len(tables))}
 	if len(tables) >= MinProvenTableCount && conn.Profile().HasActivityStatistics && !conn.Profile().LacksPerformanceSchema {
 		if latest.proof, err = readCounterProof(ctx, conn); err != nil {
 			return 0, err
+		}
+		if c.lock.isHeld(ctx) {
+			latest.proof.lock = c.lock
 		}
 	}
 	var changed, uncounted []ddl.Name

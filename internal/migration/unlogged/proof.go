@@ -64,15 +64,17 @@ type counterProof struct {
 	writeCounts map[ddl.Name]string
 	// cachedTables are in the source's table cache, which every write uses, also while an instrument is disabled.
 	cachedTables map[ddl.Name]bool
-	// cacheDigest covers the evictions from that cache, and the statements that remove a table from it or create one outside it.
-	cacheDigest string
+	// creationDigest covers the statements that create a table, and cacheDigest the other ways in which one leaves or bypasses that cache.
+	creationDigest, cacheDigest string
+	// lock, unless it is nil, was held from before this reading until after it.
+	lock *instrumentLock
 }
 
 func readCounterProof(ctx context.Context, conn *source.Conn) (counterProof, error) {
 	rowSets, err := conn.QueryAll(ctx, []string{
 		conn.Profile().FormatProcessQuery(), formatStatementCountQuery("alter_table", "rename_table", "truncate"), uncountedWritesQuery,
 		"SELECT OBJECT_SCHEMA, OBJECT_NAME, COUNT_WRITE FROM performance_schema.table_io_waits_summary_by_table",
-		"SHOW OPEN TABLES", formatStatementCountQuery("create_table", "flush", "analyze", "optimize", "repair", "create_index", "drop_index", "create_trigger", "drop_trigger"),
+		"SHOW OPEN TABLES", formatStatementCountQuery("create_table"), formatStatementCountQuery("flush", "analyze", "optimize", "repair", "create_index", "drop_index", "create_trigger", "drop_trigger"),
 		"SHOW GLOBAL STATUS LIKE 'Table_open_cache_overflows'",
 	})
 	if source.IsRejection(err) {
@@ -80,7 +82,10 @@ func readCounterProof(ctx context.Context, conn *source.Conn) (counterProof, err
 	} else if err != nil || len(rowSets[2]) > 0 {
 		return counterProof{}, err
 	}
-	proof := counterProof{computeDigest(rowSets[:2]), make(map[ddl.Name]string, len(rowSets[3])), map[ddl.Name]bool{}, computeDigest(rowSets[5:])}
+	proof := counterProof{
+		digest: computeDigest(rowSets[:2]), writeCounts: make(map[ddl.Name]string, len(rowSets[3])), cachedTables: map[ddl.Name]bool{},
+		creationDigest: computeDigest(rowSets[5:6]), cacheDigest: computeDigest(rowSets[6:]),
+	}
 	for _, row := range rowSets[4] {
 		proof.cachedTables[ddl.Name{Database: row[0], Name: row[1]}] = true
 	}
@@ -97,5 +102,6 @@ func (p counterProof) isUnchangedSince(earlier counterProof, name ddl.Name) bool
 
 // mayHaveUncountedChange reports whether the table may have been created again, or written while an instrument was disabled.
 func (p counterProof) mayHaveUncountedChange(earlier counterProof, name ddl.Name) bool {
-	return p.cachedTables[name] || p.cacheDigest != earlier.cacheDigest
+	isCountComplete := p.lock != nil && p.lock == earlier.lock
+	return p.creationDigest != earlier.creationDigest || !isCountComplete && (p.cachedTables[name] || p.cacheDigest != earlier.cacheDigest)
 }

@@ -4,8 +4,10 @@ package unlogged
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -96,6 +98,32 @@ func TestSnapshotReadsAgainWhateverMayHaveChanged(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, complete.byName, snapshot.Counters.byName, test.script)
 	}
+
+	// With the instruments locked, only a counted write costs a query for its table. A change of an instrument ends the lock.
+	require.NoError(t, application.Execute(t.Context(), "UPDATE performance_schema.threads SET INSTRUMENTED = 'YES'"))
+	countQueriesAfter := func(script string) int {
+		readSelectCount := func() int {
+			row, err := conn.QueryRow(t.Context(), "SHOW SESSION STATUS LIKE 'Com_select'", 2)
+			require.NoError(t, err)
+			count, err := strconv.Atoi(row[1])
+			require.NoError(t, err)
+			return count
+		}
+		earlierCount := readSelectCount()
+		readAfter(script)
+		return readSelectCount() - earlierCount
+	}
+	readAfter("DO 0")
+	unlockedCount := countQueriesAfter("DO 0")
+	// An overloaded host can delay the lock's monitor beyond its session's timeout.
+	require.Eventually(t, func() bool {
+		snapshot.Counters.LockInstruments(t.Context(), config)
+		readAfter("DO 0")
+		return countQueriesAfter("BEGIN; INSERT INTO t14 (id) VALUES (40); ROLLBACK") < unlockedCount-MinProvenTableCount/2
+	}, time.Minute, time.Millisecond)
+	require.EqualValues(t, 41, snapshot.Counters.byName[ddl.Name{Database: "d", Name: "t14"}].nextValue)
+	readAfter(fmt.Sprintf(setInstrument+"; BEGIN; INSERT INTO t15 VALUES (); ROLLBACK; "+setInstrument, "NO", "YES"))
+	require.EqualValues(t, 2, snapshot.Counters.byName[ddl.Name{Database: "d", Name: "t15"}].nextValue)
 
 	proof := snapshot.accountsProof
 	readAfter("INSERT INTO t0 VALUES ()")

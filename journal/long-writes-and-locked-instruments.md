@@ -1,0 +1,1 @@
+# Long writes and many counters at a cutover
