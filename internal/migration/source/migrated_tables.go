@@ -41,8 +41,19 @@ func ReadNontransactionalEngines(ctx context.Context, conn *Conn, selection Sele
 	return engines, err
 }
 
-// OpenTables makes the source open each table of names, in one round trip.
+// OpenTables makes the source open each table of names, in one round trip for each batch.
 func OpenTables(ctx context.Context, conn *Conn, names []ddl.Name) error {
+	// A batch about fits the server's receive window. If that stays closed for retransmissionTimeout, the kernel ends the connection.
+	const tablesPerBatch = 1000
+	for batch := range slices.Chunk(names, tablesPerBatch) {
+		if err := openTableBatch(ctx, conn, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func openTableBatch(ctx context.Context, conn *Conn, names []ddl.Name) error {
 	const tablesPerQuery = 50
 	var selects []string
 	for _, name := range names {
