@@ -1,1 +1,43 @@
 # Long writes and many counters at a cutover
+
+## A long write
+
+`super_read_only` waits for the running writes, and all new ones wait behind it. Each try gave up after 1 s and was repeated at once.
+Beside one `UPDATE` of 45 s, the source therefore committed 490 of 1,000 tx/s until the cutover timed out.
+
+| Option | Verdict |
+|---|---|
+| Longer pauses between the tries | It only dilutes the stalls. |
+| Classify the process list by the first token | It misses `SELECT ... FOR UPDATE` and `LOCK TABLES`, and would wait for writes to temporary tables, which block nothing. It is used after a failed try, on sources that hide metadata locks. |
+| List the holders of the global intention lock | Chosen. They are exactly the sessions for which the fence waits. Those that wait for a row lock are left out, because the fence interrupts them. |
+
+Now the source keeps 1,000 of 1,000 tx/s, with a longest gap of 0.07 s, and the error names the connection.
+
+Waiting until no long write runs would never fence a batch job whose statements follow each other without a gap, whereas blind tries did, at about every second statement.
+So a try also begins 0.6 s before a statement reaches the duration of its predecessor. A batch with irregular durations can still outlast the timeout.
+
+The first version waited for every write of one second, also before the first try. The process list counts ticks of the clock, so that included arbitrarily short writes, and proxied clients are already held by then.
+
+## A word in a running statement
+
+Any running statement with `create`, `alter`, `drop` or `rename` in its text voided the proof that no DDL had run, so the freeze compared all definitions: 3.7 s for 20,000 tables.
+The first token now decides, and a void proof is renewed once before the freeze.
+
+Still open: `CREATE TEMPORARY TABLE` counts as `Com_create_table`. An application that runs it all the time gets that comparison, and a read of all counters, in each freeze.
+
+## The counters
+
+An equal `COUNT_WRITE` proves nothing if an instrument was off for a moment. So the freeze also read the counters of all cached tables, or of all tables after any eviction from that cache, which is the normal case with 20,000 tables.
+
+| Option | Verdict |
+|---|---|
+| Read them after the freeze | It would notice the same, but after the first inserts. |
+| Look for the `UPDATE` of an instrument in the statement digests | Prepared statements have none. |
+| `LOCK TABLES ... READ` on the five tables that control the instruments | Chosen. The holder gives way to a waiter, and the freeze then reads as before. |
+
+A rollback asked the source for the counter of each table that was written since the last pass. Now a stored row with the counter's last value answers that, except on MySQL 5.7, where an `UPDATE` advances no counter.
+
+## What stands in the way
+
+MySQL computes each row of `table_io_waits_summary_by_table` by a pass over all open table handles. For 20,000 tables that took 0.27 s on a quiet host and 1 to 2 s on an overloaded one, and it is the only evidence of a rolled-back insert.
+The counters of the tables that were written in the last second must be read too. MariaDB has no such counts, so its freeze reads every counter.

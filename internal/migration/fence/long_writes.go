@@ -156,7 +156,7 @@ func selectBlocker(ctx context.Context, conn *source.Conn, writes []source.Runni
 
 // listGlobalLockHolders returns nothing if the source does not show them.
 func listGlobalLockHolders(ctx context.Context, conn *source.Conn) ([]source.RunningStatement, error) {
-	if !conn.Profile().HasActivityStatistics {
+	if !conn.Profile().HasActivityStatistics || conn.Profile().LacksPerformanceSchema {
 		return nil, nil
 	}
 	rows, err := conn.Query(ctx, globalLockHoldersQuery)

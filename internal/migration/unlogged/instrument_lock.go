@@ -35,7 +35,7 @@ func (c *Counters) LockInstruments(ctx context.Context, config source.Config) {
 	if err != nil {
 		return
 	}
-	if !conn.Profile().HasActivityStatistics || conn.Execute(ctx, lockSessionSetup, lockStatement) != nil {
+	if !conn.Profile().HasActivityStatistics || conn.Profile().LacksPerformanceSchema || conn.Execute(ctx, lockSessionSetup, lockStatement) != nil {
 		conn.Close()
 		return
 	}
