@@ -17,6 +17,8 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
@@ -136,7 +138,14 @@ func TestSnapshotReadsAgainWhateverMayHaveChanged(t *testing.T) {
 		readAfter(script)
 		expected, err := load.ReadServerState(t.Context(), conn)
 		require.NoError(t, err)
-		require.Equal(t, expected, snapshot.Server, script)
-		require.Equal(t, strings.Contains(script, "Insert_priv"), assert.ObjectsAreEqual(previous, expected), script)
+		require.Equal(t, describeServerState(t, expected), describeServerState(t, snapshot.Server), script)
+		require.Equal(t, strings.Contains(script, "Insert_priv"), assert.ObjectsAreEqual(describeServerState(t, previous), describeServerState(t, expected)), script)
 	}
+}
+
+// describeServerState returns the fields of server, with the records of its accounts in place of their cache.
+func describeServerState(t *testing.T, server *load.ServerState) []any {
+	var transaction logentry.Transaction
+	require.NoError(t, server.AddToTransaction(&transaction, &statemachine.State{}))
+	return []any{server.Settings, server.CutoverSettings, server.AccountNames, server.AccountFailures, transaction.Records}
 }
