@@ -22,8 +22,8 @@ commits again, and silently omits the other servers' transactions.
 
 ## Snapshots
 
-The first plan read `Binlog_snapshot_position` in each reader's transaction, as `mariadb-dump` does. From memory of the server's source, that value
-passes through one buffer for all sessions, so a concurrent `SHOW STATUS` could replace it; this was not reproduced. The snapshot uses a proof that
+The first plan read `Binlog_snapshot_position` in each reader's transaction, as `mariadb-dump` does. The server keeps that value
+in one static variable for all sessions, so a concurrent `SHOW STATUS` could replace it; this was not reproduced. The snapshot uses a proof that
 such a value can only fail: the set is read, the last visible commit is at the binlog's end, the readers start, and the set is unchanged.
 If commits never pause, `BACKUP STAGE BLOCK_COMMIT` pauses them. It waits for no query, so it needs none of the guard sessions of MySQL's global lock.
 

@@ -46,6 +46,8 @@ func (k *takeover) insertMariaDBRows(number int) {
 func TestMariaDBDefinitionsRowsAndAccountsAreTakenOver(t *testing.T) {
 	k := newMySQLTakeover(t, 1, mysqltest.MariaDB)
 	k.execute(mariaDBTables...)
+	// With skip_name_resolve, FLUSH PRIVILEGES leaves this account in mysql.global_priv without loading it.
+	k.execute("CREATE USER unloaded@'application.invalid'", "FLUSH PRIVILEGES")
 	k.execute("CREATE ROLE reader", "GRANT SELECT ON shop.* TO reader", "CREATE USER application IDENTIFIED BY 'first' WITH MAX_USER_CONNECTIONS 9",
 		"GRANT reader TO application", "SET DEFAULT ROLE reader FOR application", "GRANT INSERT, UPDATE (number) ON shop.kinds TO application",
 		"GRANT BINLOG MONITOR, DELETE HISTORY ON *.* TO application")

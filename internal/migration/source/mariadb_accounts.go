@@ -37,9 +37,14 @@ func (a MariaDBAccount) Quote() string {
 	return catalog.QuoteIdentifier(a.Name.User)
 }
 
+// With skip_name_resolve, the server does not load an account whose host is a name. No client can use it, and SHOW GRANTS fails.
+const mariaDBAccountsQuery = `SELECT User, Host, JSON_VALUE(Priv, '$.password_last_changed'), JSON_VALUE(Priv, '$.password_lifetime') FROM mysql.global_priv
+	WHERE User <> 'mariadb.sys' AND (NOT @@skip_name_resolve OR Host IN ('', 'localhost') OR Host REGEXP '[:%_/]|^[0-9.]+$'
+		OR BINARY CONCAT('''', User, '''@''', LOWER(Host), '''') IN (SELECT BINARY GRANTEE FROM information_schema.USER_PRIVILEGES))`
+
 // ListMariaDBAccounts omits mariadb.sys, which only owns the server's views.
 func (c *Conn) ListMariaDBAccounts(ctx context.Context) (listed []MariaDBAccount, err error) {
-	rows, err := c.Query(ctx, "SELECT User, Host, JSON_VALUE(Priv, '$.password_last_changed'), JSON_VALUE(Priv, '$.password_lifetime') FROM mysql.global_priv WHERE User <> 'mariadb.sys'")
+	rows, err := c.Query(ctx, mariaDBAccountsQuery)
 	if err != nil {
 		return nil, err
 	}
