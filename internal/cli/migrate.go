@@ -247,7 +247,7 @@ func newCutoverCommand() *cobra.Command {
 	addExcludeFlag(command, &request.Exclusions)
 	addFreezeTimeoutFlag(command, &request.Timeout)
 	command.Flags().BoolVar(&request.ExternalFence, "external-fence", false, "all writes to the source have been stopped by other means")
-	command.Flags().BoolVar(&request.SourceRestartsReadOnly, "source-restarts-read-only", false, "the option file of the MySQL 5.7 source has super_read_only=ON")
+	command.Flags().BoolVar(&request.SourceRestartsReadOnly, "source-restarts-read-only", false, "the option file of the source has super_read_only=ON (MySQL 5.7) or read_only=ON (MariaDB)")
 	command.Flags().BoolVar(&request.NoReverseStream, "no-reverse-stream", false, "do not make the source follow the cluster; there is then no rollback")
 	command.Flags().StringVar(&request.ReverseAuthorityPath, "reverse-tls-ca", "",
 		"`path` on the source's machine of the CA certificate with which it verifies the nodes (default: its ssl_ca, except on loopback)")

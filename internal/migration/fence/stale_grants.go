@@ -61,7 +61,7 @@ func (s Session) revokeStaleGrants(ctx context.Context, current state.Record, lo
 		revocations = append(revocations, "REVOKE "+grant[0]+" FROM "+grant[1])
 		restorations = append(restorations, "GRANT "+grant[0]+" TO "+grant[1])
 	}
-	undoHint := "To undo that, turn super_read_only off, and run this with sql_log_bin = 0: " + strings.Join(restorations, "; ")
+	undoHint := "To undo that, turn " + s.Profile().FenceVariable + " off, and run this with sql_log_bin = 0: " + strings.Join(restorations, "; ")
 	for batch := range slices.Chunk(revocations, MaintenanceBatchSize) {
 		if err := s.ExecuteUnderFence(ctx, batch...); err != nil {
 			return "Revoking the other accounts' SELECT on the migrated data has failed, perhaps after a part of it. " + undoHint, err

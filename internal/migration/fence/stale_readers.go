@@ -80,7 +80,7 @@ func (s Session) lockAndDisconnect(ctx context.Context, query string) (note stri
 		err = s.EndClientSessions(ctx, "a connection that would read stale rows",
 			"SELECT ID FROM information_schema.PROCESSLIST WHERE CAST(USER AS BINARY) IN ("+source.FormatStringList(users)+")")
 	}
-	return "The source's accounts that can use only migrated databases are locked. " + formatUnlockHint(alteration), err
+	return "The source's accounts that can use only migrated databases are locked. " + s.formatUnlockHint(alteration), err
 }
 
 func (s Session) listCompletelyMigratedDatabases(ctx context.Context, current state.Record) ([]string, error) {

@@ -38,7 +38,7 @@ func (s Session) storeFence(ctx context.Context, current state.Record) (note str
 	if err != nil {
 		return note, err
 	}
-	return strings.TrimSpace(note + "\nThe source's migrated tables keep " + triggerFenceEffect), nil
+	return strings.TrimSpace(note + "\nThe source's migrated tables keep " + formatTriggerFenceEffect(s.Profile())), nil
 }
 
 func isUnfinished(err error) bool { return errors.Is(err, source.ErrRetry) }
@@ -75,7 +75,7 @@ func (s Session) storeSchemaFence(ctx context.Context, current state.Record) (no
 	note = "The source's completely migrated databases stay read-only after any restart. To undo that, turn super_read_only off, " +
 		"and run ALTER SCHEMA name READ ONLY = 0 with sql_log_bin = 0."
 	if len(spared) > 0 && triggerError == nil {
-		note += "\nThe migrated tables of its other databases keep " + triggerFenceEffect
+		note += "\nThe migrated tables of its other databases keep " + formatTriggerFenceEffect(s.Profile())
 	}
 	return note, triggerError
 }
@@ -99,11 +99,11 @@ func (s Session) lockApplicationAccounts(ctx context.Context, current state.Reco
 	if alteration == "" {
 		return "", err
 	}
-	return "The source's application accounts stay locked after any restart. " + formatUnlockHint(alteration), err
+	return "The source's application accounts stay locked after any restart. " + s.formatUnlockHint(alteration), err
 }
 
-func formatUnlockHint(alteration string) string {
-	return "To undo that, turn super_read_only off, and run " + alteration + " ACCOUNT UNLOCK with sql_log_bin = 0."
+func (s Session) formatUnlockHint(alteration string) string {
+	return "To undo that, turn " + s.Profile().FenceVariable + " off, and run " + alteration + " ACCOUNT UNLOCK with sql_log_bin = 0."
 }
 
 // lockAccounts locks the accounts that query returns while they are unlocked. alteration is ALTER USER with their names, or "".

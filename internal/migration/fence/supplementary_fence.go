@@ -25,7 +25,7 @@ func ListSchemaFenceNotes(conn *source.Conn, method state.Fence) []string {
 		return nil
 	}
 	if usesTriggerFence(conn, method) {
-		return append(formatMariaDBFenceNote(method), "The source's migrated tables also get "+triggerFenceEffect)
+		return append(formatMariaDBFenceNote(method), "The source's migrated tables also get "+formatTriggerFenceEffect(conn.Profile()))
 	}
 	return []string{supplementaryFenceNote}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -28,8 +29,10 @@ import (
 // source's data and bind every account, and an applier of row events does not run them. They are created without a binlog event,
 // and their names identify them, so the record does not list them.
 
-const triggerFenceEffect = "triggers that reject writes after a restart with other options. To undo that without a rollback, " +
-	"turn super_read_only off, and drop the triggers " + source.FenceTriggerPrefix + "* with sql_log_bin = 0."
+func formatTriggerFenceEffect(server *profile.Profile) string {
+	return "triggers that reject writes after a restart with other options. To undo that without a rollback, " +
+		"turn " + server.FenceVariable + " off, and drop the triggers " + source.FenceTriggerPrefix + "* with sql_log_bin = 0."
+}
 
 var errMissingTriggerPrivileges = errors.New("the source account needs TRIGGER on the migrated databases, RELOAD, and REPLICATION_SLAVE_ADMIN or SUPER to create the fence triggers")
 
