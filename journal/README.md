@@ -179,6 +179,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 ## Operations
 
 - [Administration travels over the SQL port](admin-over-sql.md)
+- [The audit log](audit-log.md)
 - [Integrity and self-repair](integrity.md)
 - [Point-in-time recovery and incremental backups](point-in-time-recovery.md)
 - [Diagnosis](diagnosis.md)

@@ -64,7 +64,7 @@ func TestPathFlagsRejectURLs(t *testing.T) {
 	}
 	for _, commandLine := range []string{
 		"backup --previous", "backup --encryption-key-file", "restore --data-dir", "certificates db1 --output", "cluster down --data-dir",
-		"node --witness-dir", "node --slow-query-log", "node --pid-file", "node --tls-dir", "status --tls-ca", "status --config", "migrate start --dump",
+		"node --witness-dir", "node --slow-query-log", "node --audit-log", "node --pid-file", "node --tls-dir", "status --tls-ca", "status --config", "migrate start --dump",
 	} {
 		arguments := strings.Fields(commandLine)
 		err := execute(append(arguments, "s3://key:secret@bucket/x")...)

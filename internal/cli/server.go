@@ -52,6 +52,7 @@ func (f *serverFlags) register(command *cobra.Command, version string) {
 	flags.IntVar(&config.MaxConnections, "max-connections", server.DefaultMaxConnections, "limit on client connections")
 	flags.DurationVar(&config.SlowQueryThreshold, "slow-query-threshold", server.DefaultSlowQueryThreshold, "log statements that take longer")
 	flags.StringVar(&config.SlowQueryLogPath, "slow-query-log", "", "`file` to which to append slow statements in MySQL's format")
+	flags.StringVar(&config.AuditLogPath, "audit-log", "", "`file` to which to append logins, account changes, DDL and operator commands as JSON lines")
 	flags.StringVar(&config.Consensus.WatermarkDirectory, "witness-dir", "", "memory-backed `directory` outside --data-dir that tells a restart from an old disk (default: under /dev/shm)")
 	flags.BoolVar(&config.Consensus.TrustDisk, "trust-disk", false, "vote within 45 s, without evidence that --data-dir is not an old copy; if it is one, writes can be lost")
 	flags.BoolVar(&config.Consensus.HasNoEarlierCopy, "no-earlier-copy", false, "declare that no previous machine has a copy of --data-dir, if --trust-disk asks for that")

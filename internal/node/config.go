@@ -37,6 +37,9 @@ type Config struct {
 	SlowQueryThreshold time.Duration
 	// SlowQueryLogPath is empty to write no slow query log.
 	SlowQueryLogPath string
+	// AuditLogPath is empty to write no audit log, which is the default because it takes up to 1.1 GiB, and a write for each login.
+	// Set it where changes must be attributable. See journal/audit-log.md.
+	AuditLogPath string
 	// ScrubBytesPerSecond limits the background verification of stored data. Zero selects the default.
 	ScrubBytesPerSecond int64
 

@@ -125,6 +125,7 @@ func (c *connection) runLogin(readLogin func() (wire.Login, error)) error {
 	login, err := readLogin()
 	if err == nil {
 		err = c.closeWithoutQuorum(nil, c.logIn(login))
+		c.auditLogin(login, err)
 	}
 	if err != nil {
 		return fatalError{err}

@@ -1,13 +1,12 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/mysql/sqlerror"
-	"github.com/transload/transload/internal/txn"
+	"github.com/transload/transload/internal/sql/engine"
 )
 
 // fatalError is an error after which the connection closes.
@@ -26,16 +25,7 @@ func isNotExecuted(err error) bool {
 	return errors.Is(err, consensus.ErrNotLeader) && !sqlerror.HasNumber(err, sqlerror.Deadlock)
 }
 
-// toSQLError returns err as the client receives it.
-func toSQLError(err error) *sqlerror.Error {
-	if failure, ok := sqlerror.As(txn.ConvertError(err)); ok {
-		return failure
-	}
-	if errors.Is(err, context.Canceled) {
-		return sqlerror.New(sqlerror.QueryInterrupted, "Query execution was interrupted")
-	}
-	return sqlerror.New(sqlerror.UnknownError, "%v", err)
-}
+func toSQLError(err error) *sqlerror.Error { return engine.ToSQLError(err) }
 
 var errNoLeader = fmt.Errorf("%w: %w",
 	sqlerror.New(sqlerror.OptionPrevents, "No leader with a quorum is reachable from this node; the statement was not executed"), consensus.ErrNotLeader)

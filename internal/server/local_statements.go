@@ -72,7 +72,8 @@ func (s *session) parseAdmin(cursor *lexer.Cursor) (localStatement, error) {
 		return nil, newSyntaxError("TRANSLOAD ADMIN <operation> <request in hexadecimal>")
 	}
 	return func(ctx context.Context, writer engine.ResultWriter) error {
-		if err := s.authorizeAdmin(ctx, operation); err != nil {
+		err := s.authorizeAdmin(ctx, operation)
+		if s.auditCommand(operation, err); err != nil {
 			return err
 		}
 		if s.server.config.Admin == nil {

@@ -209,6 +209,7 @@ func (s *session) execute(ctx context.Context, parsed *statement, writer engine.
 		return result, parsed.local(ctx, writer)
 	case parsed.account != nil:
 		err = s.engine.RunClientStatement(func() error { return s.executeAccountStatement(ctx, parsed.account) })
+		s.auditAccountChange(parsed.account, err)
 		s.hasCommitted = s.hasCommitted || s.engine.HasCommitted() || err == nil
 		return result, err
 	}

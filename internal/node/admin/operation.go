@@ -92,6 +92,9 @@ var OperationsWithoutQuorum = []string{
 	GetStatus.Name, FoundCluster.Name, ProceedWithout.Name, ReadBackupBlock.Name, CheckBackupFile.Name, RequestScrub.Name, EndBackup.Name,
 }
 
+// UnauditedOperations names the operations that change nothing, and that a command or a standby repeats many times.
+var UnauditedOperations = []string{GetStatus.Name, GetStandbyRelation.Name, ConfirmSource.Name, WaitForHash.Name, ReadBackupBlock.Name, CheckBackupFile.Name}
+
 // envelope is the result of the statement. Exactly one of Response and Error is set.
 type envelope[Response any] struct {
 	Response Response `json:"response,omitzero"`

@@ -22,6 +22,8 @@ type Statement struct {
 	session Session
 	// currentUserSpans holds the start and end of each CURRENT_USER in text.
 	currentUserSpans [][2]int
+	// names has the accounts and roles in text.
+	names []Name
 	// changesOwnPassword is the only kind of statement that an account with an expired password may run.
 	changesOwnPassword bool
 	apply              func(*editor) error
@@ -32,6 +34,20 @@ type Statement struct {
 
 // IsQuery reports whether the statement changes no account: it is for Set.Show or Set.SelectRoles.
 func (s *Statement) IsQuery() bool { return s.show != nil || s.SetsRoles() }
+
+// Redact returns the text without literals, which may be passwords or their hashes, cut after maxLength bytes.
+func (s *Statement) Redact(maxLength int) string {
+	return lexer.Redact(s.text, s.session.Mode, maxLength)
+}
+
+// ListNames returns the accounts and roles that the statement names, in its order.
+func (s *Statement) ListNames() []string {
+	names := make([]string, len(s.names))
+	for i, name := range s.names {
+		names[i] = name.String()
+	}
+	return names
+}
 
 // ChangesOwnPassword reports whether the statement sets the password of the account given to Parse.
 func (s *Statement) ChangesOwnPassword() bool { return s.changesOwnPassword }
@@ -137,6 +153,7 @@ func (p *parser) parseName() Name {
 			p.Expect(")")
 		}
 		p.statement.currentUserSpans = append(p.statement.currentUserSpans, [2]int{start.Offset, p.Previous.EndOffset()})
+		p.statement.names = append(p.statement.names, p.session.Account)
 		return p.session.Account
 	}
 	name := Name{User: p.parseIdentifierOrString(), Host: "%"}
@@ -146,6 +163,7 @@ func (p *parser) parseName() Name {
 	if !utf8.ValidString(name.User+name.Host) || utf8.RuneCountInString(name.User) > maxUserLength || len(name.Host) > maxHostLength {
 		p.Fail(sqlerror.New(sqlerror.WrongStringLength, "An account name must be UTF-8, with at most %d characters for the user and %d for the host", maxUserLength, maxHostLength))
 	}
+	p.statement.names = append(p.statement.names, name)
 	return name
 }
 

@@ -33,6 +33,7 @@ func (s *Session) newDDLExecutor(f *frame) *ddlexec.Executor {
 
 func (s *Session) executeDDL(ctx *expression.Context, f *frame, statement *ast.DDL) (result Result, err error) {
 	result.AffectedRows, err = s.newDDLExecutor(f).Execute(ctx, s.newDDLSession(ctx), statement)
+	s.auditSchemaChange(statement, err)
 	return result, err
 }
 

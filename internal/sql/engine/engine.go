@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/transload/transload/internal/base/audit"
 	"github.com/transload/transload/internal/base/memorybudget"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/accounts"
@@ -59,6 +60,8 @@ type Config struct {
 	// SpillDirectory exists and takes the temporary files of sorting and grouping. If it is empty, nothing spills.
 	SpillDirectory string
 	Logger         *slog.Logger
+	// AuditLog may be nil.
+	AuditLog *audit.Log
 }
 
 // Engine is shared by all sessions of a node. It has no goroutines and needs no closing.
