@@ -68,10 +68,11 @@ func TestIndexesOnExpressionsAreTakenOver(t *testing.T) {
 func TestReverseStreamIsRefusedForAnIndexThatSessionsWriteInAnotherZone(t *testing.T) {
 	k := newMySQLTakeover(t, 1, "--default-time-zone=+02:00")
 	k.execute("CREATE TABLE visits (id INT PRIMARY KEY, at TIMESTAMP NULL, KEY by_day ((DATE(at))))")
-	k.follow()
 	session := k.openSession(k.source)
 	_, err := session.ExecContext(t.Context(), "SET time_zone = '+05:00'")
 	require.NoError(t, err)
+	require.Regexp(t, "A rollback will not be possible.*`by_day`", k.RunCLI("migrate", "check", "--source", k.sourceEndpoint.FormatURL()))
+	k.follow()
 	require.Contains(t, k.requireRejection("functional index `by_day`", "migrate", "cutover"), "--no-reverse-stream")
 	_, err = session.ExecContext(t.Context(), "SET time_zone = '+2:00'")
 	require.NoError(t, err)

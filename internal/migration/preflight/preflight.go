@@ -118,6 +118,8 @@ type checker struct {
 	accountFailures map[accounts.Name]error
 	// accountsSize is load.ServerState.GetAccountsSize.
 	accountsSize int
+	// plannedCatalog has the definitions as the load would create them. It is nil if the schema cannot be read.
+	plannedCatalog *catalog.Catalog
 }
 
 // Run checks the source. It changes nothing and takes no lasting lock. An error means that the

@@ -58,7 +58,10 @@ func (c *checker) checkRollback(ctx context.Context) error {
 		c.report.Rollback = &Rollback{Detail: "On " + server.Name + ", the reverse stream needs an account with SUPER and RELOAD."}
 		return nil
 	}
-	if err := ValidateApplierSettings(ctx, c.conn, control); source.IsTransient(err) {
+	if err = ValidateApplierSettings(ctx, c.conn, control); err == nil && c.plannedCatalog != nil {
+		err = RejectZoneDependentIndexes(ctx, c.conn, c.plannedCatalog)
+	}
+	if source.IsTransient(err) {
 		return err
 	} else if err != nil {
 		c.report.Rollback = &Rollback{Detail: "The source cannot follow the cluster until this is fixed: " + strings.ReplaceAll(err.Error(), "\n", ", and ") + "."}

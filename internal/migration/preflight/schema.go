@@ -35,6 +35,7 @@ func (c *checker) checkPrivilegesAndSchema(ctx context.Context) error {
 		return err
 	}
 	plan := load.PlanSchema(&catalog.Catalog{NameCase: c.report.NameCase}, schema)
+	c.plannedCatalog = plan.Catalog
 	for _, failure := range plan.Failures {
 		c.addError(failure.Definition.Describe(), "it cannot be created: "+failure.Err.Error(),
 			"change or drop it on the source, or leave it out with --exclude-tables or --databases")
