@@ -12,6 +12,19 @@ The difficulty is recovery. The binlog needs the catalog and some records as of 
 | Let storage pass the binlog only between changes of the catalog | Nothing more to store, but an `ALTER` after a large transaction brings the pause back |
 | **A second consumer with its own `State`, and a durable copy of it** | No commit waits, in any order of transactions. It costs a second decoding of each entry, and a file. |
 
+## Gain
+
+Three nodes with disks of 250 MiB/s. One `UPDATE` of compressible rows of 3,750 bytes runs beside 2,000 offered tx/s on another table. One run each, on a busy host.
+
+| Build | Rows, MiB | Longest time without a commit, s |
+|---|---|---|
+| `89daf07a` | 500 | 4.47 |
+| Compressed logs | 500 | 3.27 |
+| The consumer | 500 | 0.03 |
+| The consumer, and paced compactions | 1,966 | 0.17 |
+
+An update of 2 GiB exceeds the limit of 4 GiB for a transaction's row images. The gain for the serial apply of small transactions was not measured by itself.
+
 ## Design
 
 - Apply publishes its state, and then queues the entries. A batch without a client transaction is only its resulting state, so a migration's stream is not decoded twice.

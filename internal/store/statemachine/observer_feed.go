@@ -63,10 +63,6 @@ type observerFeed struct {
 	queuedBytes, memorySize, activeBytes int64
 	// progress is closed by the next change of observed or of queue. It is nil while no caller waits.
 	progress chan struct{}
-
-	// These belong to the goroutine of observeBatches.
-	transaction logentry.Transaction
-	decoder     logentry.Decoder
 }
 
 // startFeed continues the Observer from its resume point, or else from the applied state.
@@ -266,11 +262,12 @@ func (f *observerFeed) observeBatch(batch appliedBatch) error {
 }
 
 func (f *observerFeed) observeEntries(entries []logentry.Entry) error {
-	t, observer := &f.transaction, f.machine.options.Observer
+	// The buffers end with the call, because they refer to the entries.
+	t, decoder, observer := &logentry.Transaction{}, &logentry.Decoder{}, f.machine.options.Observer
 	for _, entry := range entries {
 		failpoint.Trigger("before-binlog-write")
 		state := f.observed.Load().beginEntry(entry)
-		for f.decoder.Reset(entry.Data); f.decoder.Next(t); {
+		for decoder.Reset(entry.Data); decoder.Next(t); {
 			if t.RowFiles != nil {
 				t.RowFiles.VisitRows = markInputErrors(f.machine.newRowSource(t, entry))
 			}
@@ -285,7 +282,7 @@ func (f *observerFeed) observeEntries(entries []logentry.Entry) error {
 			}
 			state = after
 		}
-		if err := f.decoder.Err(); err != nil {
+		if err := decoder.Err(); err != nil {
 			return err
 		}
 		f.publish(state)
