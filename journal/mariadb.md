@@ -42,6 +42,10 @@ Virtual columns are refused because a comparison does not cover them, so another
 - A transaction that creates a temporary table and rolls back is logged with its rows and `ROLLBACK`. The reader discards them.
 - With `binlog_row_metadata`, a geometry column has an entry among the collations, which MySQL omits.
 - `GET_LOCK` does not wait with a negative timeout, and optimizer hints are comments. Every read therefore gets a guard session.
+- With `skip_name_resolve`, `mysql.global_priv` lists accounts that `SHOW GRANTS` does not know, such as the installation's `root@HOSTNAME`. They are skipped.
+
+WordPress 6.1 and MediaWiki 1.39 were taken over together with two sysbench tables, under writes of all three, with the manual's grant and two leader kills.
+A separate comparison of the 72 tables found no difference. Both then wrote to the cluster and ran their schema upgrades. That script is not in the repository.
 
 ## The fence
 
