@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,27 +42,44 @@ func serveRelay(listener net.Listener, targetAddress string, delay time.Duration
 	}
 }
 
-func copyWithDelay(destination, source net.Conn, delay time.Duration) {
-	type chunk struct {
-		data    []byte
-		dueTime time.Time
-	}
-	chunks := make(chan chunk, maxChunksInTransit)
+// delayedChunk is one read, or the end of its connection if data is nil.
+type delayedChunk struct {
+	data    []byte
+	dueTime time.Time
+	output  chan<- []byte
+}
+
+// getDelayQueue returns the queue of all relays, whose delays are equal. One goroutine serves it, because each sleeping one holds a processor.
+var getDelayQueue = sync.OnceValue(func() chan<- delayedChunk {
+	queue := make(chan delayedChunk, 16*maxChunksInTransit)
 	go func() {
-		defer destination.Close()
-		for next := range chunks {
+		for next := range queue {
 			// The timers of an idle Go process round up to a millisecond.
 			for remaining := time.Until(next.dueTime); remaining > 0; remaining = time.Until(next.dueTime) {
 				_ = unix.Nanosleep(new(unix.NsecToTimespec(remaining.Nanoseconds())), nil) // The loop continues after a signal.
 			}
-			if _, err := destination.Write(next.data); err != nil {
-				source.Close()
-			}
+			next.output <- next.data
 		}
 	}()
-	defer close(chunks)
+	return queue
+})
+
+func copyWithDelay(destination, source net.Conn, delay time.Duration) {
+	// inTransit keeps output from filling, so a stalled connection does not block the queue.
+	output, inTransit := make(chan []byte, maxChunksInTransit+1), make(chan struct{}, maxChunksInTransit)
+	go func() {
+		defer destination.Close()
+		for data := <-output; data != nil; data = <-output {
+			if _, err := destination.Write(data); err != nil {
+				source.Close()
+			}
+			<-inTransit
+		}
+	}()
 	buffer := make([]byte, 256<<10)
 	for count, err := source.Read(buffer); err == nil; count, err = source.Read(buffer) {
-		chunks <- chunk{bytes.Clone(buffer[:count]), time.Now().Add(delay)}
+		inTransit <- struct{}{}
+		getDelayQueue() <- delayedChunk{bytes.Clone(buffer[:count]), time.Now().Add(delay), output}
 	}
+	getDelayQueue() <- delayedChunk{nil, time.Now().Add(delay), output}
 }
