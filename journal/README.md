@@ -99,6 +99,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [What the leader does before an entry](commit-pipeline.md)
 - [Row locks on private write sets](row-locks.md)
 - [Locks of a large transaction](spilled-locks.md)
+- [A large transaction's reads of its own changes](bulk-writes.md)
 - [Client transactions larger than a log entry](large-transactions.md)
 - [Reading past tombstones and old versions](empty-ranges.md)
 - [Catalog changes among many tables](incremental-catalog.md)
