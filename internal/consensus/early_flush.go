@@ -1,5 +1,7 @@
 package consensus
 
+import "github.com/transload/transload/internal/base/scale"
+
 // earlyFlushThreshold is the size of the applied and unflushed log above which a bulk file starts a flush.
 // It keeps the many files of a load from causing one small flush each.
 const earlyFlushThreshold = 8 << 20
@@ -13,7 +15,7 @@ func (r *replica) flushBeforeIngestions() error {
 			if avoidsFlush := r.node.config.AvoidsSortedRuns; avoidsFlush != nil && avoidsFlush() {
 				continue
 			}
-			if err := r.node.flushMachineAbove(earlyFlushThreshold); err != nil {
+			if err := r.node.flushMachineAbove(scale.Divide[int64](earlyFlushThreshold)); err != nil {
 				return err
 			}
 		case <-r.ctx.Done():

@@ -1,4 +1,4 @@
-// Package scale shrinks chunks, commit groups, memtables, sstables and levels in tests, so that a small database has the
+// Package scale shrinks chunks, commit groups, rounds, stream batches, memtables, sstables and levels in tests, so that a small database has the
 // numbers of files, sorted runs and levels of a large one. It does nothing unless the binary is built with the tag failpoints.
 package scale
 

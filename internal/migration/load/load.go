@@ -20,6 +20,7 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
@@ -281,7 +282,7 @@ func (l *loader) acceptSnapshot(ctx context.Context, snapshot *source.Snapshot) 
 }
 
 func (l *loader) selectSnapshotAge() time.Duration {
-	age := maximumSnapshotAge
+	age := max(time.Duration(scale.Divide(int64(maximumSnapshotAge))), recopySnapshotAge)
 	if l.epoch.State().AccessPolicy.Mode != logentry.AccessLoading {
 		age = recopySnapshotAge
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -190,5 +191,5 @@ func (f *Follower) getMinFileBatchSize() int {
 	if f.avoidsFiles.Load() {
 		return 2 * minFileBatchSize
 	}
-	return minFileBatchSize
+	return scale.Divide(minFileBatchSize)
 }

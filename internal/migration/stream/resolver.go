@@ -10,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
@@ -239,7 +240,7 @@ func (r *resolver) finishTransaction(ctx context.Context, transaction *binlog.Tr
 		return r.serveViewRequest(ctx)
 	case len(r.pending.batches) > maxRetainedBatchCount:
 		return r.resetPending(ctx)
-	case r.pending.open.size >= r.getBatchSize() || r.pending.open.transactionCount >= maxBatchTransactionCount || r.rows.unconfirmed.IsFull():
+	case r.pending.open.size >= scale.Divide(r.getBatchSize()) || r.pending.open.transactionCount >= maxBatchTransactionCount || r.rows.unconfirmed.IsFull():
 		r.fullBatchCount++
 		return r.submitOpenBatch(ctx)
 	default:

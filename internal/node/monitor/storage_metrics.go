@@ -42,6 +42,8 @@ func (c *StorageCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addGauge("storage_block_cache_bytes", "Memory that the block cache uses.", float64(statistics.BlockCacheBytes), nil)
 	sink.addCounter("storage_compaction_seconds_total", "Summed duration of compactions.", statistics.CompactionDuration.Seconds())
 	sink.addCounter("storage_compaction_wait_seconds_total", "Summed time for which loads and large transactions waited for fewer sorted runs.", c.getCompactionWaitTime().Seconds())
+	sink.addCounter("storage_flushes_total", "Flushes of memtables.", float64(statistics.FlushCount))
+	sink.addCounter("storage_ingestions_total", "Ingestions of files.", float64(statistics.IngestionCount))
 	sink.addCounter("storage_written_bytes_total", "Output of flushes and compactions.", float64(statistics.WrittenBytes))
 	sink.addCounter("storage_block_cache_hits_total", "Blocks found in the block cache.", float64(statistics.BlockCacheHitCount))
 	sink.addCounter("storage_block_cache_misses_total", "Blocks not found in the block cache.", float64(statistics.BlockCacheMissCount))

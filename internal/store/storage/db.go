@@ -228,6 +228,8 @@ type Statistics struct {
 	ObsoleteBytes int64
 	// WrittenBytes counts the output of flushes and compactions.
 	WrittenBytes uint64
+	// Each flush and each ingestion can add a sorted run.
+	FlushCount, IngestionCount int64
 	// ReadAmplification is the number of sorted runs that a read may consult.
 	ReadAmplification      int
 	RunningCompactionCount int64
@@ -246,6 +248,8 @@ func (d *DB) GetStatistics() Statistics {
 		TableBytes:             total.TablesSize + int64(metrics.BlobFiles.LiveSize),
 		ObsoleteBytes:          int64(metrics.Table.ZombieSize + max(garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate, d.unreclaimedBytes.Load())),
 		ReadAmplification:      metrics.ReadAmp(),
+		FlushCount:             metrics.Flush.Count,
+		IngestionCount:         int64(metrics.Ingest.Count),
 		RunningCompactionCount: metrics.Compact.NumInProgress,
 		CompactionDebtBytes:    metrics.Compact.EstimatedDebt,
 		CompactionDuration:     metrics.Compact.Duration,
