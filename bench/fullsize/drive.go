@@ -49,6 +49,8 @@ type phase struct {
 	Traffic      trafficSummary
 	// TenthTimes has the time at which each tenth of the rows was done.
 	TenthTimes []time.Time
+	// DoneFraction is below 1 if the run ended in this phase.
+	DoneFraction float64
 	// PeakLagSeconds is that of the stream.
 	PeakLagSeconds float64
 }
@@ -149,6 +151,9 @@ func (d *driver) runPhases(ctx context.Context) error {
 func (d *driver) runPhase(ctx context.Context, name phaseName, run func(*phase) error) error {
 	current := &phase{Name: name, Start: time.Now()}
 	err := run(current)
+	if err == nil {
+		current.DoneFraction = 1
+	}
 	current.End, d.Phases = time.Now(), append(d.Phases, current)
 	status, statusError := d.cluster.WaitForLeader(ctx)
 	current.AppliedIndex, current.Traffic, d.AttemptCount = status.Reporter.AppliedIndex, d.traffic.takeSummary(), uint64(d.traffic.countAttempts())
@@ -192,7 +197,10 @@ func (d *driver) waitForMigration(ctx context.Context, current *phase, isDone fu
 			lagSeconds, current.PeakLagSeconds = stream.LagSeconds, max(current.PeakLagSeconds, stream.LagSeconds)
 		}
 		name, fraction := d.measureProgress(status.Migration)
-		for name == current.Name && len(current.TenthTimes) < min(int(10*fraction), 9) {
+		if name == current.Name {
+			current.DoneFraction = min(fraction, 0.999)
+		}
+		for len(current.TenthTimes) < int(10*current.DoneFraction) {
 			current.TenthTimes = append(current.TenthTimes, time.Now())
 		}
 		if seconds := time.Since(logTime).Seconds(); seconds > progressLogInterval.Seconds() {

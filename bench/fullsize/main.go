@@ -129,9 +129,10 @@ func (s *settings) runLocally(ctx context.Context) error {
 	for index := range s.nodeAddresses {
 		group.Go(func() error { return s.runNode(ctx, index) })
 	}
-	err := s.drive(ctx)
+	// The removal of the data takes a minute, so the report comes first.
+	err := errors.Join(s.drive(ctx), s.printReport())
 	stopServers()
-	return errors.Join(group.Wait(), err, s.printReport())
+	return errors.Join(group.Wait(), err)
 }
 
 func runCommand(ctx context.Context) error {

@@ -78,7 +78,7 @@ func (s *settings) printReport() error {
 	r.addUsage()
 	r.addWaits()
 	fmt.Print(r.text.String())
-	if r.CheckedRowCount == 0 || r.Failure != "" {
+	if !r.hasFinished() {
 		err = errors.Join(err, errors.New("the run did not finish"))
 	}
 	return errors.Join(err, os.WriteFile(filepath.Join(s.outputDirectory, reportFileName), []byte(r.text.String()), 0o600))
@@ -107,17 +107,24 @@ func (r *report) selectSamples(name string, p *phase) sampler.Series {
 }
 
 func (r *report) addSummary() {
-	r.addLine("%.0f GB in %d rows, %d random indexes on each table, %d nodes, %d tx/s offered.", r.SizeBytes/1e9, r.RowCount, r.IndexCount, len(r.nodeNames), r.Rate)
+	r.addLine("%.0f GB in %d rows, random indexes on each table: %d, %d nodes, %d tx/s offered.", r.SizeBytes/1e9, r.RowCount, r.IndexCount, len(r.nodeNames), r.Rate)
 	r.addLine("The rows are computed and compress a hundredfold, so these figures say nothing about a disk's bandwidth or about MySQL.")
-	if r.CheckedRowCount == 0 || r.Failure != "" {
-		r.addLine("\n**The run did not finish.** %s", r.Failure)
-		return
+	if last := r.Phases[len(r.Phases)-1]; !r.hasFinished() {
+		r.addLine("\n**The run did not finish.** Its last phase was the %s, at %.0f%%. %s", last.Name, 100*last.DoneFraction, r.Failure)
 	}
-	seconds := r.findPhase(phaseComparison).End.Sub(r.findPhase(phaseLoad).Start).Seconds()
-	r.addLine("\n**A cutover could begin after %.0f s, which is %.0f MB/s.** Writes froze for %.0f ms. The source purged %d transactions before the load ended.",
-		seconds, r.SizeBytes/1e6/seconds, 1000*r.FreezeSeconds, r.PurgedCount)
-	r.addLine("The independent check found all %d rows and their index entries as %d attempted transactions require.", r.CheckedRowCount, r.AttemptCount)
+	if comparison := r.findPhase(phaseComparison); comparison.DoneFraction == 1 {
+		seconds := comparison.End.Sub(r.findPhase(phaseLoad).Start).Seconds()
+		r.addLine("\n**A cutover could begin after %.0f s, which is %.0f MB/s.** The source purged %d transactions before the load ended.", seconds, r.SizeBytes/1e6/seconds, r.PurgedCount)
+	}
+	if r.findPhase(phaseCutover).DoneFraction == 1 {
+		r.addLine("Writes froze for %.0f ms.", 1000*r.FreezeSeconds)
+	}
+	if r.hasFinished() {
+		r.addLine("The independent check found all %d rows and their index entries as %d attempted transactions require.", r.CheckedRowCount, r.AttemptCount)
+	}
 }
+
+func (r *report) hasFinished() bool { return r.findPhase(phaseCheck).DoneFraction == 1 }
 
 // findAppliedTime returns the time of the first sample from start on in which the node has applied an entry, or the zero time.
 func (r *report) findAppliedTime(name string, start time.Time, getIndex func(time.Time) float64) time.Time {
@@ -131,7 +138,7 @@ func (r *report) findAppliedTime(name string, start time.Time, getIndex func(tim
 
 // formatFinishTimes returns when half of the nodes, 90% and all had finished p, and the name of the last one.
 func (r *report) formatFinishTimes(p *phase) string {
-	if p.Name != phaseLoad && p.Name != phaseComparison {
+	if p.DoneFraction < 1 || (p.Name != phaseLoad && p.Name != phaseComparison) {
 		return ""
 	}
 	secondsByName := map[string]float64{}
@@ -155,17 +162,27 @@ func (r *report) addPhases() {
 }
 
 func (r *report) addLimits() {
-	idleCores := r.selectSamples(upstreamName, r.findPhase(phaseBaseline)).ComputeRate(sampler.IdleSeconds)
-	loadLimit, comparisonLimit := r.SizeBytes/r.Calibration.ReadBytesPerSecond, r.SizeBytes/r.Calibration.HashBytesPerSecond/idleCores
-	loadSeconds, comparisonSeconds := r.findPhase(phaseLoad).getSeconds(), r.findPhase(phaseComparison).getSeconds()
+	baseline := r.selectSamples(upstreamName, r.findPhase(phaseBaseline))
+	idleCores := baseline.ComputeRate(sampler.IdleSeconds)
+	readCores := r.selectSamples(upstreamName, r.findPhase(phaseCalibration)).ComputeRate(sampler.CPUSeconds) - baseline.ComputeRate(sampler.CPUSeconds)
+	readBytesPerCore := r.Calibration.ReadBytesPerSecond / readCores
+	loadLimit, comparisonLimit := r.SizeBytes/readBytesPerCore/idleCores, r.SizeBytes/r.Calibration.HashBytesPerSecond/idleCores
+	getFinishedSeconds := func(name phaseName) float64 {
+		return math.Floor(r.findPhase(name).DoneFraction) * r.findPhase(name).getSeconds()
+	}
+	loadSeconds, comparisonSeconds := getFinishedSeconds(phaseLoad), getFinishedSeconds(phaseComparison)
 	r.addHeader("Phase", "Seconds", "Limit, s", "Ratio", "How the limit is counted")
 	addRow := func(name phaseName, seconds, limit float64, method string) {
-		r.addLine("| %s | %.0f | %.0f | %.1f | %s |", name, seconds, limit, seconds/limit, method)
+		if seconds > 0 {
+			r.addLine("| %s | %.0f | %.0f | %.1f | %s |", name, seconds, limit, seconds/limit, method)
+		}
 	}
-	addRow(phaseLoad, loadSeconds, loadLimit, fmt.Sprintf("Plain range queries, whose rows the client discarded, read %.0f MB/s beside the application", r.Calibration.ReadBytesPerSecond/1e6))
-	addRow(phaseComparison, comparisonSeconds, comparisonLimit, fmt.Sprintf("The source hashes every byte, at %.0f MB/s on each of the %.1f cores that the application left idle",
-		r.Calibration.HashBytesPerSecond/1e6, idleCores))
-	addRow("takeover", loadSeconds+comparisonSeconds, loadLimit+comparisonLimit, "Their sum, because the second read must follow the load")
+	addRow(phaseLoad, loadSeconds, loadLimit, fmt.Sprintf("The application left %.1f of the source's cores idle. Plain range queries read %.0f MB/s for each core that they added",
+		idleCores, readBytesPerCore/1e6))
+	addRow(phaseComparison, comparisonSeconds, comparisonLimit, fmt.Sprintf("Those cores hash every byte with SHA-256, at %.0f MB/s each", r.Calibration.HashBytesPerSecond/1e6))
+	if comparisonSeconds > 0 {
+		addRow("takeover", loadSeconds+comparisonSeconds, loadLimit+comparisonLimit, "Their sum, because the second read must follow the load")
+	}
 }
 
 func (r *report) addTenths() {
@@ -175,7 +192,7 @@ func (r *report) addTenths() {
 			continue
 		}
 		line, times := "| "+string(p.Name), slices.Concat([]time.Time{p.Start}, p.TenthTimes)
-		if len(times) == 10 {
+		if len(times) == 10 && p.DoneFraction == 1 {
 			times = append(times, p.End)
 		}
 		for index, end := range times[1:] {
