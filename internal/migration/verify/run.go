@@ -266,9 +266,11 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 		comparison.restartIfRowsMoved(view)
 		v.comparisons = append(v.comparisons, comparison)
 		if isOrdered := scan.IsOrdered(table); !comparison.compared.IsComplete() {
-			jobsByIsOrdered[isOrdered] = append(jobsByIsOrdered[isOrdered], &scan.Job{IsAtomic: !isOrdered || comparison.NeedsSingleSnapshot, Targets: []*scan.Target{
-				{Table: table, Ranges: comparison.compared.Complement(), EstimatedRows: summary.RowCount, EstimatedBytes: summary.DataBytes},
-			}})
+			target := &scan.Target{Table: table, Ranges: comparison.compared.Complement(), EstimatedRows: summary.RowCount, EstimatedBytes: summary.DataBytes}
+			if err := correctRowSize(view, target); err != nil {
+				return err
+			}
+			jobsByIsOrdered[isOrdered] = append(jobsByIsOrdered[isOrdered], &scan.Job{IsAtomic: !isOrdered || comparison.NeedsSingleSnapshot, Targets: []*scan.Target{target}})
 		}
 	}
 	jobs := slices.Concat(jobsByIsOrdered[false], jobsByIsOrdered[true])
