@@ -86,8 +86,9 @@ type trafficSummary struct {
 
 // application runs the transactions, and remembers their outcomes.
 type application struct {
-	*workload.Run
 	dataset
+	// clients is nil before the first call of startClients.
+	clients  *workload.Run
 	errorLog rate.Sometimes
 	// sessions has the *session of each client's pool.
 	sessions sync.Map
@@ -100,23 +101,25 @@ type application struct {
 	lastCommitTime time.Time
 }
 
-func (s *settings) startApplication(ctx context.Context) *application {
-	a := &application{dataset: s.dataset, errorLog: rate.Sometimes{Interval: 10 * time.Second}, lastCommitTime: time.Now()}
-	a.Run = workload.StartClients(ctx, s.newClientOptions(s.upstreamAddress), a.runTransaction)
-	return a
-}
-
 func (s *settings) newClientOptions(addresses ...string) workload.Options {
 	return workload.Options{Endpoints: s.listEndpoints(addresses...), ClientCount: s.clientCount, Rate: s.rate, SpreadClients: true}
 }
 
-// moveClients replaces the clients, as an operator does who changes the application's address.
-func (a *application) moveClients(ctx context.Context, options workload.Options) {
-	a.Stop()
+// startClients replaces the running clients, as an operator does who changes the application's address.
+func (a *application) startClients(ctx context.Context, options workload.Options) {
+	if a.stopClients(); a.lastCommitTime.IsZero() {
+		a.lastCommitTime = time.Now()
+	}
+	a.clients = workload.StartClients(ctx, options, a.runTransaction)
+}
+
+func (a *application) stopClients() {
+	if a.clients != nil {
+		a.clients.Stop()
+	}
 	for _, stored := range a.sessions.Range {
 		stored.(*session).close()
 	}
-	a.Run = workload.StartClients(ctx, options, a.runTransaction)
 }
 
 // beginAttempt deletes a row in two transactions of three, but only an acknowledged one. So the row of a transaction with an unknown

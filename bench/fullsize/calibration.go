@@ -17,7 +17,7 @@ import (
 
 // calibration has the measurements from which the report counts the limits.
 type calibration struct {
-	// ReadBytesPerSecond is what plain range queries get from the source beside the application, if the client discards the rows.
+	// ReadBytesPerSecond is what plain range queries get from the idle source, if the client discards the rows.
 	ReadBytesPerSecond float64
 	// HashBytesPerSecond is the best rate of SHA-256 on one core of the driver's machine.
 	HashBytesPerSecond float64

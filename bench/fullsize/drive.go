@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/bench/sampler"
 	"github.com/transload/transload/internal/base/poll"
@@ -35,6 +36,7 @@ const (
 	phaseCheck       phaseName = "check"
 
 	timelineFileName    = "timeline.json"
+	errorLogInterval    = 10 * time.Second
 	progressLogInterval = 15 * time.Second
 	// maximumRejoinLag is the number of entries by which a node that has caught up may trail under traffic.
 	maximumRejoinLag = 10_000
@@ -120,14 +122,17 @@ func (d *driver) runPhases(ctx context.Context) error {
 	if err := sqlclient.Execute(ctx, source, d.listSchemaStatements()...); err != nil {
 		return err
 	}
-	d.traffic = d.startApplication(ctx)
-	defer func() { d.traffic.Stop() }()
+	d.traffic = &application{dataset: d.dataset, errorLog: rate.Sometimes{Interval: errorLogInterval}}
+	defer d.traffic.stopClients()
 	for _, step := range []struct {
 		name phaseName
 		run  func(*phase) error
 	}{
-		{phaseBaseline, func(*phase) error { return poll.Sleep(ctx, d.baselineDuration) }},
 		{phaseCalibration, func(*phase) (err error) { d.Calibration, err = d.calibrate(ctx); return err }},
+		{phaseBaseline, func(*phase) error {
+			d.traffic.startClients(ctx, d.newClientOptions(d.upstreamAddress))
+			return poll.Sleep(ctx, d.baselineDuration)
+		}},
 		{phaseLoad, func(current *phase) error {
 			err := d.load(ctx, current)
 			purged, readError := sqlclient.ReadGTIDSet(ctx, source, "gtid_purged")
@@ -220,14 +225,14 @@ func (d *driver) cutOver(ctx context.Context) error {
 	result, err := admin.CutOver.Call(ctx, d.cluster, migration.CutoverRequest{})
 	if err == nil {
 		d.FreezeSeconds = result.FreezeSeconds
-		d.traffic.moveClients(ctx, d.newClientOptions(d.nodeAddresses...))
+		d.traffic.startClients(ctx, d.newClientOptions(d.nodeAddresses...))
 	}
 	return err
 }
 
 // carryTraffic lasts trafficDuration, and then until every node has caught up and votes.
 func (d *driver) carryTraffic(ctx context.Context) error {
-	defer d.traffic.Stop()
+	defer d.traffic.stopClients()
 	for err := poll.Sleep(ctx, d.trafficDuration); err == nil; err = poll.Sleep(ctx, time.Second) {
 		status, err := d.cluster.WaitForLeader(ctx)
 		if err != nil || !slices.ContainsFunc(status.Nodes, func(member consensus.MemberStatus) bool {

@@ -162,9 +162,8 @@ func (r *report) addPhases() {
 }
 
 func (r *report) addLimits() {
-	baseline := r.selectSamples(upstreamName, r.findPhase(phaseBaseline))
-	idleCores := baseline.ComputeRate(sampler.IdleSeconds)
-	readCores := r.selectSamples(upstreamName, r.findPhase(phaseCalibration)).ComputeRate(sampler.CPUSeconds) - baseline.ComputeRate(sampler.CPUSeconds)
+	idleCores := r.selectSamples(upstreamName, r.findPhase(phaseBaseline)).ComputeRate(sampler.IdleSeconds)
+	readCores := r.selectSamples(upstreamName, r.findPhase(phaseCalibration)).ComputeRate(sampler.CPUSeconds)
 	readBytesPerCore := r.Calibration.ReadBytesPerSecond / readCores
 	loadLimit, comparisonLimit := r.SizeBytes/readBytesPerCore/idleCores, r.SizeBytes/r.Calibration.HashBytesPerSecond/idleCores
 	getFinishedSeconds := func(name phaseName) float64 {
@@ -177,7 +176,7 @@ func (r *report) addLimits() {
 			r.addLine("| %s | %.0f | %.0f | %.1f | %s |", name, seconds, limit, seconds/limit, method)
 		}
 	}
-	addRow(phaseLoad, loadSeconds, loadLimit, fmt.Sprintf("The application left %.1f of the source's cores idle. Plain range queries read %.0f MB/s for each core that they added",
+	addRow(phaseLoad, loadSeconds, loadLimit, fmt.Sprintf("The application left %.1f of the source's cores idle. Plain range queries read %.0f MB/s for each core that they used",
 		idleCores, readBytesPerCore/1e6))
 	addRow(phaseComparison, comparisonSeconds, comparisonLimit, fmt.Sprintf("Those cores hash every byte with SHA-256, at %.0f MB/s each", r.Calibration.HashBytesPerSecond/1e6))
 	if comparisonSeconds > 0 {
