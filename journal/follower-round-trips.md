@@ -51,6 +51,7 @@ require 2 in exactly that case. So applications still pay the round trip, on the
 
 `root` was already exempt on the leader, and is now on a follower too. That helps benchmarks and operators, not applications. The refresh had also kept the follower's catalog current, which I
 had overlooked at first. So the exemption covers only plans that read nothing but stored tables, whose definitions the metadata locks protect. Any other plan, or an error, refreshes and is planned again.
+So does the first read of a table that DDL has marked on the node. Without that, a lagging follower read a table after its `DROP` or `TRUNCATE` was acknowledged.
 
 ## COMMIT in one round trip (not built)
 

@@ -141,6 +141,11 @@ func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isReta
 		session.addReadLocks(names)
 	}
 	marks := t.listWriteMarks(names, isRetained)
+	if session.mayLackCommits() && (len(marks) > 0 || t.isPlanOutdated(names)) {
+		// The DDL may have ended before the statement began. With the locks, the statement would count as a reader that it has passed.
+		session.truncateReadLocks(lockCount)
+		return session.RefreshSharedRead(ctx)
+	}
 	if len(marks) == 0 {
 		return nil
 	}
@@ -167,11 +172,16 @@ func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isReta
 		t.statement.hasUnreadSnapshot = err == nil
 	}
 	// The lock must protect the definitions of the plan, which preceded the wait.
-	if planned, current := t.statement.catalog, t.manager.pipeline.Machine().State().Catalog; err == nil && isRetained && planned != nil &&
-		slices.ContainsFunc(names, func(name TableLock) bool { return name.isRedefined(planned, current) }) {
+	if err == nil && isRetained && t.isPlanOutdated(names) {
 		return ErrSchemaChanged
 	}
 	return err
+}
+
+// isPlanOutdated reports whether this node has applied DDL on one of names since the statement was planned.
+func (t *Transaction) isPlanOutdated(names []TableLock) bool {
+	planned, current := t.statement.catalog, t.manager.pipeline.Machine().State().Catalog
+	return planned != nil && planned != current && slices.ContainsFunc(names, func(name TableLock) bool { return name.isRedefined(planned, current) })
 }
 
 // listWriteMarks returns the marks of names that are in effect, or that were when the statement took a snapshot that it can replace.

@@ -70,10 +70,12 @@ func (s *Session) UseSnapshot(shared *SharedSnapshot) { s.shared = shared }
 // IsUsingSnapshot reports whether the session reads for a transaction that is open on the leader.
 func (s *Session) IsUsingSnapshot() bool { return s.shared != nil }
 
+func (s *Session) mayLackCommits() bool { return s.shared != nil && s.shared.Refresh != nil }
+
 // RefreshSharedRead precedes a statement that depends on more than its snapshot. If that needs SharedSnapshot.Refresh, it returns
 // ErrSchemaChanged so that the statement is planned again, or commit.ErrNotLeader so that it is forwarded.
 func (s *Session) RefreshSharedRead(ctx context.Context) error {
-	if s.shared == nil || s.shared.Refresh == nil {
+	if !s.mayLackCommits() {
 		return nil
 	}
 	if !s.shared.Refresh(ctx) {

@@ -105,3 +105,26 @@ func TestReadsOfATransactionOnALaggingFollower(t *testing.T) {
 	writer.execute("REVOKE SELECT ON t FROM " + user.User)
 	reader.requireError(1142, "SELECT * FROM t")
 }
+
+func TestTransactionOnALaggingFollowerSeesAcknowledgedDDL(t *testing.T) {
+	t.Parallel()
+	cluster, follower, stall := startWithFollowerToStall(t)
+	leader := cluster.Leader()
+	database := createDatabase(t, leader.Endpoint, "CREATE TABLE t (a INT)", "CREATE TABLE dropped (a INT)", "CREATE TABLE truncated (a INT)")
+	writer := connect(t, leader.Endpoint, database)
+	readers := []client{connect(t, follower.Endpoint, database), connect(t, follower.Endpoint, database)}
+	for _, reader := range readers {
+		reader.execute("BEGIN", "SELECT * FROM t")
+		connect(t, follower.Endpoint, database).execute("SELECT * FROM t") // The follower then has the snapshot's index.
+		reader.execute("SELECT * FROM t")
+	}
+	resume := stall(func() { writer.execute("INSERT INTO t VALUES (1)") })
+	writer.execute("DROP TABLE dropped", "TRUNCATE truncated")
+
+	droppedResult, truncatedResult := readers[0].start("SELECT * FROM dropped"), readers[1].start("SELECT * FROM truncated")
+	// This login waits a second for the follower's accounts, in which both reads are planned with its outdated catalog.
+	connect(t, follower.Endpoint, "")
+	resume()
+	requireErrorNumber(t, 1146, <-droppedResult, "a read after the DROP")
+	requireErrorNumber(t, 1412, <-truncatedResult, "a read after the TRUNCATE")
+}

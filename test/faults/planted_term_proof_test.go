@@ -35,7 +35,7 @@ func TestPlantedSharedReadOnAnOutdatedNode(t *testing.T) {
 	const testName = "TestReadsOfATransactionOnALaggingFollower"
 	for name, planted := range map[string]mutation{
 		"every account is exempt":      {"internal/server/follower_read.go", "c.session.isRoot() && c.proxied == nil && !c.server.lacksAnnouncedAccountChange()", "true"},
-		"the catalog is not refreshed": {"internal/txn/shared_snapshot.go", "s.shared == nil || s.shared.Refresh == nil", "true"},
+		"the catalog is not refreshed": {"internal/txn/shared_snapshot.go", "!s.mayLackCommits()", "true"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			useMutatedBinary(t, planted)
