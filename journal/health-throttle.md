@@ -129,3 +129,42 @@ Pauses from the fall to zero lasted into the next phases, so the disk's rate des
 
 A snapshot opened in less time than a baseline needs, so each new leader suspended its reads for about 0.7 s. That baseline also included its own catch-up: 3.3 running statements against 1.9.
 A leader's first snapshot of a busy source now takes at least 0.3 s, and measures the baseline meanwhile.
+
+## Tail latency and a minimum rate
+
+On separate machines, the median latency of the application rose from 2 to 86 ms during a load. At peak, 36 of 36 intervals were unhealthy, and the limit still grew to 9.6: the guarantee of 0.75 cores overrode the signal.
+The minimum of two reads was itself too much for two cores, and no rule saw the highest quarter of the samples.
+
+### The curve
+
+A test client ran the product's range queries for 6 s at each setting, and discarded the rows. Each source had four cores and 400 MB of rows, and its application ran at 60% of its capacity.
+Four sources ran at once on 32 otherwise idle cores. Single runs; cells have MB/s, then the application's p50 and p99 in ms.
+
+| Reads at once | `narrow`, files in memory | `freight`, on disk | `json`, in memory |
+|---|---|---|---|
+| None | 0; 2.3; 7 to 79 | 0; 4.4; 30 to 85 | 0; 2.7; 68 to 105 |
+| 0.5, of 20 ms each | 23; 2.3; 10 | 19; 4.7; 105 | 11; 2.6; 94 |
+| 1, of 20 ms | 40; 3.1; 30 | 36; 5.3; 72 | 26; 2.7; 96 |
+| 2, of 20 ms | 74; 3.8; 17 | 55; 8.4; 154 | 32; 5.4; 97 |
+| 3, of 300 ms | 97; 22; 131 | 76; 9.8; 137 | 37; 43; 496 |
+| 3, of 20 ms | 75; 6.1; 33 | 66; 11; 167 | 37; 13; 106 |
+| 3, of 20 ms, with the gate | 86; 4.5; 26 | 65; 5.9; 96 | 36; 8.8; 101 |
+| 6, of 300 ms | 108; 91; 425 | 127; 694; 1,234 | 58; 466; 1,181 |
+
+With a saturated application, one read cost it 6 to 19% of its rate, two reads 18 to 32%, and four 36 to 54%. They gave 16, 29 and 56 MB/s of `narrow`.
+So a takeover that is twice as fast conflicts with the application's latency on such a source. The last fifth of the speed costs a factor of 5 to 20.
+
+| Change | Gain alone |
+|---|---|
+| Reads of 20 ms | At three reads, a quarter of the p99 on `narrow` and `json`, for up to 23% of the rate. 5 ms gained no more |
+| The gate: no read starts while the last sample is high | Half of the p50 on disk, at the same rate |
+| No guarantee and no minimum of two reads, but a rate of 4 MB/s that the operator can raise | See the result |
+| No compression while the application limits the reads | Not measured, since loopback never compresses. See [source-cpu.md](source-cpu.md#beside-an-application) |
+
+### What failed
+
+- **The plain mean, and a tail compared with the baseline's median.** These sources stall for about 100 ms in up to half of all intervals, without any read. Whenever the baseline had missed the stalls, the limit sank to a tenth of a read.
+  `freight` loaded in 26 to 35 s instead of 9, with a p50 only 1.1 times the baseline. The mean is trimmed again, and the tail is compared with the highest of five baselines.
+- **A baseline 50 ms after the reads stop.** It measured the backlog that they had left, which looks like a saturated application. The reads then kept that backlog, at a p50 of 225 ms. A baseline of three times the last one is now repeated.
+- **A pause of up to 2 s after a slow read.** One stall then stopped all reads for five intervals.
+- **The Performance Schema's histogram** was not built. It includes the migration's own statements, which would be its tail, and MySQL 5.7 and MariaDB lack it.

@@ -73,3 +73,31 @@ Verification raised it to 740 MB while it copied values, and to no more than 513
 Verification reads each row and index entry once, in key order, and compares sums of hashes, so a random index costs no lookups. Half of its CPU is Pebble's iterator, and half of that is
 page faults of a cold block cache. It stays on the leader: a busy source is the limit long before. Against an idle source, four cores verify 60 MB/s of `narrow`, and the leader is the limit. Spreading it over the nodes was not built.
 On `mixed`, the leader spends 13 to 15 s/GB, and the source about 9. So a leader with eight cores is the limit only if the source has about five to spare. Its profile is flat: 37% iterators, 20% JSON, 10% other values.
+
+## Beside an application
+
+On separate machines, a load cost the source over twice a plain `SELECT`. The time of each thread of `mysqld` shows the parts. These are single takeovers of 500 MB of `freight` at 600 tx/s, over loopback without TLS, where a plain `SELECT` costs 1.9 s.
+
+| Processor-seconds of load and comparison | Reads | Binlog | Above the application's own work, in plain SELECTs |
+|---|---|---|---|
+| Default | 3.3 | 0.3 | 2.1 |
+| `compression=zstd` | 5.1 | 0.6 | 3.5 |
+
+So the reads are at their limit, and compression doubles the load's cost. Between machines, the load compresses while its reads seem to wait for the link, and a thread that waits for a core looks the same.
+It stopped that only after two slow intervals in a row. It now does so for as long as the application limits the reads. That this explains the run on separate machines is an inference.
+
+The binlog and the samples of the process list cost 0.1 to 0.5 cores for as long as a snapshot is open, more at a higher write rate. A slower takeover therefore costs more for each GB.
+
+## The leader's time
+
+`go test -tags mysql ./test/load -run XXX -bench Takeover` reports it for a scan, a load and a verification.
+
+| Processor-seconds for each GB | Load | Verification |
+|---|---|---|
+| `narrow` | 57 | 56 |
+| JSON | 36 to 38 | 36 to 38 |
+| JSON, with each path's type checked without allocations: 3 for each document instead of 195 | 27 | 30 |
+| Without a key | 16 | 16 |
+
+In `narrow`, no part has over a fifth: the index check 19%, writing sstables 15%, checking the decoded values 12%, parsing them 10%.
+A table without a key is scanned at 165 MB/s with 0.8 cores of the leader, so the source's one thread limits it, and [parallel reads](keyless-load.md) would still cost the source more than they gain.

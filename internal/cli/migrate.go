@@ -194,14 +194,26 @@ func newResumeCommand() *cobra.Command {
 func newThrottleCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "throttle",
-		Short:   "Change the limit on reads from the source",
-		Example: "  transload migrate throttle --cluster db1:4000 --max-rate 50MB",
+		Short:   "Change the limits on reads from the source",
+		Example: "  transload migrate throttle --cluster db1:4000 --max-rate 50MB\n  transload migrate throttle --cluster db1:4000 --min-rate 100MB",
 	}
-	var request migration.ThrottleRequest
-	command.Flags().Var((*byteSize)(&request.MaxBytesPerSecond), "max-rate", "bytes per second; 0 is unlimited")
-	requireFlags(command, "max-rate")
-	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
-		return callAndPrint(ctx, session, admin.ThrottleMigration, request, printMigrationStatus)
+	var maximum migration.ThrottleRequest
+	var minimum migration.MinimumRateRequest
+	command.Flags().Var((*byteSize)(&maximum.MaxBytesPerSecond), "max-rate", "bytes per second; 0 is unlimited")
+	command.Flags().Var((*byteSize)(&minimum.MinBytesPerSecond), "min-rate", "bytes per second to read even if that slows the source's application; 0 restores 4MB")
+	command.MarkFlagsOneRequired("max-rate", "min-rate")
+	return newRemoteCommand(command, func(ctx context.Context, session *remote) (err error) {
+		var status migration.Status
+		if command.Flags().Changed("min-rate") {
+			status, err = admin.SetMinimumRate.Call(ctx, session.client, minimum)
+		}
+		if err == nil && command.Flags().Changed("max-rate") {
+			status, err = admin.ThrottleMigration.Call(ctx, session.client, maximum)
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(session, status, printMigrationStatus)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/reverse"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/verify"
 )
 
@@ -39,6 +40,12 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 	printField("Applied GTID set", status.AppliedGTIDSet)
 	if status.MaxBytesPerSecond > 0 {
 		printField("Throttle", progress.FormatBytes(status.MaxBytesPerSecond)+"/s")
+	}
+	if status.MinBytesPerSecond > 0 {
+		printField("Minimum rate", progress.FormatBytes(status.MinBytesPerSecond)+"/s")
+	}
+	if status.SourceThrottle != nil {
+		printField("Source reads", describeSourceThrottle(status.SourceThrottle))
 	}
 	if status.Load != nil {
 		printField("Load", progress.FormatBar(status.Load.Fraction)+"  "+progress.DescribeLoad(status.Load))
@@ -179,4 +186,13 @@ func describeReverseStream(status reverse.Status) string {
 		return "running: false. " + status.Error
 	}
 	return strings.TrimSpace(fmt.Sprintf("running: %t, %d transactions behind. %s", status.Running, status.LagTransactions, status.Error))
+}
+
+func describeSourceThrottle(throttle *source.ThrottleStatus) string {
+	cause := "limited to %s/s to protect the application"
+	if throttle.IsAtMinimumRate {
+		cause = "%s/s, near the minimum rate, because the application has no capacity to spare"
+	}
+	return fmt.Sprintf(cause+" (%.1f times its latency, %.0f%% of its rate); `transload migrate throttle --min-rate` reads faster",
+		progress.FormatBytes(int64(throttle.BytesPerSecond)), throttle.LatencyRatio, 100*throttle.RateRatio)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/rehearsal"
 	"github.com/transload/transload/internal/migration/reverse"
+	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/server/proxy"
 )
@@ -61,6 +62,11 @@ type ResumeRequest struct {
 	SourceURL string `json:"source_url,omitempty"`
 	// LoadFromURL, if set, replaces that of the StartRequest. It may be NoReplica.
 	LoadFromURL string `json:"load_from_url,omitempty"`
+}
+
+// MinimumRateRequest sets the rate of reads that a slow application does not lower. Zero selects source.DefaultMinimumRate.
+type MinimumRateRequest struct {
+	MinBytesPerSecond int64 `json:"min_bytes_per_second"`
 }
 
 // ThrottleRequest changes the limit on reads from the source. Zero is unlimited.
@@ -146,6 +152,7 @@ type Status struct {
 	Failure string `json:"failure,omitempty"`
 	// CutoverFailure says why the last cutover or rollback attempt was aborted.
 	CutoverFailure    string         `json:"cutover_failure,omitempty"`
+	MinBytesPerSecond int64          `json:"min_bytes_per_second,omitempty"`
 	MaxBytesPerSecond int64          `json:"max_bytes_per_second,omitempty"`
 	StartedAt         time.Time      `json:"started_at,omitzero"`
 	Cutover           *CutoverResult `json:"cutover,omitempty"`
@@ -175,8 +182,8 @@ type Status struct {
 	RecopyCount uint64 `json:"recopy_count,omitempty"`
 	// WaitingFor names a query that the source, or the replica of a load, has not answered for seconds.
 	WaitingFor string `json:"waiting_for,omitempty"`
-	// IsSourceThrottled is true while reads of the source, or of the replica of a load, wait to protect its application.
-	IsSourceThrottled bool `json:"-"`
+	// SourceThrottle is set while reads of the source, or of the replica of a load, wait to protect its application.
+	SourceThrottle *source.ThrottleStatus `json:"source_throttle,omitempty"`
 	// RetryError is the last error of an operation that the leader is retrying.
 	RetryError       string            `json:"retry_error,omitempty"`
 	Load             *LoadStatus       `json:"load,omitempty"`

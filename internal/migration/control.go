@@ -47,6 +47,19 @@ func (m *Manager) SetThrottle(ctx context.Context, request ThrottleRequest) (Sta
 	})
 }
 
+// SetMinimumRate changes the rate of snapshot reads that a slow application does not lower. The limit of SetThrottle takes precedence.
+func (m *Manager) SetMinimumRate(ctx context.Context, request MinimumRateRequest) (Status, error) {
+	if request.MinBytesPerSecond < 0 {
+		return m.Status(), fmt.Errorf("min_bytes_per_second must not be negative, got %d", request.MinBytesPerSecond)
+	}
+	return m.runAndGetStatus(ctx, func(_ context.Context, c *leaderController) error {
+		if !c.epoch.SupportsFeature(logentry.FeatureMinimumRate) {
+			return errors.New("--min-rate needs this release on every member; complete the upgrade first")
+		}
+		return c.store.CommitEvent(nil, state.MinimumRateChanged(request))
+	})
+}
+
 // Abort aborts the running cutover or rollback attempt and returns when writes are possible where
 // they were before it. Without such an attempt it ends the migration. The copied data then stays
 // closed to writes, because the source accepts them, unless the request discards it.

@@ -36,8 +36,12 @@ type copyState struct {
 	recopyWaiterCount atomic.Int32
 }
 
-func (c *copyState) setThrottle(bytesPerSecond int64) {
-	if bytesPerSecond == 0 {
+func (c *copyState) setThrottle(current *state.Record) {
+	source.SetMinimumRate(current.Source, current.MinBytesPerSecond)
+	if current.Replica != nil {
+		source.SetMinimumRate(*current.Replica, current.MinBytesPerSecond)
+	}
+	if bytesPerSecond := current.MaxBytesPerSecond; bytesPerSecond == 0 {
 		c.throttle.SetLimit(rate.Inf)
 	} else {
 		// The burst is a tenth of a second's bytes.

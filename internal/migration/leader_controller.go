@@ -128,7 +128,7 @@ func (c *leaderController) reconcileTasks() {
 	if keys.ShadowValidation != (state.TaskKey{}) { // Enabling the proxy again starts a new validation.
 		keys.ShadowValidation.Number = c.shadowValidation.Load().ID ^ keys.ShadowValidation.Number<<1
 	}
-	c.setThrottle(current.MaxBytesPerSecond)
+	c.setThrottle(&current)
 	// The unfencing outlasts the attempt's timeout, and must not wait for a connection that has become silent. Slow steps get more time.
 	unfenceTimeout := fence.StepTimeout
 	c.switchTask.ensure(c, keys.Switch, func(ctx context.Context) error {
@@ -201,7 +201,9 @@ func (c *leaderController) addMeasurements(status *Status, current *state.Record
 	if status.WaitingFor == "" && current.Phase == PhaseLoading {
 		status.WaitingFor = dump.DescribeLongestWait(source.MinimumReportedWait)
 	}
-	status.IsSourceThrottled = source.IsThrottlingReads(current.Source) || current.Replica != nil && source.IsThrottlingReads(*current.Replica)
+	if status.SourceThrottle = source.GetThrottleStatus(current.Source); status.SourceThrottle == nil && current.Replica != nil {
+		status.SourceThrottle = source.GetThrottleStatus(*current.Replica)
+	}
 	measurement := c.streamProgress.Measure()
 	if monitor := c.lagMonitor.Load(); monitor != nil && current.IsMigrating() {
 		status.Stream = monitor.getStatus(applied.SourceGTIDSet(), measurement, time.Now())

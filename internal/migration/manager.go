@@ -129,7 +129,7 @@ func (m *Manager) Status() Status {
 	status := Status{
 		Phase: current.Phase, AppliedGTIDSet: applied.AppliedGTIDSet().String(), Databases: current.Databases,
 		Paused: current.Paused, Failure: current.Failure, CutoverFailure: current.AttemptFailure,
-		MaxBytesPerSecond: current.MaxBytesPerSecond, StartedAt: current.StartedAt, Cutover: current.Cutover,
+		MinBytesPerSecond: current.MinBytesPerSecond, MaxBytesPerSecond: current.MaxBytesPerSecond, StartedAt: current.StartedAt, Cutover: current.Cutover,
 		SourceOnlyGTIDSet: current.SourceOnlyGTIDSet, AttemptNumber: current.GetPendingAttemptNumber(),
 		ExcludedTables: current.ExcludedTables.Format(), IsFollowing: current.IsFollowing(), SavedTables: current.SavedTables,
 	}

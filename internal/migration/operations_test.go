@@ -65,9 +65,14 @@ func TestStreamContinuesAfterPauseAbortAndRestarts(t *testing.T) {
 	requireRejection(k, admin.PauseMigration, admin.Empty{}, "no migration is recorded")
 	k.startFollowing()
 	require.EqualValues(t, 1<<30, runOperation(k, admin.ThrottleMigration, migration.ThrottleRequest{MaxBytesPerSecond: 1 << 30}).MaxBytesPerSecond)
+	requireRejection(k, admin.SetMinimumRate, migration.MinimumRateRequest{MinBytesPerSecond: -1}, "must not be negative")
+	runOperation(k, admin.SetMinimumRate, migration.MinimumRateRequest{MinBytesPerSecond: 1 << 20})
 	runOperation(k, admin.PauseMigration, admin.Empty{})
 	k.source.execute(increment)
 	k.cluster.restart()
+	k.waitForStatus(func(status migration.Status) bool {
+		return status.MinBytesPerSecond == 1<<20 && status.MaxBytesPerSecond == 1<<30
+	})
 	k.waitForStatus(func(status migration.Status) bool { return status.Stream != nil && status.Stream.LagTransactions == 1 })
 	requireRejection(k, admin.CutOver, migration.CutoverRequest{}, "the migration is paused")
 	require.Equal(t, "0", queryValue(t, k.cluster.pool, "SELECT total FROM totals"))

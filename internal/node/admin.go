@@ -22,6 +22,7 @@ func (n *node) newAdminServer(binlog *binlogserver.Server) (*admin.Server, error
 	admin.PauseMigration.Handle(server, ignoreRequest(n.migration.Pause))
 	admin.ConfirmSource.Handle(server, ignoreRequest(n.migration.ConfirmSource))
 	admin.ResumeMigration.Handle(server, n.migration.Resume)
+	admin.SetMinimumRate.Handle(server, n.migration.SetMinimumRate)
 	admin.ThrottleMigration.Handle(server, n.migration.SetThrottle)
 	admin.VerifyMigration.Handle(server, n.migration.Verify)
 	admin.CutOver.Handle(server, n.migration.Cutover)

@@ -34,7 +34,7 @@ func (n *node) listThrottles(status consensus.Status, migrationStatus migration.
 		addIf(queued.TransactionCount > 0, admin.ThrottleTransactions, format, queued.TransactionCount)
 		addIf(queued.StatementCount > 0, admin.ThrottleStatements, format, queued.StatementCount)
 	}
-	addIf(migrationStatus.IsSourceThrottled, admin.ThrottleSourceReads, "their number is limited to protect the latency of the source's application")
+	addIf(migrationStatus.SourceThrottle != nil, admin.ThrottleSourceReads, "their number is limited to protect the latency of the source's application")
 	addIf(migrationStatus.MaxBytesPerSecond > 0 && migrationStatus.Load != nil, admin.ThrottleSourceReads, "--max-rate is %d bytes a second", migrationStatus.MaxBytesPerSecond)
 	return throttles
 }

@@ -193,7 +193,7 @@ func testReadLimitFollowsTheApplication(f *fixture) {
 	// The throttle's state belongs to an address.
 	proxy.Interpose(f.t, &f.config.Address)
 	snapshot := f.openSnapshot(connectionCount)
-	query := source.ReadQuery{Table: f.planTable(snapshot, "t"), HasTimeLimit: true, IsThrottled: true, DocumentValueCount: 1_000_000}
+	query := source.ReadQuery{Table: f.planTable(snapshot, "t"), HasTimeLimit: true, IsThrottled: true, SummarizedBytes: 100e6}
 	ctx, cancel := context.WithCancel(f.ctx)
 	var group sync.WaitGroup
 	defer group.Wait()

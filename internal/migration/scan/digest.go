@@ -300,6 +300,7 @@ func (p *RangeQuery) readDigest(ctx context.Context, conn *source.Conn, keys Ran
 	encoding := expected.formatRowEncoding()
 	rowHash := fmt.Sprintf(hashFormat, encoding)
 	query := p.newQuery(rowHash + clauses)
+	query.SummarizedBytes = expected.byteCount
 	if expected.isJoined {
 		// The limit exceeds the expected length by at least one byte, so a result that it cuts cannot match.
 		query.Hints = fmt.Sprintf("SET_VAR(group_concat_max_len = %d)", max(expected.byteCount, maximumJoinedRowBytes))

@@ -102,7 +102,7 @@ func (p *RangeQuery) readOnOneConnection(ctx context.Context, visit rowVisitor) 
 
 func (p *RangeQuery) newQuery(text string) source.ReadQuery {
 	return source.ReadQuery{
-		Table: p.Table, Text: text, HasTimeLimit: IsOrdered(p.Table), IsThrottled: p.limiter != nil, DocumentValueCount: int(p.paths.countValues()),
+		Table: p.Table, Text: text, HasTimeLimit: IsOrdered(p.Table), IsThrottled: p.limiter != nil,
 	}
 }
 

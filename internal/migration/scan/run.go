@@ -19,6 +19,8 @@ const (
 	// DefaultRangeQueryBytes amortizes the syncs of a commit and still ends within a fraction of a second.
 	DefaultRangeQueryBytes = 32 << 20
 	minimumRangeQueryBytes = 2 << 20
+	// minimumPacedQueryBytes amortizes the three statements of a range query.
+	minimumPacedQueryBytes = 512 << 10
 	// firstRangeQueryBytes applies until the speed of a table is known. A slow source sends it within the time limit.
 	firstRangeQueryBytes = 4 << 20
 	// maximumRangeQueryKeys bounds the rows and index entries of a range query, so that a chunk sorts in memory.
@@ -281,6 +283,9 @@ func (s *scheduler) selectRowLimit(target *Target) int {
 		rowLimit = min(rowLimit, target.rowsPerSecond*duration.Seconds())
 	} else {
 		rowLimit = min(rowLimit, firstRangeQueryBytes/target.estimateRowBytes())
+	}
+	if pacedDuration := s.snapshot.GetQueryDuration(); pacedDuration > 0 && s.options.Limiter != nil {
+		rowLimit = min(rowLimit, max(target.rowsPerSecond*pacedDuration.Seconds(), minimumPacedQueryBytes/target.estimateRowBytes()))
 	}
 	if target.hasDeferredRows {
 		rowLimit = min(rowLimit, maximumDeferredBytes/2/(target.estimateRowBytes()+float64(len(target.Table.Columns)*valueOverheadBytes)))

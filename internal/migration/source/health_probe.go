@@ -26,7 +26,7 @@ func OpenHealthProbe(ctx context.Context, config Config, duration time.Duration)
 }
 
 func (p *HealthProbe) measureActivity(ctx context.Context, duration time.Duration) (activity, error) {
-	return p.conn.usage.measureActivity(ctx, duration, func(text string) ([][]string, error) { return p.conn.Query(ctx, text) })
+	return p.conn.usage.measureActivity(ctx, duration, func(int) {}, func(text string) ([][]string, error) { return p.conn.Query(ctx, text) })
 }
 
 // CheckHealth reports whether the application is served about as well as in the baseline, during duration.

@@ -1,8 +1,12 @@
 package source
 
 import (
+	"cmp"
 	"context"
+	"math"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,66 +19,157 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 )
 
-// simulateReads runs one endless read and 15 series of short ones for a minute, and returns how many of each kind ran on average.
-// getActivity is the application's activity while readCount reads run.
-func simulateReads(t *testing.T, coresPerRead float64, getActivity func(readCount float64) activity) (longCount, shortCount float64) {
-	const step, stepsPerShortRead = 10 * time.Millisecond, 10
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+// simulation has one endless read and 15 series of short ones. Each reads simulatedReadRate while it runs.
+type simulation struct {
+	throttle            *healthThrottle
+	longTime, shortTime atomic.Int64
+	// maximumGrowth is the highest factor by which an unhealthy interval has raised the limit.
+	maximumGrowth float64
+	status        *ThrottleStatus
+}
+
+const (
+	simulatedReadRate  = 40e6
+	simulationStep     = 10 * time.Millisecond
+	simulationDuration = 2 * time.Minute
+)
+
+// run returns how many reads of each kind ran on average. getActivity is the application's activity while readCount reads run.
+func (s *simulation) run(t *testing.T, getActivity func(readCount float64) activity) (longCount, shortCount float64) {
+	ctx, cancel := context.WithTimeout(t.Context(), simulationDuration)
 	defer cancel()
-	throttle, stepCost := newHealthThrottle(), time.Duration(coresPerRead*float64(step))
-	var longTime, shortTime atomic.Int64
 	var readers sync.WaitGroup
-	endless, err := throttle.acquirePermit(ctx, false)
+	runStep := func(granted *permit, total *atomic.Int64) {
+		time.Sleep(simulationStep)
+		total.Add(int64(simulationStep))
+		granted.addBytes(int64(simulatedReadRate * simulationStep.Seconds()))
+	}
+	endless, err := s.throttle.acquirePermit(ctx, false)
 	require.NoError(t, err)
 	readers.Go(func() {
-		for endless.pauseIfDue(ctx) == nil && poll.Sleep(ctx, step) == nil {
-			longTime.Add(int64(step))
-			endless.addCost(stepCost)
+		for endless.pauseIfDue(ctx) == nil && ctx.Err() == nil {
+			runStep(endless, &s.longTime)
 		}
 	})
 	for range 15 {
 		readers.Go(func() {
-			for granted, err := throttle.acquirePermit(ctx, true); err == nil; granted, err = throttle.acquirePermit(ctx, true) {
-				for range stepsPerShortRead {
-					time.Sleep(step)
-					shortTime.Add(int64(step))
-					granted.addCost(stepCost)
-				}
+			for granted, err := s.throttle.acquirePermit(ctx, true); err == nil; granted, err = s.throttle.acquirePermit(ctx, true) {
+				runStep(granted, &s.shortTime)
+				runStep(granted, &s.shortTime)
 				granted.release()
 			}
 		})
 	}
-	require.Error(t, throttle.control(ctx, func(ctx context.Context, duration time.Duration) (activity, error) {
-		before := longTime.Load() + shortTime.Load()
+	unhealthyLimit := math.Inf(1)
+	require.Error(t, s.throttle.control(ctx, func(ctx context.Context, duration time.Duration) (activity, error) {
+		before := s.longTime.Load() + s.shortTime.Load()
+		s.maximumGrowth, s.status = max(s.maximumGrowth, s.throttle.getLimit()/unhealthyLimit), s.throttle.getStatus()
 		err := poll.Sleep(ctx, duration)
-		return getActivity(float64(longTime.Load()+shortTime.Load()-before) / float64(duration)), err
+		measured := getActivity(float64(s.longTime.Load()+s.shortTime.Load()-before) / float64(duration))
+		if unhealthyLimit = math.Inf(1); !measured.isHealthy(s.throttle.baseline) {
+			unhealthyLimit = s.throttle.getLimit()
+		}
+		return measured, err
 	}))
 	readers.Wait()
-	return time.Duration(longTime.Load()).Minutes(), time.Duration(shortTime.Load()).Minutes()
+	return float64(s.longTime.Load()) / float64(simulationDuration), float64(s.shortTime.Load()) / float64(simulationDuration)
+}
+
+func newSteadyActivity(runningCount, statementsPerSecond float64) activity {
+	return activity{meanCount: runningCount, tailCount: runningCount, highestTailCount: runningCount, statementsPerSecond: statementsPerSecond}
+}
+
+// newBacklogModel returns an application with one spare core, whose backlog drains at that core's speed.
+func newBacklogModel() func(readCount float64) activity {
+	backlogSeconds, lastTime := 0.0, time.Time{}
+	return func(readCount float64) activity {
+		if !lastTime.IsZero() {
+			backlogSeconds = max(0, backlogSeconds+(readCount-1)*time.Since(lastTime).Seconds())
+		}
+		lastTime = time.Now()
+		return newSteadyActivity(min(64, 2+200*backlogSeconds), 10_000)
+	}
+}
+
+// newStallModel returns an application with three spare cores, whose source stalls briefly in half of all intervals.
+func newStallModel() func(readCount float64) activity {
+	random := rand.New(rand.NewPCG(1, 2))
+	return func(readCount float64) activity {
+		samples := slices.Repeat([]int{int(10 * max(1, readCount-2))}, 40)
+		for i := range 8 * random.IntN(2) {
+			samples[i] = 200
+		}
+		return newActivity(samples, 10_000, time.Second)
+	}
 }
 
 func TestReadsAdaptToTheApplication(t *testing.T) {
 	// With several threads, Go 1.26's race detector crashes on this many synctest timers.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	hasNoSpareCapacity := func(readCount float64) activity { return newSteadyActivity(64, 10_000/(1+10*readCount)) }
 	for name, test := range map[string]struct {
-		getActivity                    func(readCount float64) activity
-		coresPerRead, minimum, maximum float64
+		getActivity                   func(readCount float64) activity
+		minimumRate, minimum, maximum float64
+		isAtMinimumRate               bool
 	}{
-		"idle":                     {func(float64) activity { return activity{} }, 1, 15.5, 16},
-		"busy with spare cores":    {func(float64) activity { return activity{20, 10_000} }, 1, 14, 16},
-		"three spare cores":        {func(readCount float64) activity { return activity{4 * max(1, readCount-2), 10_000} }, 1, 2.5, 4},
-		"saturated":                {func(readCount float64) activity { return activity{64, 10_000 / (1 + readCount)} }, 1, 1.8, 2.2},
-		"saturated on a slow link": {func(readCount float64) activity { return activity{64, 10_000 / (1 + readCount)} }, 0.1, 6, 9},
+		"idle":                  {getActivity: func(float64) activity { return activity{} }, minimum: 15.5, maximum: 16},
+		"busy with spare cores": {getActivity: func(float64) activity { return newSteadyActivity(20, 10_000) }, minimum: 14, maximum: 16},
+		"three spare cores":     {getActivity: func(readCount float64) activity { return newSteadyActivity(4*max(1, readCount-2), 10_000) }, minimum: 2.5, maximum: 4},
+		"only the tail grows": {getActivity: func(readCount float64) activity {
+			return activity{meanCount: 4, tailCount: 8 * max(1, readCount), statementsPerSecond: 10_000}
+		}, minimum: 1, maximum: 2},
+		"stalls by itself": {getActivity: newStallModel(), minimum: 2.5, maximum: 4},
+		"builds a backlog": {getActivity: newBacklogModel(), minimum: 0.6, maximum: 1.02},
+		// 90% of the rate allows 0.55 reads.
+		"saturated":             {getActivity: func(readCount float64) activity { return newSteadyActivity(64, 10_000/(1+readCount/5)) }, minimum: 0.15, maximum: 0.55},
+		"at the minimum rate":   {getActivity: hasNoSpareCapacity, minimum: 0.08, maximum: 0.2, isAtMinimumRate: true},
+		"at a rate that is set": {getActivity: hasNoSpareCapacity, minimumRate: 5 * simulatedReadRate, minimum: 4.5, maximum: 6, isAtMinimumRate: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				longCount, shortCount := simulateReads(t, test.coresPerRead, test.getActivity)
+				s := &simulation{throttle: newHealthThrottle()}
+				s.throttle.minimumRate.bytesPerSecond = cmp.Or(test.minimumRate, DefaultMinimumRate)
+				longCount, shortCount := s.run(t, test.getActivity)
 				assert.GreaterOrEqual(t, longCount+shortCount, test.minimum)
-				assert.LessOrEqual(t, longCount+shortCount, test.maximum+0.1)
-				assert.Greater(t, min(longCount, shortCount), 0.2, "neither kind of read starves")
+				assert.LessOrEqual(t, longCount+shortCount, test.maximum+0.01)
+				assert.Greater(t, min(longCount, shortCount), (longCount+shortCount)/20, "neither kind of read starves")
+				assert.Equal(t, test.isAtMinimumRate, s.status != nil && s.status.IsAtMinimumRate, "%+v", s.status)
+				if !test.isAtMinimumRate {
+					assert.LessOrEqual(t, s.maximumGrowth, 1.0, "growth of the limit in an unhealthy interval")
+				}
 			})
 		})
 	}
+}
+
+func TestClosedGateAdmitsOnlyTheMinimumRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := newHealthThrottle()
+		throttle.gateCount = 4
+		readFor := func(duration time.Duration) (byteCount float64) {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			for granted, err := throttle.acquirePermit(ctx, true); err == nil; granted, err = throttle.acquirePermit(ctx, true) {
+				time.Sleep(simulationStep)
+				granted.addBytes(1e6)
+				granted.release()
+				byteCount += 1e6
+			}
+			return byteCount
+		}
+		ctx, stopSampling := context.WithCancel(t.Context())
+		var runningCount atomic.Int64
+		go func() {
+			for poll.Sleep(ctx, minimumSampleInterval) == nil {
+				throttle.observeSample(int(runningCount.Load()))
+			}
+		}()
+		assert.InDelta(t, 100e6, readFor(time.Second), 2e6)
+		runningCount.Store(5)
+		assert.InDelta(t, 10*DefaultMinimumRate, readFor(10*time.Second), 2*DefaultMinimumRate)
+		stopSampling()
+		time.Sleep(time.Second)
+	})
 }
 
 func TestOnlyShortStatementsOfTheApplicationCount(t *testing.T) {
@@ -106,12 +201,12 @@ func TestCompressedShareFollowsTheWaitForTheLink(t *testing.T) {
 func TestReadsAreNotSuspendedAfterAnEarlyBaseline(t *testing.T) {
 	for duration, expectsSuspension := range map[time.Duration]bool{minimumBaselineDuration: false, minimumBaselineDuration / 2: true} {
 		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), maximumBaselineAge/2)
+			ctx, cancel := context.WithTimeout(t.Context(), minimumBaselineInterval/2)
 			defer cancel()
 			throttle, wasSuspended := newHealthThrottle(), false
 			measure := func(ctx context.Context, duration time.Duration) (activity, error) {
 				wasSuspended = wasSuspended || throttle.isSuspended
-				return activity{4, 1000}, poll.Sleep(ctx, duration)
+				return newSteadyActivity(4, 1000), poll.Sleep(ctx, duration)
 			}
 			throttle.measureBaselineIfIdle(func() (activity, error) { return measure(ctx, duration) })
 			require.Error(t, throttle.control(ctx, measure))

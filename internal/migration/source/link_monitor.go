@@ -85,8 +85,8 @@ func (s *Snapshot) monitorLink(ctx context.Context) {
 				}
 			}
 		}
-		// A thread that waits for a core also has stateSending, and compression would add to its work.
-		if s.usage.throttle.isOverloaded.Load() {
+		// A thread that waits for a core also has stateSending. While the application limits the reads, compression would take its share of them.
+		if s.usage.throttle.getStatus() != nil {
 			waitingCount = 0
 		}
 		s.usage.link.addSample(waitingCount, readCount, time.Since(startTime))

@@ -18,11 +18,8 @@ const queryTimeLimit = 1500 * time.Millisecond
 // TimeLimitHint is the optimizer hint of ReadQuery.HasTimeLimit.
 var TimeLimitHint = fmt.Sprintf("MAX_EXECUTION_TIME(%d)", queryTimeLimit.Milliseconds())
 
-// The source's processor time for sending a row over TLS. See journal/source-cpu.md.
-const (
-	costPerByte  = 4 * time.Nanosecond
-	costPerValue = 100 * time.Nanosecond
-)
+// reportedBytesStep is the amount of rows after which a read reports to the throttle.
+const reportedBytesStep = 64 << 10
 
 // IgnoreSecondaryIndexes follows a table's name in a scan that one of them could cover. InnoDB refuses an index that is newer than the snapshot.
 const IgnoreSecondaryIndexes = " USE INDEX ()"
@@ -39,8 +36,8 @@ type ReadQuery struct {
 	IsThrottled bool
 	// IsExplained returns the query's plan, in the traditional format, in place of its rows.
 	IsExplained bool
-	// DocumentValueCount is the mean number of values in the JSON documents of a row.
-	DocumentValueCount int
+	// SummarizedBytes is the size of the rows that the source reads for the result without sending them.
+	SummarizedBytes int64
 	// BeforeLargeRow, if set, is called before a row of more than 256 KiB is received. A size of mysql.MaxPayloadLen is a lower bound.
 	BeforeLargeRow func(ctx context.Context, size int) error
 	// AfterRow, if set, may delay the query. Its context ends when the query yields to DDL.
@@ -106,36 +103,25 @@ func (c *Conn) receiveRows(query ReadQuery, rows *readAhead, granted *permit) er
 		}
 		defer func() { c.beforeLargePacket = nil }()
 	}
-	startTime := time.Now()
-	var unreportedCost time.Duration
-	isFirstRow := true
+	unreportedBytes := query.SummarizedBytes
+	defer func() { granted.addBytes(unreportedBytes) }()
 	text := "SELECT " + query.Text
 	if query.IsExplained {
 		text = "EXPLAIN FORMAT=TRADITIONAL " + text
 	}
 	return c.VisitRows(ctx, text, func(cells [][]byte) error {
-		// The source computes a digest or skips rows before it sends any.
-		if isFirstRow {
-			unreportedCost, isFirstRow = time.Since(startTime), false
+		if !c.isReceivingRows.Load() {
 			c.isReceivingRows.Store(true)
 		}
-		if unreportedCost += query.estimateRowCost(cells); unreportedCost >= time.Millisecond {
-			granted.addCost(unreportedCost)
-			unreportedCost = 0
+		if unreportedBytes += int64(len(c.rowPacket)); unreportedBytes >= reportedBytesStep {
+			granted.addBytes(unreportedBytes)
+			unreportedBytes = 0
 			if err := granted.pauseIfDue(ctx); err != nil {
 				return err
 			}
 		}
 		return rows.addRow(c.rowPacket, cells)
 	})
-}
-
-func (q *ReadQuery) estimateRowCost(cells [][]byte) time.Duration {
-	cost := time.Duration(len(cells)+q.DocumentValueCount) * costPerValue
-	for _, cell := range cells {
-		cost += time.Duration(len(cell)) * costPerByte
-	}
-	return cost
 }
 
 func (s *Snapshot) hasHealthThrottle() bool {
@@ -163,6 +149,16 @@ func (s *Snapshot) GetReadLimit() int {
 		return maximumReadLimit
 	}
 	return int(math.Ceil(s.usage.throttle.getLimit()))
+}
+
+// GetQueryDuration returns the time that a throttled read should take so that the throttle can pace it, or zero for any.
+func (s *Snapshot) GetQueryDuration() (duration time.Duration) {
+	if t := s.usage.throttle; s.hasHealthThrottle() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		duration = t.queryDuration
+	}
+	return duration
 }
 
 // startGuard makes the source kill conn as soon as the control connection closes. The watchdog cannot do that after this process

@@ -51,12 +51,6 @@ func getUsage(config Config) *usage {
 	return stored.(*usage)
 }
 
-// IsThrottlingReads reports whether the reads of this process have reached the limit that protects the server's application.
-func IsThrottlingReads(config Config) bool {
-	t := getUsage(config).throttle
-	return t.testCondition(func() bool { return t.limit < maximumReadLimit && float64(t.permitCount) >= t.limit })
-}
-
 // MinimumReportedWait exceeds the time limit of every ordinary query.
 const MinimumReportedWait = 5 * time.Second
 

@@ -82,6 +82,17 @@ func (e ThrottleChanged) apply(t *transition) error {
 	return nil
 }
 
+// MinimumRateChanged sets the rate of snapshot reads that the health of the source's application does not lower.
+type MinimumRateChanged struct{ MinBytesPerSecond int64 }
+
+func (e MinimumRateChanged) apply(t *transition) error {
+	if !t.IsMigrating() {
+		return NewPhaseError("throttle", t.Phase)
+	}
+	t.MinBytesPerSecond = e.MinBytesPerSecond
+	return nil
+}
+
 // ExclusionsAdded is a repeated start request for a migration that runs.
 type ExclusionsAdded struct {
 	// Exclusions are a result of preflight.MergeExclusions.

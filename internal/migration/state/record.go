@@ -25,8 +25,10 @@ type Record struct {
 	// Replica is the server of StartRequest.LoadFromURL, or nil.
 	Replica *source.Config `json:"replica,omitempty"`
 	source.Selection
-	DumpPath          string    `json:"dump_path,omitempty"`
-	MaxBytesPerSecond int64     `json:"max_bytes_per_second,omitempty"`
+	DumpPath          string `json:"dump_path,omitempty"`
+	MaxBytesPerSecond int64  `json:"max_bytes_per_second,omitempty"`
+	// MinBytesPerSecond is zero for source.DefaultMinimumRate.
+	MinBytesPerSecond int64     `json:"min_bytes_per_second,omitempty"`
 	StartedAt         time.Time `json:"started_at,omitzero"`
 	// Exclusions are those of all start and cutover requests.
 	Exclusions []string `json:"exclusions,omitempty"`

@@ -44,6 +44,7 @@ var (
 	PauseMigration    = Operation[Empty, migration.Status]{"migrate_pause", true}
 	ResumeMigration   = Operation[migration.ResumeRequest, migration.Status]{"migrate_resume", true}
 	ThrottleMigration = Operation[migration.ThrottleRequest, migration.Status]{"migrate_throttle", true}
+	SetMinimumRate    = Operation[migration.MinimumRateRequest, migration.Status]{"migrate_minimum_rate", true}
 	RecopyTables      = Operation[migration.RecopyRequest, migration.Status]{"migrate_recopy", true}
 	VerifyMigration   = Operation[comparison.VerifyRequest, *verify.Report]{"migrate_verify", true}
 	SetProxy          = Operation[migration.ProxyRequest, migration.Status]{"migrate_proxy", true}

@@ -25,6 +25,8 @@ const (
 	FeatureSchemaBatches Feature = 12
 	// FeatureGTIDSetDigests: every member checks Conditions.SourceGTIDsDigest, and stores the recent GTIDs of a large set apart.
 	FeatureGTIDSetDigests Feature = 12
+	// FeatureMinimumRate: every leader keeps and obeys the minimum rate in the migration's record.
+	FeatureMinimumRate Feature = 12
 	// FeatureCompressedLogs: every member reads compressed Raft entries, and none returns to a release that cannot read its compressed binlog files.
 	FeatureCompressedLogs Feature = 12
 	// FeatureTermProofs: every leader accepts a forwarded request with a consensus.TermProof.
