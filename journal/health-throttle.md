@@ -161,6 +161,13 @@ So a takeover that is twice as fast conflicts with the application's latency on 
 | No guarantee and no minimum of two reads, but a rate of 4 MB/s that the operator can raise | See the result |
 | No compression while the application limits the reads | Not measured, since loopback never compresses. See [source-cpu.md](source-cpu.md#beside-an-application) |
 
+### Result
+
+[Three alternated takeovers of three schemas](../docs/reference/performance-takeover.md#the-throttle) took 1.2 to 1.8 times as long as with 89daf07a, in the median. Their p99 fell from 95 to 53 ms on `freight` and from 23 to 16 on `narrow`. On `json` only the p50 fell, from 5.6 to 3.2 ms.
+The application's latency takes precedence, so the slower throttle is the default. These runs are short: each has two leaders, which each start at two reads and pause twice for a baseline, and the comparison starts 3 s after the load.
+
+One earlier run overloaded `json` by accident, before the mean was trimmed again. The application kept 900 of about 1,100 tx/s, against 640 to 690 with 89daf07a. That misses 90%, and was not repeated.
+
 ### What failed
 
 - **The plain mean, and a tail compared with the baseline's median.** These sources stall for about 100 ms in up to half of all intervals, without any read. Whenever the baseline had missed the stalls, the limit sank to a tenth of a read.
