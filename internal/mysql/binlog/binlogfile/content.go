@@ -60,16 +60,37 @@ func OpenContent(fs vfs.FS, path string) (*Content, error) {
 	return NewPlainContent(file), nil
 }
 
-// OpenPlain returns the bytes of a plain or compressed file, in MySQL's format.
+// errUnreadableEnd means that a file is truncated or its last frames are corrupt, or else that a crash has left those bytes.
+var errUnreadableEnd = errors.New("the file does not end with an intact frame")
+
+// OpenPlain returns the bytes of a plain or compressed file, in MySQL's format. They end with an error if an intact frame does not end the file.
 func OpenPlain(fs vfs.FS, path string) (io.ReadCloser, error) {
 	content, err := OpenContent(fs, path)
 	if err != nil {
 		return nil, err
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(content.NewReader(), 0, math.MaxInt64), content}, nil
+	return plainReader{content, io.NewSectionReader(content.NewReader(), 0, math.MaxInt64)}, nil
+}
+
+type plainReader struct {
+	*Content
+	input io.Reader
+}
+
+// Read reports lost frames at the end, because a frame often ends with a transaction, so that the events before them seem complete.
+func (r plainReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.input.Read(buffer)
+	if err != io.EOF {
+		return byteCount, err
+	}
+	var endOffset int64
+	for _, indexed := range r.index {
+		endOffset = max(endOffset, indexed.frame.getEndOffset())
+	}
+	if endOffset < r.StoredSize() {
+		err = fmt.Errorf("%w: %d bytes follow offset %d", errUnreadableEnd, r.StoredSize()-endOffset, endOffset)
+	}
+	return byteCount, err
 }
 
 // StoredSize returns the bytes of the written frames, which is zero for a plain file.

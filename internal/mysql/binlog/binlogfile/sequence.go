@@ -65,8 +65,9 @@ func (s Sequence) scanFile(ctx context.Context, name string, visit visitor) erro
 	} else if string(event) != binlog.FileMagic {
 		return errors.New("it is not a binlog file")
 	}
-	for unreadSize := int64(0); ctx.Err() == nil; unreadSize -= int64(len(event)) {
-		if _, err := input.Peek(1); err == io.EOF && unreadSize <= 0 {
+	for unreadSize, isRotated := int64(0), false; ctx.Err() == nil; unreadSize -= int64(len(event)) {
+		// Nothing is lost after a Rotate event. The rest of a frame from before a crash may follow it.
+		if _, err := input.Peek(1); (err == io.EOF || isRotated && errors.Is(err, errUnreadableEnd)) && unreadSize <= 0 {
 			return nil
 		}
 		header, body, err := binlog.ReadVerifiedEvent(input, &event, min(max(unreadSize, bufferSize), maxEventSize))
@@ -74,7 +75,7 @@ func (s Sequence) scanFile(ctx context.Context, name string, visit visitor) erro
 			return err
 		}
 		var start *binlog.GTIDEvent
-		if header.Type == binlog.EventGTID {
+		if isRotated = header.Type == binlog.EventRotate; header.Type == binlog.EventGTID {
 			parsed, err := binlog.ParseGTIDEvent(header, body)
 			if err != nil {
 				return err
