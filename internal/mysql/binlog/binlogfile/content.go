@@ -80,7 +80,7 @@ type plainReader struct {
 // Read reports lost frames at the end, because a frame often ends with a transaction, so that the events before them seem complete.
 func (r plainReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.input.Read(buffer)
-	if err != io.EOF {
+	if !errors.Is(err, io.EOF) {
 		return byteCount, err
 	}
 	var endOffset int64
