@@ -65,6 +65,16 @@ Each row has two to six runs on different machines, without those that lost core
 
 The factor is now 1.125, which only the runs in [full-size.md](full-size.md) have measured. The limit counts running goroutines, not runnable ones, so a burst weighs only as much as the time for which it occupies processors.
 
+That rule failed for queries that send rows. Their slots' holders are in `write` for half of the time, and Go does not count them as running then, so subtracting them hid as much other work.
+Goroutines in system calls now count as holders first. 16 connections read rows beside the same traffic, with their client on the same 8 cores, alternated:
+
+| | Rows, MB/s | tx/s | Median, ms |
+|---|---|---|---|
+| Every holder subtracted | 2,714; 2,943; 2,912 | **3,021; 3,098; 2,883** | Over 1,000 |
+| Holders in system calls not subtracted (kept) | 1,235; 1,301; 1,448 | 5,105; 5,990; 5,992 | 124; 109; 43 |
+
+The limit sees only its own process. Clients on the same machine, and cores that a hypervisor takes, still slow the short statements.
+
 Wrong guesses: that turning admission control off was harmless for a source, and that the delay of `Gosched` measures the run queue. It misses every connection that no idle processor has polled yet.
 
 ## Not covered

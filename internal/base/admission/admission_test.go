@@ -28,6 +28,14 @@ func TestSlotLimitFollowsTheIdleProcessors(t *testing.T) {
 	}
 }
 
+func TestHoldersInSystemCallsHideNoOtherWork(t *testing.T) {
+	const holderCount, otherCount = 3, 4
+	for systemCallCount := range holderCount + 1 {
+		require.Equal(t, otherCount, countBusyProcessors(1+holderCount-systemCallCount+otherCount, systemCallCount, holderCount))
+	}
+	require.Equal(t, otherCount, countBusyProcessors(1+otherCount, 100, holderCount), "waits for the disk occupy no processor")
+}
+
 // runStatement simulates work of the given duration, and returns the elapsed time.
 func runStatement(ctx context.Context, scheduler *Scheduler, work time.Duration) time.Duration {
 	const step = 100 * time.Microsecond

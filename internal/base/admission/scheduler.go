@@ -24,8 +24,9 @@ const (
 	// minProcessorShare of the processors always serves long statements, so that they finish under any load.
 	minProcessorShare = 0.125
 
-	runnableMetric = "/sched/goroutines/runnable:goroutines"
-	runningMetric  = "/sched/goroutines/running:goroutines"
+	runnableMetric   = "/sched/goroutines/runnable:goroutines"
+	runningMetric    = "/sched/goroutines/running:goroutines"
+	systemCallMetric = "/sched/goroutines/not-in-go:goroutines"
 )
 
 // Scheduler holds the slots of one process. It is safe for concurrent use.
@@ -36,8 +37,8 @@ type Scheduler struct {
 	slotLimit float64
 	usedCount int
 	// waiters is sorted by dueTime.
-	waiters       []*waiter
-	runningSample [1]metrics.Sample
+	waiters []*waiter
+	samples [2]metrics.Sample
 }
 
 type waiter struct {
@@ -47,7 +48,7 @@ type waiter struct {
 
 // NewScheduler returns a scheduler for processorCount processors.
 func NewScheduler(processorCount int) *Scheduler {
-	return &Scheduler{processorCount: processorCount, slotLimit: 1, runningSample: [1]metrics.Sample{{Name: runningMetric}}}
+	return &Scheduler{processorCount: processorCount, slotLimit: 1, samples: [2]metrics.Sample{{Name: runningMetric}, {Name: systemCallMetric}}}
 }
 
 // GetWaiterCount returns the number of statements that wait for a slot.
@@ -62,6 +63,12 @@ func HasIdleProcessor() bool {
 	samples := []metrics.Sample{{Name: runnableMetric}}
 	metrics.Read(samples)
 	return samples[0].Value.Uint64() <= maxRunnableCount
+}
+
+// countBusyProcessors returns the running goroutines other than the caller and the holders of slots. A holder that sends rows
+// is often in a system call, and then not among the running ones.
+func countBusyProcessors(runningCount, systemCallCount, holderCount int) int {
+	return max(runningCount-1-max(holderCount-systemCallCount, 0), 0)
 }
 
 // computeSlotLimit returns limit after a sample in which busyCount processors ran other work. It leaves one more without a slot, because
@@ -80,9 +87,9 @@ func (s *Scheduler) requestSlot(dueTime time.Time, holdsSlot bool) *waiter {
 	if holdsSlot {
 		s.usedCount--
 	}
-	metrics.Read(s.runningSample[:])
-	// The caller and the holders of slots are no other work.
-	s.slotLimit = computeSlotLimit(s.slotLimit, max(int(s.runningSample[0].Value.Uint64())-1-s.usedCount, 0), s.processorCount)
+	metrics.Read(s.samples[:])
+	busyCount := countBusyProcessors(int(s.samples[0].Value.Uint64()), int(s.samples[1].Value.Uint64()), s.usedCount)
+	s.slotLimit = computeSlotLimit(s.slotLimit, busyCount, s.processorCount)
 	index, _ := slices.BinarySearchFunc(s.waiters, w, func(a, b *waiter) int { return a.dueTime.Compare(b.dueTime) })
 	s.waiters = slices.Insert(s.waiters, index, w)
 	s.grantSlots()
