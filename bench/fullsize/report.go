@@ -195,7 +195,10 @@ func (r *report) addTenths() {
 			times = append(times, p.End)
 		}
 		for index, end := range times[1:] {
-			line += fmt.Sprintf(" | %.0f", r.SizeBytes/10/1e6/end.Sub(times[index]).Seconds())
+			// In a small run, one commit can span several tenths.
+			if line += " | "; end.Sub(times[index]) >= time.Second {
+				line += fmt.Sprintf("%.0f", r.SizeBytes/10/1e6/end.Sub(times[index]).Seconds())
+			}
 		}
 		r.addLine("%s |", line)
 	}
