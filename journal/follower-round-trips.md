@@ -10,7 +10,7 @@ With 1.5 ms between the nodes, a transaction through a follower ran at a fifth t
 | `SELECT ... FOR UPDATE` that does not wait | 1 | 2 | **1** |
 | Plain read of a changed table, not as `root` | 1 | 2 | **1** |
 | Later plain read in READ COMMITTED | 1 | 2 | **1** |
-| Later plain read in REPEATABLE READ, as `root` | 0 | 1 | **0** |
+| Repeated plain read of a table in REPEATABLE READ, as `root` | 0 | 1 | **0** |
 | The same as any other account | 1 | 1 | 1 |
 | A write that changes a row | 0 | 1 | 1 |
 | `COMMIT` | 1 | 2 | 2 |
@@ -51,7 +51,8 @@ require 2 in exactly that case. So applications still pay the round trip, on the
 
 `root` was already exempt on the leader, and is now on a follower too. That helps benchmarks and operators, not applications. The refresh had also kept the follower's catalog current, which I
 had overlooked at first. So the exemption covers only plans that read nothing but stored tables, whose definitions the metadata locks protect. Any other plan, or an error, refreshes and is planned again.
-So does the first read of a table that DDL has marked on the node. Without that, a lagging follower read a table after its `DROP` or `TRUNCATE` was acknowledged.
+So does the transaction's first read of each table on that node. Without that, a lagging follower read a table after its `DROP` or `TRUNCATE` was acknowledged, which an independent check found.
+Refreshing only for the names that DDL has marked would leave the same hole on a node that was silent during the DDL.
 
 ## COMMIT in one round trip (not built)
 
@@ -85,6 +86,7 @@ from one of its transactions to the next, which is the execution of writes on fo
 | On the leader: skewed `oltp_read_write` | 3 | `root` | 1,463; 1,425; 1,473 | 1,445; 1,417; 1,456 |
 | On the leader: TPC-C, 64 clients, no delay | 3 | `root` | 2,953; 3,230; 3,003 | 2,947; 3,187; 3,006 |
 
+The first row precedes the refresh at each table's first read. With that refresh, one client at a round trip of 10 ms went from 3.92; 3.94; 4.02 to 7.92; 8.19; 8.24 tx/s.
 The last row is the only one that isolates the locking reads' wait for the apply, and it shows no gain: with 8 cores the apply is rarely behind. TPC-C's final check exceeded the time that
 I had allowed for the run, with both builds. The other workloads' checks passed.
 

@@ -136,16 +136,14 @@ func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isReta
 	if len(names) == 0 || session.tables != nil || t.err != nil {
 		return nil
 	}
+	if session.mayLackCommits() { // DDL on names may have ended before the statement began, also without a mark on a silent node.
+		return session.RefreshSharedRead(ctx)
+	}
 	lockCount := session.countReadLocks()
 	if isRetained = isRetained && !t.LocksPlainReads() && (!t.options.Autocommit || session.shared != nil); isRetained {
 		session.addReadLocks(names)
 	}
 	marks := t.listWriteMarks(names, isRetained)
-	if session.mayLackCommits() && (len(marks) > 0 || t.isPlanOutdated(names)) {
-		// The DDL may have ended before the statement began. With the locks, the statement would count as a reader that it has passed.
-		session.truncateReadLocks(lockCount)
-		return session.RefreshSharedRead(ctx)
-	}
 	if len(marks) == 0 {
 		return nil
 	}

@@ -80,7 +80,7 @@ func TestReadsOfATransactionOnALaggingFollower(t *testing.T) {
 	t.Parallel()
 	cluster, follower, stall := startWithFollowerToStall(t)
 	leader := cluster.Leader()
-	user, database := createUser(t, follower.Endpoint, "caching_sha2_password"), createDatabase(t, leader.Endpoint, "CREATE TABLE t (a INT)")
+	user, database := createUser(t, follower.Endpoint, "caching_sha2_password"), createDatabase(t, leader.Endpoint, "CREATE TABLE t (a INT)", "CREATE TABLE unread (a INT)")
 	writer := connect(t, leader.Endpoint, database)
 	writer.execute("GRANT SELECT ON t TO " + user.User)
 	root, reader := connect(t, follower.Endpoint, database), connect(t, user, database)
@@ -99,9 +99,12 @@ func TestReadsOfATransactionOnALaggingFollower(t *testing.T) {
 	reader.requireRows("0", "SELECT COUNT(*) FROM t")
 	require.Equal(t, forwardedCount+1, cluster.ReadMetric(follower, forwardedMetric), "only root may read without a quorum")
 
+	root.requireRows("0", "SELECT COUNT(*) FROM unread")
+	require.Equal(t, forwardedCount+2, cluster.ReadMetric(follower, forwardedMetric), "the first read of a table needs the current catalog")
+
 	writer.execute("CREATE TABLE u (a INT)")
 	root.requireError(1412, "SELECT * FROM u")
-	root.requireRows("2", "SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE()")
+	root.requireRows("3", "SELECT COUNT(*) FROM information_schema.tables WHERE table_schema = DATABASE()")
 	writer.execute("REVOKE SELECT ON t FROM " + user.User)
 	reader.requireError(1142, "SELECT * FROM t")
 }
