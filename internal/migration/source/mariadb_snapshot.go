@@ -33,6 +33,9 @@ func (c *Conn) readVisibleGTIDSet(ctx context.Context, timeout time.Duration) (g
 		// The names of files and the offsets are decimal numbers of growing length.
 		compare := func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 		if len(status) == 2 && cmp.Or(compare(status[0][1], end[0]), compare(status[1][1], end[1])) >= 0 {
+			if err := c.waitForUnacknowledgedCommits(ctx, deadline); err != nil {
+				return gtid.Set{}, err
+			}
 			return c.ParseGTIDSet(rowSets[0][0][0])
 		} else if time.Now().After(deadline) {
 			return gtid.Set{}, ErrNoPosition
@@ -41,6 +44,24 @@ func (c *Conn) readVisibleGTIDSet(ctx context.Context, timeout time.Duration) (g
 			return gtid.Set{}, err
 		}
 	}
+}
+
+// waitForUnacknowledgedCommits returns once the commits that wait for a semisynchronous replica at the call are visible, or ErrNoPosition
+// after deadline. A rotation or a checkpoint event moves Binlog_snapshot_position past such a commit.
+func (c *Conn) waitForUnacknowledgedCommits(ctx context.Context, deadline time.Time) error {
+	const waitersQuery = "SELECT QUERY_ID FROM information_schema.PROCESSLIST " +
+		"WHERE @@global.rpl_semi_sync_master_wait_point = 'AFTER_SYNC' AND STATE LIKE 'Waiting for semi-sync ACK%'"
+	// One group commit waits at a time, and a later one is not in the caller's set.
+	rows, err := c.Query(ctx, waitersQuery)
+	for err == nil && len(rows) > 0 {
+		if time.Now().After(deadline) {
+			return ErrNoPosition
+		}
+		if err = poll.Sleep(ctx, positionPollInterval); err == nil {
+			rows, err = c.Query(ctx, waitersQuery+" AND QUERY_ID = "+rows[0][0])
+		}
+	}
+	return err
 }
 
 // startBetweenDomainCommits is startBetweenCommits for MariaDB. The transactions see all of a set that was visible before they started,
