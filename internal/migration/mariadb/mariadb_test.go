@@ -50,7 +50,7 @@ func TestTranslateStatement(t *testing.T) {
 		{"DROP INDEX IF EXISTS k ON shop.t", "ALTER TABLE shop.t FORCE", false},
 		{"RENAME TABLE IF EXISTS nowait WAIT 3 TO b", "RENAME TABLE nowait TO b", true},
 		{"TRUNCATE nowait NOWAIT", "TRUNCATE nowait", true},
-		{"DROP SEQUENCE IF EXISTS s", "DROP TABLE IF EXISTS s", true},
+		{"DROP SEQUENCE IF EXISTS s", "DROP /* SEQUENCE */ TABLE IF EXISTS s", false},
 	} {
 		actual := TranslateStatement(test.logged, session, server)
 		assert.Equal(t, test.expected, strings.Join(strings.Fields(actual), " "))

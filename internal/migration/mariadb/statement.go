@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/sql/ddl"
@@ -54,6 +55,9 @@ func TranslateStatement(text string, session ddl.Session, server *profile.Profil
 	return reduceStatement(text, mode)
 }
 
+// sequenceDropPrefix replaces DROP SEQUENCE. That is not repeatable, because MariaDB also logs it if it has left a table of that name alone.
+const sequenceDropPrefix = "DROP /* SEQUENCE */ TABLE"
+
 // reduceStatement removes MariaDB's own syntax from the DDL for which statement.FindNamedObjects would find nothing.
 func reduceStatement(text string, mode lexer.Mode) string {
 	cursor := lexer.NewCursor(text, mode)
@@ -65,6 +69,8 @@ func reduceStatement(text string, mode lexer.Mode) string {
 	switch {
 	case verb == "":
 		return text
+	case object.Is("SEQUENCE") && verb == "DROP":
+		return sequenceDropPrefix + text[object.EndOffset():]
 	case object.Is("SEQUENCE"):
 		return text[:object.Offset] + "TABLE" + text[object.EndOffset():]
 	case object.Is("TABLE") && verb == "ALTER":
@@ -126,6 +132,9 @@ func removeInertClauses(text string, cursor *lexer.Cursor, removesConditions boo
 // IsRepeatable reports whether DDL that the cluster has parsed has the effect there that it had on MariaDB. Defaults, conversions and
 // the stored text of programs differ, so that holds only for DDL that defines no column and no program.
 func IsRepeatable(text string, mode lexer.Mode, classification ddl.Classification) bool {
+	if strings.HasPrefix(text, sequenceDropPrefix) {
+		return false
+	}
 	if classification.Object == ddl.ObjectDatabase || classification.Object == ddl.ObjectIndex ||
 		classification.Action != ddl.ActionCreate && classification.Action != ddl.ActionAlter {
 		return true

@@ -150,6 +150,9 @@ type Defects struct {
 	MayLoseCascades bool
 	// MayLogRolledBackRows means that a failed statement whose program uses a temporary table may log its rows.
 	MayLogRolledBackRows bool
+	// MayLogRolledBackBulkInserts means that a failed insert without unique_checks and foreign_key_checks may also undo the earlier
+	// inserts of its transaction into empty tables, which are still logged.
+	MayLogRolledBackBulkInserts bool
 	// SuspendsActionsAfterRename means that a renamed parent table runs no foreign key action until InnoDB loads it again.
 	SuspendsActionsAfterRename bool
 

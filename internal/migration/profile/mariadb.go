@@ -25,7 +25,7 @@ func newMariaDB(version int) *Profile {
 		},
 		Defects: Defects{
 			HasInexactText: true, ShowsProgramHeadersInClientEncoding: true, LacksCommitTimes: true, MayLogRolledBackRows: true, HidesMetadataLocks: true,
-			ShowsStaleCounters: true, LogsIncompleteReplacements: true, LacksPerformanceSchema: true, IgnoresOptimizerHints: true,
+			ShowsStaleCounters: true, LogsIncompleteReplacements: true, LacksPerformanceSchema: true, IgnoresOptimizerHints: true, MayLogRolledBackBulkInserts: true,
 		},
 		Statements: Statements{
 			DoubleCastFormat: "CAST(%s AS DOUBLE)", InnoDBTablePrefix: "information_schema.INNODB_SYS_", DurableScope: "GLOBAL", EventReplicaKeyword: "SLAVE",

@@ -61,7 +61,8 @@ func (r *rowResolver) assessRow(row *decodedRow) error {
 	r.rowFlags = unconfirmedRowFlags{
 		// Few triggers set the variable, so one that cannot be seen leaves the first row of an event to the confirmation.
 		hasUncertainKeyChecks: !event.HasLoggedCascades() && (programs.keyCheckUse.includes(event) || hasHiddenTrigger && row.event == nil),
-		mayBeRolledBack:       r.server.MayLogRolledBackRows && (hasHiddenTrigger || programs.temporaryTableUse.includes(event)),
+		mayBeRolledBack: r.server.MayLogRolledBackRows && (hasHiddenTrigger || programs.temporaryTableUse.includes(event)) ||
+			r.server.MayLogRolledBackBulkInserts && event.IsUncheckedInsert(),
 	}
 	return nil
 }

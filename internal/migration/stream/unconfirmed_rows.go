@@ -21,7 +21,7 @@ import (
 var (
 	cascadeInference  = confirm.Inference{Reason: "a cascade; if that recurs, the source may be skipping cascades until ALTER TABLE ... FORCE on this table"}
 	rollbackInference = confirm.Inference{
-		Reason: "a statement that may have failed after a stored program had created or dropped a temporary table", AffectsAllColumns: true, IsNeverAmbiguous: true,
+		Reason: "a statement that may have failed after a stored program had created or dropped a temporary table, or a failed bulk insert", AffectsAllColumns: true, IsNeverAmbiguous: true,
 	}
 )
 

@@ -148,6 +148,12 @@ func convertMariaDBCreate(statement *Statement, mode lexer.Mode) bool {
 	return true
 }
 
+// isFailedReplacement reports whether statement is the DROP TABLE that remains of a failed CREATE OR REPLACE TABLE ... SELECT.
+// It takes effect although its transaction ends with ROLLBACK.
+func isFailedReplacement(statement *Statement) bool {
+	return strings.HasPrefix(statement.SQL, "DROP TABLE ") && strings.HasSuffix(statement.SQL, "/* Generated to handle failed CREATE OR REPLACE */")
+}
+
 func hasMariaDBCollation(kind catalog.Kind) bool {
 	return hasCollation(kind) || kind == catalog.KindGeometry
 }

@@ -324,7 +324,7 @@ func (r *Reader) addStatementInTransaction(event queryEvent, isFirstChange bool)
 		return nil, err
 	}
 	mode := statement.GetLexerMode(r.events.serverVersion)
-	if isFirstChange && (convertTransactionalCreate(statement, mode) || r.events.isMariaDB && convertMariaDBCreate(statement, mode)) {
+	if isFirstChange && (convertTransactionalCreate(statement, mode) || r.events.isMariaDB && (convertMariaDBCreate(statement, mode) || isFailedReplacement(statement))) {
 		r.current.Statement = statement
 		return nil, nil
 	}
@@ -415,7 +415,7 @@ func (r *Reader) processQueryInTransaction(event queryEvent) (*Transaction, erro
 	switch {
 	case text == "COMMIT":
 		return r.finishTransaction(KindCommit)
-	case text == "ROLLBACK" && rowsEventCount == 0 && r.current.Statement == nil:
+	case text == "ROLLBACK" && rowsEventCount == 0 && (r.current.Statement == nil || isFailedReplacement(r.current.Statement)):
 		return r.finishTransaction(KindCommit)
 	case text == "ROLLBACK" && r.events.isMariaDB && r.partStartIndex == 0 && r.current.Statement == nil:
 		// MariaDB keeps the rows if the transaction has used a temporary table. Those of other engines than InnoDB have a GTID of their own.

@@ -22,6 +22,7 @@ const (
 const (
 	rowsFlagStatementEnd       = 0x01
 	rowsFlagNoForeignKeyChecks = 0x02
+	rowsFlagNoUniqueChecks     = 0x04
 	// rowsFlagSQLForeignKeys is set since MySQL 9.6 when cascaded changes are logged as rows.
 	rowsFlagSQLForeignKeys = 0x10
 	// rowsFlagNoConstraintChecks is MariaDB's check_constraint_checks = OFF. The stream checks no constraint.
@@ -48,6 +49,12 @@ type RowsEvent struct {
 // not if the source had foreign key checks off, or logged the cascaded changes as rows.
 func (e *RowsEvent) NeedsCascade() bool {
 	return e.flags&(rowsFlagNoForeignKeyChecks|rowsFlagSQLForeignKeys) == 0
+}
+
+// IsUncheckedInsert reports whether the event inserts rows with both unique_checks and foreign_key_checks off.
+func (e *RowsEvent) IsUncheckedInsert() bool {
+	const flags = rowsFlagNoForeignKeyChecks | rowsFlagNoUniqueChecks
+	return e.Operation == OperationInsert && e.flags&flags == flags
 }
 
 // HasLoggedCascades reports whether the source logs cascaded changes as rows.
