@@ -312,3 +312,15 @@ func TestMariaDBSerialTrafficNeedsNoRecopy(t *testing.T) {
 	require.Zero(t, k.Status().Migration.RecopyCount)
 	k.RunCLI("migrate", "verify")
 }
+
+func TestMariaDBCutoverRefusesAProcedureThatRunsAsTheSourceAccount(t *testing.T) {
+	k := newMySQLTakeover(t, 1, mysqltest.MariaDB)
+	k.createLedger()
+	k.execute("CREATE PROCEDURE reset_totals() DELETE FROM totals")
+	require.Contains(t, k.RunCLI("migrate", "check", "--source", k.sourceEndpoint.FormatURL()), "definer of procedure `shop`.`reset_totals`")
+	k.follow()
+	k.requireRejection("definer of procedure `shop`.`reset_totals`", mariaDBCutover...)
+	k.execute("ALTER PROCEDURE reset_totals SQL SECURITY INVOKER")
+	k.requireRecopied()
+	k.RunCLI(mariaDBCutover...)
+}

@@ -53,6 +53,9 @@ func planMariaDBFence(ctx context.Context, conn *source.Conn, current state.Reco
 	if err := preflight.ValidateMariaDBFencePrivileges(ctx, conn); err != nil {
 		return method, fmt.Errorf("%w; grant them, or stop all writes yourself and use --external-fence", err)
 	}
+	if err := preflight.RejectExemptProcedures(ctx, conn); err != nil {
+		return method, fmt.Errorf("%w; %s", err, preflight.ExemptProcedureHint)
+	}
 	method.ExemptAccounts, err = listExemptAccounts(ctx, conn)
 	if leftover := current.Fence; current.HasLeftoverFence && !leftover.IsExternal {
 		method.WasReadOnly, method.StopsEventScheduler = method.WasReadOnly && leftover.WasReadOnly, leftover.StopsEventScheduler

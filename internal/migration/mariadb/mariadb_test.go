@@ -49,6 +49,7 @@ func TestTranslateStatement(t *testing.T) {
 		{"ALTER ONLINE TABLE IF EXISTS t NOWAIT ADD INDEX IF NOT EXISTS (a)", "ALTER TABLE t FORCE, ADD INDEX (a)", false},
 		{"DROP INDEX IF EXISTS k ON shop.t", "ALTER TABLE shop.t FORCE", false},
 		{"RENAME TABLE IF EXISTS nowait WAIT 3 TO b", "RENAME TABLE nowait TO b", true},
+		{"RENAME TABLE a TO b /* it's */ /*M!, c TO d */ # '", "RENAME TABLE a TO b /* it's */ /*! , c TO d */ # '", true},
 		{"TRUNCATE nowait NOWAIT", "TRUNCATE nowait", true},
 		{"DROP SEQUENCE IF EXISTS s", "DROP /* SEQUENCE */ TABLE IF EXISTS s", false},
 	} {

@@ -11,13 +11,13 @@ import (
 	"github.com/transload/transload/internal/sql/lexer"
 )
 
-// executableCommentPattern matches a quoted text, or the start of a comment that MariaDB may execute.
-var executableCommentPattern = regexp.MustCompile(`(?s)'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*(M?)!(\d{5,6})?`)
+// executableCommentPattern matches a quoted text, an ordinary comment, or the start of a comment that MariaDB may execute.
+var executableCommentPattern = regexp.MustCompile(`(?s)'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*"|` + "`[^`]*`" + `|/\*(M?)!(\d{5,6})?|/\*.*?\*/|(?:#|--\s)[^\n]*`)
 
 // resolveComments leaves only comments that every version executes or ignores.
 func resolveComments(text string, server *profile.Profile) string {
 	return executableCommentPattern.ReplaceAllStringFunc(text, func(matched string) string {
-		if matched[0] != '/' {
+		if !strings.HasPrefix(matched, "/*!") && !strings.HasPrefix(matched, "/*M!") {
 			return matched
 		}
 		match := executableCommentPattern.FindStringSubmatch(matched)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/mariadb"
 	"github.com/transload/transload/internal/migration/source"
 )
@@ -30,7 +31,29 @@ func ValidateMariaDBFencePrivileges(ctx context.Context, conn *source.Conn) erro
 	return nil
 }
 
+// ErrExemptProcedure is wrapped by the result of RejectExemptProcedures.
+var ErrExemptProcedure = errors.New("any caller could write despite read_only")
+
+// ExemptProcedureHint is the remedy for ErrExemptProcedure.
+const ExemptProcedureHint = "give the migration an account of its own, or stop all writes yourself and cut over with --external-fence"
+
+// RejectExemptProcedures fails if a procedure runs as the source account, which keeps its exemption from read_only under the fence.
+// The tables of a function, trigger or view are locked with the privileges of the statement that uses it.
+func RejectExemptProcedures(ctx context.Context, conn *source.Conn) error {
+	rows, err := conn.Query(ctx, "SELECT ROUTINE_SCHEMA, ROUTINE_NAME FROM information_schema.ROUTINES "+
+		"WHERE ROUTINE_TYPE IN ('PROCEDURE', 'PACKAGE BODY') AND SECURITY_TYPE = 'DEFINER' AND BINARY DEFINER = BINARY CURRENT_USER() LIMIT 1")
+	if err != nil || len(rows) == 0 {
+		return err
+	}
+	return fmt.Errorf("the source account is the definer of procedure %s.%s, so %w", catalog.QuoteIdentifier(rows[0][0]), catalog.QuoteIdentifier(rows[0][1]), ErrExemptProcedure)
+}
+
 func (c *checker) checkMariaDBFence(ctx context.Context) error {
+	if err := RejectExemptProcedures(ctx, c.conn); errors.Is(err, ErrExemptProcedure) {
+		c.addWarning("fence", err.Error(), ExemptProcedureHint)
+	} else if err != nil {
+		return err
+	}
 	err := ValidateMariaDBFencePrivileges(ctx, c.conn)
 	if errors.Is(err, ErrMariaDBFencePrivileges) {
 		c.addWarning("fence", err.Error(), "grant them, or stop all writes yourself and cut over with --external-fence")
