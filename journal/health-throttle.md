@@ -172,6 +172,6 @@ One earlier run overloaded `json` by accident, before the mean was trimmed again
 
 - **The plain mean, and a tail compared with the baseline's median.** These sources stall for about 100 ms in up to half of all intervals, without any read. Whenever the baseline had missed the stalls, the limit sank to a tenth of a read.
   `freight` loaded in 26 to 35 s instead of 9, with a p50 only 1.1 times the baseline. The mean is trimmed again, and the tail is compared with the highest of five baselines.
-- **A baseline 50 ms after the reads stop.** It measured the backlog that they had left, which looks like a saturated application. The reads then kept that backlog, at a p50 of 225 ms. A baseline of three times the last one is now repeated.
+- **A baseline 50 ms after the reads stop.** It measured the backlog that they had left, which looks like a saturated application. The reads then kept that backlog, at a p50 of 225 ms. A baseline of three times the last one is now repeated, and one of three times the current activity is replaced.
 - **A pause of up to 2 s after a slow read.** One stall then stopped all reads for five intervals.
 - **The Performance Schema's histogram** was not built. It includes the migration's own statements, which would be its tail, and MySQL 5.7 and MariaDB lack it.

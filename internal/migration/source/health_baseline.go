@@ -30,6 +30,8 @@ const (
 func (t *healthThrottle) needsBaseline(current controlInterval) bool {
 	age := time.Since(t.baselineTime)
 	switch {
+	case t.isBaselineInflated(current.activity):
+		return age > minimumBaselineInterval/2
 	case current.isIdle():
 		return false
 	case len(t.baselines) < minimumBaselineCount || (!current.isHealthy && t.getLimit() < 1):
@@ -39,6 +41,11 @@ func (t *healthThrottle) needsBaseline(current controlInterval) bool {
 	default:
 		return age > maximumBaselineInterval
 	}
+}
+
+// isBaselineInflated reports whether the baseline is from a backlog or a peak that has ended before measured.
+func (t *healthThrottle) isBaselineInflated(measured activity) bool {
+	return t.baseline.meanCount > backlogRatio*measured.meanCount+1
 }
 
 // measureBaseline suspends the reads for about half a second.
@@ -74,7 +81,7 @@ func (t *healthThrottle) measureBaseline(ctx context.Context, measure measureFun
 
 // addBaseline forgets the earlier measurements if they are from an earlier load or comparison, or from an idle application.
 func (t *healthThrottle) addBaseline(measured activity) {
-	if time.Since(t.baselineTime) > 2*maximumBaselineAge || t.baseline.isIdle() {
+	if time.Since(t.baselineTime) > 2*maximumBaselineAge || t.baseline.isIdle() || t.isBaselineInflated(measured) {
 		t.baselines = nil
 	}
 	t.baselines = appendBounded(t.baselines, measured, baselineCount)

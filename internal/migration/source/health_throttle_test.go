@@ -103,6 +103,17 @@ func newStallModel() func(readCount float64) activity {
 	}
 }
 
+// newPeakModel returns an application with three spare cores, which is ten times as slow in its first 6 s.
+func newPeakModel() func(readCount float64) activity {
+	getStartTime := sync.OnceValue(time.Now)
+	return func(readCount float64) activity {
+		if time.Since(getStartTime()) < 6*time.Second {
+			return newSteadyActivity(40*max(1, readCount), 10_000)
+		}
+		return newSteadyActivity(4*max(1, readCount-2), 10_000)
+	}
+}
+
 func TestReadsAdaptToTheApplication(t *testing.T) {
 	// With several threads, Go 1.26's race detector crashes on this many synctest timers.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -119,6 +130,7 @@ func TestReadsAdaptToTheApplication(t *testing.T) {
 			return activity{meanCount: 4, tailCount: 8 * max(1, readCount), statementsPerSecond: 10_000}
 		}, minimum: 1, maximum: 2},
 		"stalls by itself": {getActivity: newStallModel(), minimum: 2.5, maximum: 4},
+		"starts at a peak": {getActivity: newPeakModel(), minimum: 2.5, maximum: 4},
 		"builds a backlog": {getActivity: newBacklogModel(), minimum: 0.6, maximum: 1.02},
 		// 90% of the rate allows 0.55 reads.
 		"saturated":             {getActivity: func(readCount float64) activity { return newSteadyActivity(64, 10_000/(1+readCount/5)) }, minimum: 0.15, maximum: 0.55},
