@@ -168,6 +168,9 @@ The application's latency takes precedence, so the slower throttle is the defaul
 
 One earlier run overloaded `json` by accident, before the mean was trimmed again. The application kept 900 of about 1,100 tx/s, against 640 to 690 with 89daf07a. That misses 90%, and was not repeated.
 
+A source of two cores with an open loop of range queries gave no usable result, because the host was busy. In one run the p99 rose from 84 ms to 3.3 s, which led to the replacement of inflated baselines.
+In the next, the two baselines differed threefold. That case, and the replacement outside a simulation, still need a quiet machine.
+
 ### What failed
 
 - **The plain mean, and a tail compared with the baseline's median.** These sources stall for about 100 ms in up to half of all intervals, without any read. Whenever the baseline had missed the stalls, the limit sank to a tenth of a read.
