@@ -233,7 +233,7 @@ func TestIndexOnGeneratedColumnServesItsExpression(t *testing.T) {
 		KEY (code), KEY (other), KEY (twice), KEY (third), KEY (big)); INSERT INTO t (id, body, s) VALUES (0, NULL, NULL), ` +
 		joinFormatted(1000, ", ", func(i int) string { return fmt.Sprintf(`(%d, '{"code": "c%[1]d", "other": "o%[1]d"}', 's%[1]d')`, i+1) }))
 	for condition, index := range map[string]string{
-		"body->>'$.code' = 'c7'": "code", "body->>'$.code' IN ('c7', 'C8')": "code", "body->>'$.code' IS NULL": "code", "body->>'$.code' LIKE 'c77%'": "code",
+		"body->>'$.code' = 'c7'": "code", "body->>'$.code' IN ('c7', 'C8')": "code", "body->>'$.code' IS NULL": "code", "body->>'$.code' LIKE 'c77%'": "PRIMARY",
 		"id * 2 BETWEEN 5 AND 9": "twice", "7.5 > id * 2": "twice", "UPPER(s) = 's7' OR id * 2 = 4": "big,twice",
 		"body->>'$.code' = 'C7' COLLATE utf8mb4_0900_ai_ci": "PRIMARY", "body->>'$.other' = 'o7'": "PRIMARY", "id / 3 > 333.1": "PRIMARY", "id * 3 = 6": "PRIMARY",
 	} {
@@ -241,6 +241,21 @@ func TestIndexOnGeneratedColumnServesItsExpression(t *testing.T) {
 		require.True(t, requireSameOutcome(t, client, "SELECT id FROM t WHERE COALESCE("+condition+") ORDER BY id", query))
 		plan := client.MustExecute("EXPLAIN FORMAT=TREE " + query).String()
 		require.Equal(t, index != "PRIMARY", strings.Contains(plan, "["+index+"]") && !strings.Contains(plan, "PRIMARY"), plan)
+	}
+}
+
+func TestIndexOnGeneratedColumnHidesNoRowWithAdjustedValue(t *testing.T) {
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute(`CREATE TABLE t (id INT PRIMARY KEY, s VARCHAR(50), n INT, body JSON, lowered VARCHAR(5) AS (LOWER(s)), next TINYINT AS (n + 1),
+		twice INT AS (n * 2) STORED NOT NULL, code VARCHAR(5) COLLATE utf8mb4_bin AS (body->>'$.code'), KEY (lowered), KEY (next), KEY (twice), KEY (code));
+		INSERT INTO t (id, s, n) VALUES (1, 'AB      ', 1), ` + joinFormatted(1000, ", ", func(i int) string { return fmt.Sprintf("(%d, 's%[1]d', %d)", i+10, i%100) }))
+	client.MustExecute(`INSERT IGNORE INTO t (id, n, body) VALUES (2, 500, '{"code": "abcdefgh"}'), (3, NULL, NULL);
+		CREATE TABLE u (n INT); INSERT INTO u VALUES (501)`)
+	for condition, expectedID := range map[string]string{
+		"LOWER(s) = 'ab      '": "1", "body->>'$.code' LIKE 'abcdefg%'": "2", "body->>'$.code' <=> 'abcdefgh'": "2",
+		"n + 1 IN (SELECT n FROM u)": "2", "n * 2 IS NULL": "3", "n * 2 <=> NULL": "3",
+	} {
+		require.Equal(t, expectedID, client.MustExecute("SELECT id FROM t WHERE "+condition).String(), condition)
 	}
 }
 

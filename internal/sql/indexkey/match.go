@@ -172,7 +172,8 @@ func (m *Matcher) ComputesColumn(columnIndex int, e plan.Expression) bool {
 	case kind.IsInteger() && t.Kind.IsInteger(), kind == catalog.KindDate && t.Kind == kind:
 	case kind == catalog.KindDateTime && t.Kind == kind && column.Type.Scale >= t.Scale:
 	case (kind == catalog.KindVarChar || kind == catalog.KindText || kind == catalog.KindChar) && t.Kind.IsText() && t.Collation == column.Type.Collation &&
-		(kind != catalog.KindChar || !strings.Contains(t.Collation.Name(), "_0900_")): // CHAR drops trailing spaces, which a NO PAD collation compares.
+		// A NO PAD collation compares trailing spaces. CHAR drops them, and even a strict write drops those that exceed the column's length.
+		(!strings.Contains(t.Collation.Name(), "_0900_") || kind == catalog.KindVarChar && t.Length <= column.Type.Length):
 	case kind == catalog.KindVarBinary && t.IsBinaryString():
 	default:
 		return false

@@ -34,6 +34,18 @@ func (r *restriction) findGeneratedColumn(e plan.Expression) *plan.Column {
 	return column
 }
 
+// canSearchGeneratedColumn reports whether a term may search column in place of its expression. A write outside strict mode may have
+// stored a truncated value, or the implicit default for NULL. MySQL misses such a row only in a comparison with a constant.
+func (r *restriction) canSearchGeneratedColumn(column *plan.Column, comparison expression.Comparison, operand plan.Expression) bool {
+	switch comparison {
+	case expression.Equal, expression.NotEqual, expression.Less, expression.LessOrEqual, expression.Greater, expression.GreaterOrEqual:
+		return expression.IsConstant(operand)
+	case expression.NullSafeEqual:
+		return operand == plan.Expression(expression.Null) && r.Table.Columns[r.FindColumnIndex(column.ID)].Nullable
+	}
+	return false
+}
+
 type generatedColumnKey struct {
 	scan *plan.Scan
 	call *expression.Call

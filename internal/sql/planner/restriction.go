@@ -211,7 +211,7 @@ func (r *restriction) addComparison(target *keyrange.Conjunction, comparison exp
 func (r *restriction) addTerm(target *keyrange.Conjunction, comparison expression.Comparison, left, operand plan.Expression) bool {
 	column, isColumn := left.(*plan.Column)
 	if !isColumn {
-		if column = r.findGeneratedColumn(left); column == nil {
+		if column = r.findGeneratedColumn(left); column == nil || !r.canSearchGeneratedColumn(column, comparison, operand) {
 			return false
 		}
 	}
