@@ -259,6 +259,16 @@ func TestIndexOnGeneratedColumnHidesNoRowWithAdjustedValue(t *testing.T) {
 	}
 }
 
+func TestSortEvaluatesNoInvalidPathOfSkippedBranch(t *testing.T) {
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute(`CREATE TABLE t (id INT PRIMARY KEY, n INT, body JSON); INSERT INTO t VALUES (1, 1, '[1]');
+		CREATE PROCEDURE select_part(path TEXT) SELECT IF(path = '', 7, JSON_EXTRACT(body, path)) FROM t ORDER BY n`)
+	for _, call := range []string{"JSON_EXTRACT(body, 'a')", "JSON_KEYS(body, '$[*]')", "JSON_CONTAINS_PATH(body, 'none', '$')"} {
+		require.Equal(t, "7", client.MustExecute("SELECT IF(id > 0, 7, "+call+") FROM t ORDER BY n").String(), call)
+	}
+	client.MustExecute("CALL select_part('')")
+}
+
 func TestLargeDocumentsAreNotDecodedOrSortedWhole(t *testing.T) {
 	client := enginetest.Start(t).Connect(t)
 	client.MustExecute("CREATE TABLE n (i INT PRIMARY KEY); INSERT INTO n VALUES " + joinFormatted(2000, ", ", func(i int) string { return fmt.Sprintf("(%d)", i) }))

@@ -2,17 +2,19 @@ package planner
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/jsonpath"
 )
 
 // The functions that reduce a large value, their first argument, to a part or a property of it. For valid constants as their other
 // arguments they neither fail nor warn.
 var (
-	jsonReductions = []string{"json_extract", "json_length", "json_type", "json_keys", "json_depth", "json_contains_path", "isnull"}
+	jsonReductions = []string{"json_extract", "json_length", "json_type", "json_keys", "json_depth", "isnull"}
 	textReductions = []string{"left", "right", "substring", "length", "char_length", "isnull"}
 )
 
@@ -30,11 +32,26 @@ func matchReduction(e plan.Expression) *plan.Column {
 	isJSON := kind == catalog.KindJSON && slices.Contains(jsonReductions, call.Name)
 	isText := (kind == catalog.KindText || kind == catalog.KindBlob) && slices.Contains(textReductions, call.Name)
 	if !isJSON && !isText || !isTrueForAll(call.Operands()[1:], func(argument plan.Expression) bool {
-		return expression.IsConstant(argument) && expression.IsMovable(argument) && (isJSON || argument.Type().Kind.IsInteger())
+		return expression.IsConstant(argument) && expression.IsMovable(argument) && (isText && argument.Type().Kind.IsInteger() || isJSON && isValidPath(call.Name, argument))
 	}) {
 		return nil
 	}
 	return column
+}
+
+// isValidPath reports whether argument is a literal that the named function accepts as a path. The query may never evaluate a call
+// with another argument, so the sort must not either.
+func isValidPath(functionName string, argument plan.Expression) bool {
+	literal, isLiteral := argument.(*expression.Constant)
+	if !isLiteral {
+		return false
+	}
+	text, isString := literal.Value.Datum.(string)
+	if !isString || !strings.HasPrefix(literal.Type().Collation.CharsetName(), "utf8") {
+		return false
+	}
+	path, err := jsonpath.Parse([]byte(text))
+	return err == nil && (functionName != "json_keys" || path.IsSingular())
 }
 
 // reduceBeforeSort changes project, and its input if that is a sort, so that the sort saves the parts of large values that project reads
