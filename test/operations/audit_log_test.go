@@ -40,6 +40,14 @@ func TestAuditLogRecordsChangesWithoutSecrets(t *testing.T) {
 	clustertest.Execute(t, clustertest.Connect(t, endpoint, ""), "CREATE DATABASE d", "CREATE TABLE d.t (a CHAR(9) DEFAULT 'secret') /* secret */",
 		"CREATE PROCEDURE d.p() BEGIN CREATE TEMPORARY TABLE d.scratch (a INT); PREPARE s FROM 'TRUNCATE d.t'; EXECUTE s; DROP TABLE d.t; END", "CALL d.p()",
 		"CREATE USER 'clerk'@'%' /*!50700 IDENTIFIED BY 'secret' */", "GRANT SELECT ON d.* TO clerk")
+	connection, err := clustertest.Connect(t, endpoint, "").Conn(t.Context())
+	require.NoError(t, err)
+	defer connection.Close()
+	for _, statement := range []string{"SET sql_mode = 'NO_BACKSLASH_ESCAPES'", `PREPARE s FROM "CREATE TABLE d.u (a INT COMMENT '\', b INT COMMENT 'secret')"`, "SET sql_mode = ''"} {
+		_, err = connection.ExecContext(t.Context(), statement)
+		require.NoError(t, err, statement)
+	}
+	_, _ = connection.ExecContext(t.Context(), "EXECUTE s") // With either outcome, the log must not have the literal.
 	clerk := endpoint
 	clerk.User, clerk.Password = "clerk", "secret"
 	pool := clustertest.Connect(t, clerk, "")
@@ -49,7 +57,7 @@ func TestAuditLogRecordsChangesWithoutSecrets(t *testing.T) {
 	}
 	clerk.Password = "wrong secret"
 	require.Error(t, clustertest.Connect(t, clerk, "").PingContext(t.Context()))
-	_, err := cluster.TryCLI("migrate", "pause")
+	_, err = cluster.TryCLI("migrate", "pause")
 	require.Error(t, err)
 
 	lines := readAuditLog(t, path)

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 
 	"github.com/transload/transload/internal/base/audit"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/lexer"
 )
@@ -11,7 +12,8 @@ import (
 // auditSchemaChange records DDL where it runs, so that EXECUTE, stored programs and events are covered. It omits temporary tables.
 func (s *Session) auditSchemaChange(statement *ast.DDL, err error) {
 	log := s.engine.config.AuditLog
-	if log == nil || statement.IsTemporary {
+	// After a change of sql_mode since PREPARE, the text may not parse, and Redact would take a literal for identifiers.
+	if log == nil || statement.IsTemporary || sqlerror.HasNumber(err, sqlerror.ParseError) {
 		return
 	}
 	var errorNumber uint16
