@@ -47,6 +47,9 @@ Virtual columns are refused because a comparison does not cover them, so another
 WordPress 6.1 and MediaWiki 1.39 were taken over together with two sysbench tables, under writes of all three, with the manual's grant and two leader kills.
 A separate comparison of the 72 tables found no difference. Both then wrote to the cluster and ran their schema upgrades. That script is not in the repository.
 
+Loading 1,000,000 sysbench rows into three nodes took 1.2 and 1.5 s from MariaDB, and 1.3 and 1.9 s from MySQL 8.4. `migrate wait` returned after
+1.9 and 2.2 s, against 1.4 and 2.1 s. These runs are too short to compare the speeds. The fault suite and the planted bugs do not run on MariaDB yet.
+
 ## The fence
 
 | Option | Result |
