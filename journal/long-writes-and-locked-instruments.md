@@ -37,6 +37,19 @@ An equal `COUNT_WRITE` proves nothing if an instrument was off for a moment. So 
 
 A rollback asked the source for the counter of each table that was written since the last pass. Now a stored row with the counter's last value answers that, except on MySQL 5.7, where an `UPDATE` advances no counter.
 
+## Results
+
+MySQL 8.4 with 20,000 AUTO_INCREMENT tables and three nodes, on 16 cores of a quiet machine. Both versions ran side by side. Clients inserted 1,000 rows a second into all tables, with skew, and without the proxy.
+
+| Seconds | 89daf07a | Now |
+|---|---|---|
+| Counters in the freeze of an idle cutover | 0.74 | 0.54 |
+| The same under traffic | 1.91, 1.46 | 0.78, 0.80 |
+| Longest gap of a cutover | 2.39, 1.78 | 1.17, 1.23 |
+| Longest gap of a rollback | 8.19, 2.96 | 6.54, 5.42 |
+
+The rollback shows no gain, so its counters are not the main cost, and the cause is unknown. Without the proxy it begins with up to 1,000 transactions of lag, which may be slow to apply to tables outside the source's cache.
+
 ## What stands in the way
 
 MySQL computes each row of `table_io_waits_summary_by_table` by a pass over all open table handles. For 20,000 tables that took 0.27 s on a quiet host and 1 to 2 s on an overloaded one, and it is the only evidence of a rolled-back insert.

@@ -40,7 +40,7 @@ The last version rejects about 70,000 transactions in a run, against 31,000 to 5
 
 ## Limits
 
-Reads outside transactions and logins are not limited.
+Reads outside transactions are not limited. [Logins are](login-admission.md), and that entry also changes the timeout of the queue.
 
 ## Tests
 

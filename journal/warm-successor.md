@@ -20,6 +20,7 @@ Otherwise it repeats 2,048 reads every 2 s. Between traces, a read on the leader
 ## Result
 
 The same scenario, on a loaded host, with the leader killed after 16 s of traffic: 1,493 tx/s in the first 10 s, and 1,315 in the first second.
+A planned transfer on an overloaded host gave 786 tx/s in the first 10 s; it had given 323 with three times the rows.
 
 ## Limits
 
