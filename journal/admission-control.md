@@ -63,7 +63,7 @@ Each row has two to six runs on different machines, without those that lost core
 | ... less 1.25 times that number (one run) | 1,100 | 6,000 | 1.5; 18 |
 | ... less 1.5 times that number | 350 to 460 | 6,000 | 1.2 to 1.8; 11 to 20 |
 
-The factor is now 1.125, which only the runs in [full-size.md](full-size.md) have measured. The limit counts running goroutines, not runnable ones, so a burst weighs only as much as the time for which it occupies processors.
+The factor is now 1.125. The table below and [full-size.md](full-size.md) have it. The limit counts running goroutines, not runnable ones, so a burst weighs only as much as the time for which it occupies processors.
 
 That rule failed for queries that send rows. Their slots' holders are in `write` for half of the time, and Go does not count them as running then, so subtracting them hid as much other work.
 Goroutines in system calls now count as holders first. 16 connections read rows beside the same traffic, with their client on the same 8 cores, alternated:

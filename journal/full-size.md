@@ -1,7 +1,172 @@
 # The main job at full size
 
+`bench/fullsize` made these tables. Each is one run. **The rows are computed and compress a hundredfold, so no figure here says anything about a disk's bandwidth or about MySQL.**
+Both runs had the changes of [sorted-run-stall.md](sorted-run-stall.md), but not the three fixes under "What the runs found". A latency near 1 s is the clients' largest backlog: the source was saturated then.
+
 ## The question for separate machines
 
 On one host, the source and the nodes share their cores, and no byte crosses a link. So that run cannot say whether five nodes of 8 cores take over 1.5 TB from a source of 8 cores
 within an hour, which machine or link limits them, whether a follower that loses its disk returns during the load, and whether the cluster then carries 6,000 tx/s.
 The smallest cluster that answers it has six machines: five nodes, and the source with its application.
+
+## Five machines
+
+1.5 TB in 400 million rows, with 6,000 tx/s offered by 256 connections. Each table had **one** random index, because a disk had 24 GB. The machines were virtual, with 8 cores, 32 GB and TLS on a network that is tunnelled in software.
+Other tenants took up to 5 of a machine's cores, and speeds varied by a factor of two.
+
+**A cutover could begin after 3,758 s, which is 399 MB/s, or 4.8 times the limit.** Writes froze for 270 ms. The source had purged 8.2 million transactions when the load ended. No file waited for sorted runs.
+The independent check found all 407,484,995 rows and their index entries as the 22,433,430 attempted transactions require. It took 627 s.
+
+**One setting was not the default.** The comparison stood at 0.7% after 210 s, and the migration was then resumed with `compression=zstd` in the source's URL.
+
+| Phase | Seconds | Half of the nodes, 90% and the last had finished, s | Peak lag, s | Application, tx/s | Median; p99, ms | Longest gap, ms | Failed |
+|---|---|---|---|---|---|---|---|
+| application alone | 20.0 |  | 0.0 | 6003 | 2.4; 53.5 | 38 | 0 |
+| load | 1575.5 | 1576; 1576; 1576 (member-4) | 44.3 | 5779 | 24.8; 1087.8 | 154 | 0 |
+| comparison | 2181.5 | 2182; 2434; 2434 (member-3) | 88.5 | 5197 | 189.4; 1133.3 | 181 | 0 |
+| cutover | 5.7 |  | 0.0 | 6423 | 336.9; 593.5 | 59 | 1194 |
+| traffic | 343.2 |  | 0.0 | 5166 | 51.5; 1163.8 | 924 | 294 |
+| check | 626.5 |  | 0.0 | 0 | 0.0; 0.0 | 0 | 0 |
+
+| Phase | Seconds | Limit, s | Ratio | How the limit is counted |
+|---|---|---|---|---|
+| load | 1,575 | 416 | 3.8 | The application left 2.3 of the source's cores idle. Plain range queries read 1,570 MB/s for each core, in a rehearsal on the single host |
+| comparison | 2,181 | 359 | 6.1 | Those cores hash every byte with SHA-256, at 1,782 MB/s each |
+| takeover | 3,757 | 775 | 4.8 | Their sum, because the second read must follow the load |
+
+| MB/s in each tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| load | 653 | 1061 | 582 | 923 | 1298 | 1212 | 1161 | 1150 | 1249 | 908 |
+| comparison | 438 | 943 | 883 | 1188 | 1039 | 672 | 1191 | 888 | 399 | 435 |
+
+| Fault | Node | Seconds into the phase | Down, s | Caught up after its restart, s | Received a snapshot |
+|---|---|---|---|---|---|
+| erase-follower in the load | member-2 | 513 | 2 | 27 | true |
+| kill-leader in the load | member-1 | 910 | 2 | 3 | false |
+| stop-follower in the comparison | member-3 | 288 | 1140 | 1107 | true |
+| kill-leader in the comparison | member-2 | 945 | 2 | 3 | false |
+| kill-leader in the traffic | member-2 | 63 | 2 | 7 | false |
+
+| Phase | Process | Leads | Busy cores; threads that wait for one | Machine's idle; stolen cores | Disk read; written, MB/s; busy | All read; write calls, MB/s | Machine's link in; out, MB/s | In a log sync | Compactions | Peak sorted runs; waits for them, s | Peak data; memory, GB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| application alone | source | 100% | 4.0; 1.8 | 2.3; 0.4 | 0; 116; 34% | 24; 10 | 0; 0 | 60% | 0.0 | 2; 0 | 0.0; 6.0 |
+| application alone | clients | 0% | 1.2; 1.2 | 2.3; 0.4 | 0; 0; 0% | 0; 23 | 0; 0 | 0% | 0.0 | 0; 0 | 0.0; 0.1 |
+| load | source | 100% | 4.5; 3.4 | 1.1; 0.9 | 0; 39; 18% | 26; 127 | 0; 131 | 47% | 0.1 | 10; 0 | 0.2; 13.8 |
+| load | member-1 | 46% | 2.0; 0.5 | 4.8; 0.7 | 5; 16; 8% | 117; 29 | 58; 13 | 1% | 0.3 | 119; 0 | 15.4; 14.9 |
+| load | member-2 | 0% | 0.8; 0.0 | 6.8; 0.3 | 5; 19; 6% | 59; 21 | 12; 3 | 1% | 0.2 | 120; 0 | 15.4; 15.2 |
+| load | member-3 | 0% | 1.0; 0.1 | 6.0; 0.7 | 6; 17; 9% | 59; 22 | 9; 5 | 1% | 0.4 | 117; 0 | 15.4; 15.0 |
+| load | member-4 | 54% | 2.6; 0.9 | 4.2; 0.5 | 0; 16; 5% | 136; 32 | 74; 17 | 1% | 0.4 | 122; 0 | 15.4; 15.1 |
+| load | member-5 | 0% | 0.9; 0.2 | 4.2; 2.4 | 6; 17; 17% | 55; 18 | 9; 2 | 2% | 0.4 | 114; 0 | 15.4; 15.0 |
+| comparison | source | 100% | 4.5; 3.1 | 1.1; 1.3 | 0; 34; 19% | 27; 34 | 0; 31 | 47% | 0.2 | 10; 0 | 0.5; 16.1 |
+| comparison | member-1 | 3% | 2.0; 0.3 | 4.3; 1.5 | 6; 27; 15% | 44; 25 | 1; 0 | 6% | 1.3 | 106; 0 | 15.8; 15.1 |
+| comparison | member-2 | 65% | 4.4; 1.1 | 2.2; 1.0 | 4; 24; 10% | 89; 24 | 24; 2 | 5% | 1.3 | 88; 0 | 15.8; 15.3 |
+| comparison | member-3 | 0% | 1.5; 0.2 | 5.5; 0.6 | 6; 7; 5% | 25; 9 | 1; 3 | 0% | 0.4 | 92; 0 | 15.4; 15.1 |
+| comparison | member-4 | 2% | 1.7; 0.1 | 5.4; 0.8 | 1; 28; 7% | 48; 28 | 5; 0 | 4% | 1.2 | 84; 0 | 15.8; 15.2 |
+| comparison | member-5 | 31% | 2.6; 0.6 | 3.7; 1.5 | 5; 24; 13% | 47; 23 | 3; 1 | 6% | 1.2 | 84; 0 | 15.8; 15.2 |
+| traffic | clients | 0% | 1.0; 0.5 | 4.2; 1.7 | 0; 0; 0% | 0; 20 | 1; 21 | 0% | 0.0 | 0; 0 | 0.0; 0.3 |
+| traffic | member-1 | 0% | 2.2; 0.5 | 4.4; 0.7 | 8; 42; 24% | 42; 19 | 6; 6 | 33% | 0.5 | 13; 0 | 15.9; 14.8 |
+| traffic | member-2 | 18% | 2.5; 0.6 | 4.5; 0.6 | 3; 45; 14% | 63; 20 | 7; 1 | 25% | 0.6 | 22; 0 | 15.9; 15.7 |
+| traffic | member-3 | 0% | 3.4; 0.5 | 3.7; 0.6 | 2; 39; 13% | 76; 26 | 1; 3 | 18% | 0.9 | 146; 0 | 16.1; 9.5 |
+| traffic | member-4 | 81% | 3.1; 1.2 | 3.5; 0.6 | 2; 43; 16% | 54; 18 | 20; 6 | 30% | 0.3 | 22; 0 | 15.9; 16.2 |
+| traffic | member-5 | 0% | 1.1; 0.8 | 2.2; 4.4 | 8; 15; 48% | 30; 11 | 3; 2 | 57% | 0.5 | 15; 0 | 15.8; 15.1 |
+
+| Phase | Mean goroutines of the leader's migration | Function < its caller in the migration |
+|---|---|---|
+| load | 7.3 | `scan.connPool.use < scan.RangeQuery.readOnOneConnection` |
+| load | 5.7 | `storage.VisitKeys < stream.prefetchRows` |
+| load | 4.5 | `source.compressedSocket.readFrame < source.compressedSocket.Read` |
+| load | 2.6 | `commit.Epoch.replicateOutput < load.chunkQueue.add` |
+| load | 2.3 | `source.observedSocket.Read < source.Conn.readPayload` |
+| load | 1.2 | `source.definitionWatcher.useControl < source.definitionWatcher.readExecuted` |
+| load | 1.0 | `poll.Sleep < unstreamed.Detector.Run` |
+| load | 0.9 | `scan.Run < load.loader.copyJobs` |
+| comparison | 9.1 | `source.compressedSocket.readFrame < source.compressedSocket.Read` |
+| comparison | 2.7 | `storage.VisitKeys < stream.prefetchRows` |
+| comparison | 2.4 | `storage.pebbleIterator.step < verify.localRows.consume` |
+| comparison | 1.2 | `source.readAhead.sendBatch < source.readAhead.addRow` |
+| comparison | 1.1 | `source.observedSocket.Read < source.Conn.readPayload` |
+| comparison | 1.0 | `poll.Sleep < comparison.Comparer.startFirstNontransactionalCheck` |
+| comparison | 1.0 | `poll.Sleep < unstreamed.Detector.Run` |
+| comparison | 1.0 | `statemachine.Machine.WaitForChange < confirm.confirmer.waitForRound` |
+
+- **The source's cores are the limit.** Its application takes 5.2 of 8, and the followers idle. Its rate was 96% of the offer in the load and 87% in the comparison. It fell to 3,500 tx/s whenever about 3 of its cores were stolen.
+- **The last node was last because of its fault.** It was down for 19 minutes, and missed about 40 GB of written rows. It then needed 18 minutes for a delta and the log, while that log grew and compacted. A delta reads every row on both sides.
+- **A leader must not serve that delta.** Its sender won an election meanwhile. The stream then fell 88 s behind, and the comparison gained 4% in six minutes.
+- **Four of the leader changes had no injected fault.** One was the handover below. The others were elections, probably from stolen cores.
+- The cluster carried 5,166 of the 6,000 tx/s, beside that delta and with a node that had lost 4.4 cores. A killed leader caused a gap of 924 ms.
+
+## One host: unfinished
+
+1.5 TB with two random indexes and three nodes. The source and its 128 connections had 9 cores, and **all three nodes shared another 9**, with 4 GiB each. Two nodes and the source were on tmpfs. Other work loaded the host's remaining 14 cores.
+The load finished, with a killed leader and without a wait for sorted runs. **The run was stopped at 4% of the comparison,** when its time on the host ended. So it has no cutover and no check; rehearsals of 3 and 20 GB have both.
+
+| Phase | Seconds | Half of the nodes, 90% and the last had finished, s | Peak lag, s | Application, tx/s | Median; p99, ms | Longest gap, ms | Failed |
+|---|---|---|---|---|---|---|---|
+| application alone | 20.0 |  | 0.0 | 6001 | 1.8; 17.0 | 14 | 0 |
+| load | 1066.3 | 1067; 1067; 1067 (member-3) | 94.3 | 5865 | 11.1; 1037.4 | 117 | 0 |
+| comparison | 499.2 |  | 150.9 | 5777 | 48.2; 1043.5 | 73 | 0 |
+
+The load's limit is 368 s, counted as above with 2.6 idle cores, so it took 2.9 times that.
+
+| MB/s in each tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| load | 2812 | 2983 | 2927 | 3064 | 1786 | 1310 | 2209 | 1257 | 673 | 591 |
+
+| Phase | Process | Leads | Busy cores; threads that wait for one | Machine's idle; stolen cores | Disk read; written, MB/s; busy | All read; write calls, MB/s | Machine's link in; out, MB/s | In a log sync | Compactions | Peak sorted runs; waits for them, s | Peak data; memory, GB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| application alone | source | 100% | 4.7; 1.3 | 2.6; 0.6 | 0; 0; 0% | 25; 18 | 28; 28 | 1% | 0.0 | 3; 0 | 0.0; 2.8 |
+| application alone | clients | 0% | 1.5; 1.2 | 2.6; 0.6 | 0; 0; 0% | 1; 23 | 28; 28 | 0% | 0.0 | 0; 0 | 0.0; 0.1 |
+| load | source | 100% | 5.6; 2.5 | 1.4; 0.9 | 0; 0; 0% | 36; 1617 | 1683; 1683 | 0% | 0.3 | 8; 0 | 0.2; 3.9 |
+| load | member-1 | 27% | 2.6; 2.5 | 0.7; 0.5 | 5; 40; 45% | 871; 57 | 1683; 1683 | 3% | 1.6 | 63; 0 | 22.9; 3.9 |
+| load | member-2 | 73% | 4.0; 3.5 | 0.7; 0.5 | 0; 0; 0% | 950; 60 | 1683; 1683 | 0% | 2.4 | 63; 0 | 22.8; 3.8 |
+| load | member-3 | 0% | 1.3; 1.5 | 0.7; 0.5 | 0; 0; 0% | 103; 44 | 1683; 1683 | 0% | 1.4 | 68; 0 | 22.9; 3.8 |
+| comparison | source | 100% | 4.7; 2.6 | 1.3; 2.0 | 0; 0; 0% | 32; 290 | 328; 328 | 0% | 0.2 | 10; 0 | 0.3; 3.9 |
+| comparison | member-1 | 0% | 2.2; 4.0 | 0.1; 0.4 | 15; 23; 51% | 59; 23 | 328; 328 | 14% | 3.4 | 85; 0 | 23.1; 3.9 |
+| comparison | member-2 | 100% | 4.0; 4.1 | 0.3; 0.5 | 0; 0; 0% | 336; 29 | 328; 328 | 0% | 3.7 | 76; 0 | 22.9; 3.9 |
+| comparison | member-3 | 0% | 2.0; 3.6 | 0.1; 0.4 | 0; 0; 0% | 56; 20 | 328; 328 | 0% | 2.8 | 80; 0 | 23.0; 3.9 |
+
+| Phase | Mean goroutines of the leader's migration | Function < its caller in the migration |
+|---|---|---|
+| load | 8.4 | `storage.VisitKeys < stream.prefetchRows` |
+| load | 5.3 | `source.nonceSocket.Read < source.observedSocket.Read` |
+| load | 2.6 | `commit.Epoch.replicateOutput < load.chunkQueue.add` |
+| load | 2.2 | `source.definitionWatcher.useControl < source.definitionWatcher.readExecuted` |
+| load | 1.5 | `storage.TableWriter.Set < load.chunk.writeKey` |
+| load | 1.1 | `source.nonceSocket.Read < source.streamSocket.Read` |
+| load | 1.0 | `poll.Sleep < unstreamed.Detector.Run` |
+| load | 0.8 | `scan.connPool.use < scan.RangeQuery.readOnOneConnection` |
+| comparison | 11.5 | `storage.VisitKeys < stream.prefetchRows` |
+| comparison | 1.8 | `storage.pebbleIterator.step < verify.localRows.consume` |
+| comparison | 1.5 | `eventloop.Socket.Read < verify.tableComparison.waitForIndexCheck` |
+| comparison | 1.4 | `source.readAhead.sendBatch < source.readAhead.addRow` |
+| comparison | 1.2 | `source.nonceSocket.Read < source.observedSocket.Read` |
+| comparison | 1.1 | `commit.waitUntilClosed < stream.resolver.submitOpenBatch` |
+| comparison | 1.0 | `poll.Sleep < comparison.Comparer.startFirstNontransactionalCheck` |
+| comparison | 1.0 | `poll.Sleep < unstreamed.Detector.Run` |
+
+**The nodes' cores were the limit, from the time when the deferred compactions began.**
+
+- Each node had compacted 27 GB when its estimated debt was still 17 GB, which fell by 0.9 GB a minute. Twelve compactions competed for the nine cores.
+- A lookup of the stream cost about 300 µs for each transaction, against 155 on five machines. It probes up to 50 sorted runs, and 44,000 files through a cache of 5,000, since the limit on open files was 20,000.
+  The primary indexes gain a run in each round, and Pebble compacts the deeper secondary indexes first.
+- The leader got 3 cores for that and for four compactions, so the stream applied about 3,300 tx/s. A comparison waits until the stream has reached its snapshot, so it stood still.
+- For the last 150 s, the followers were confined to 2 cores by hand. With the other 7, the leader removed a lag of 150 s, and compared 700 MB/s.
+
+## What the runs found
+
+| Finding | Change |
+|---|---|
+| Each round of a comparison began with the source's estimate of the row size, which is the compressed size for a Transload source. Its first queries were 150 times too large and read rows, not digests: 80% of all rows on five machines. Uncompressed, they filled the link, held the stream back, and made the leader hand over | The cluster's own rows correct the estimate |
+| Queries that send rows took nearly all of the upstream's slots | [admission-control.md](admission-control.md) |
+| With 40,000 files, Pebble's metrics took 0.75 of the leader's cores. The stream's count of sorted runs was a ninth of that | The stream counts once a second. `Machine.Size` is 59% of it, and is unchanged |
+
+A run before these stopped with a malformed packet. The snapshot of a Transload source made each compressed reader a connection of its own while another still referred to it, so two queries shared it.
+
+## What stands in the way
+
+1. The stream's lookups, and the compaction of the indexes after the load. A single merge of each index's runs would remove most of both.
+2. The built-in upstream spends about 700 µs on a transaction and 3.1 s on a GB of digests, of which SHA-256 is 0.6.
+3. Only the load adapts its compression to the link. A comparison that must read rows does not.
+4. Pebble opens every file beneath a new one with deletions, to estimate their size. That took half a core.
+
+Wrong guess: that a study on one node had found all causes of the stall, and that 18 cores would do for four servers.
