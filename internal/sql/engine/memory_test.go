@@ -156,7 +156,7 @@ func TestSpilledResultsEqualThoseInMemory(t *testing.T) {
 		"SELECT n.i, w.* FROM n LEFT JOIN (SELECT * FROM v LIMIT 20000) w ON w.k = NULLIF(n.i, 7)":                                                                true,
 		"WITH w AS (SELECT id, s FROM v LIMIT 30000) SELECT a.id, b.id FROM w a LEFT JOIN w b ON b.id < a.id - 39 LIMIT 20":                                       true,
 		"SELECT i, NULLIF(CONCAT('E', i * 41), 'E82') IN (SELECT s FROM v), (i, NULLIF(i % 40, 3)) IN (SELECT k, NULLIF(u, id - 40) FROM v) FROM n WHERE i < 200": true,
-		"SELECT i, i * 10000 = ALL (SELECT CONCAT(id, 'x') FROM v) FROM n WHERE i < 7":                                                                            true,
+		"SELECT i, i = ALL (SELECT CONCAT('1x', id) FROM v), i = ALL (SELECT CONCAT(1 + (id = 30000), 'x', id) FROM v) FROM n WHERE i < 3":                        true,
 		"SELECT k, s FROM v INTERSECT ALL SELECT k + id % 2, UPPER(s) FROM v":                                                                                     true,
 		"SELECT k DIV 2, 'a' FROM v EXCEPT ALL SELECT k, IF(u < 9, 'A', s) FROM v":                                                                                true,
 		"SELECT *, RANK() OVER (PARTITION BY u ORDER BY s), LAG(j, 3000) OVER (ORDER BY k), NTILE(7) OVER () FROM v WHERE id < 9000":                              true,
