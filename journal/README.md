@@ -4,6 +4,7 @@ Each file records one design decision: the problem, the options with their figur
 of the time. [docs/internals/architecture.md](../docs/internals/architecture.md) describes the current system.
 Each `bugs-*.md` records the bugs of one area: how each showed, its cause, its fix, its test and its cost.
 Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of that work](state-of-the-bugs.md) counts them, and lists what remains.
+[The state of the growth](state-of-the-growth.md) has the work since `89daf07a`, with every miss.
 
 ## Migration: load and verification
 

@@ -34,3 +34,22 @@ The stored value is a base and a recent part. With 3,000 former servers, one str
 ## Stream IDs
 
 Closing the connection when `Open` fails would give the transactions in flight an unknown outcome. New streams move to a new connection after 2^30, and the old one closes with its last stream.
+
+## One run at the target
+
+MySQL 8.4 had 20,000 tables of 50 columns with two rows each, and 50,000 accounts with one grant each. Three nodes of 4 GiB had an archive in a directory. All files were in memory,
+the source was idle, and other work saturated the host. Release 89daf07a cannot load this source.
+
+| Step | Result |
+|---|---|
+| `migrate start`; `migrate wait` | 78 s; 135 s |
+| `migrate cutover` | 130 s, with a freeze of **4.9 s**: counters 3.8, accounts and settings 0.5, drain 0.3, commit 0.2 |
+| `GRANT`; `CREATE USER`, median of 21 | 2.7 ms; 2.5 ms. At 89daf07a, `ALTER USER` took 202 ms with 10,000 accounts. |
+| `DROP USER`; `FLUSH PRIVILEGES` | 18 ms; 34 ms |
+
+Two changes followed, and this run was not repeated. The freeze [reads fewer counters](long-writes-and-locked-instruments.md). And a backup no longer decodes the catalog twice, which was the suspected reason
+that backups ended only every 25 to 35 s.
+
+**What stands in the way of 1 s.** The proof that the accounts are unchanged reads all grant tables in the freeze. The commit compares 50,000 records.
+
+**Not done.** The cutover still requires a backup of at most 15 s, and pruning still delays backups. With the file count of 1.5 TB, that is untested.

@@ -1,0 +1,123 @@
+# State of the growth
+
+The baseline is 89daf07a. This is the state after the first of four stages. No issue is resolved. Unless a row says otherwise, a figure is one run on a busy host.
+
+## Lost or wrong
+
+Independent checks of [the cluster](check-of-cluster-changes.md), [the migration](check-of-migration-changes.md) and [SQL](check-of-sql-changes.md) found eleven bugs in the new code, and all are fixed.
+Two were silent losses: a replay from a truncated compressed binlog file, and a snapshot of a semisynchronous MariaDB. Six of the eleven were in the support for MariaDB, which needs another check.
+
+| Still open | |
+|---|---|
+| Placeholders and variables that change their type | 16 of 1,078 generated sequences change other rows than MySQL; 111 did |
+| New errors 1235 | They also hit some statements that were right. Narrow `JSON_VALUE` with milliseconds through a derived table first, and then `IF(@v = '' ...)` in a routine's write. |
+| `sql_log_bin = 0` | Missed inside a procedure or prepared statement whose session has ended, and always on MariaDB. `migrate verify` finds it. |
+| MariaDB | Renaming a temporary table that hides a migrated one is applied to the latter; the comparison refuses the cutover. Nested `SET STATEMENT` and `TRUNCATE ... REUSE STORAGE` stop the stream. |
+| A rebuild that outlasts the pin's budget | It no longer throttles the majority, so under peak load it may never finish |
+| Unexplained: P10 | In one fault run, two writes on the source waited 3.2 and 4.5 s |
+| Unexplained: a start | Three times, a single node did not answer within 60 s, and its log was lost. Concurrent test runs did not share their port locks then. 4,400 further starts did not show it; the harness now prints the log. |
+| Unexplained: a full disk | Once, inserts were still refused 12 s after a `DROP` |
+
+[The state of the bugs](state-of-the-bugs.md) has the earlier ones.
+
+## Full size
+
+FULLSIZE
+
+The [limits at size](limits-at-size.md) are removed, except for the backup of 15 s. 20,000 tables of 50 columns and 50,000 accounts are taken over with an archive, but froze writes for 4.9 s.
+A `GRANT` takes 2.7 ms there. The scripts for accounts and GTID sets pass.
+
+## Takeover
+
+Landed: [no read waits for the binlog](deferred-ddl-check.md), keys with ENUM, TIME and text parts in linear time, and [a throttle that protects](health-throttle.md).
+
+| Must show | State |
+|---|---|
+| 1. Twice as fast | **Missed. The new throttle is slower:** 13 to 24 s for `freight`, 14 to 16 s for `narrow`, 16 to 28 s for `json`. These are medians of three alternated runs of only 250 to 600 MB. |
+| 2. The application | Its p99 fell from 95 to 53 ms, 23 to 16, and 97 to 87. A saturated one kept about 82% of its rate, not 90%. A saturated source gives as little as 4 MB/s. |
+| 3. The source's cost | Missed: 2.6 to 7.2 plain `SELECT`s |
+| 4, 5, 7 | Not run |
+| 6. Scripts | `load_slows_source_application.py` has not passed; it needs quiet cores. The other four pass, without `--control`. |
+
+Next: [one receiver, and reading on every node](one-binlog-receiver.md); the 3 s before the first comparison; parallel reads without a key; ENUM keys from a Transload source, which are still quadratic.
+
+## Storage
+
+Landed: [compressed logs](compressed-logs.md), [the binlog behind the apply](binlog-consumer.md), and [paced writes](write-pacing.md).
+
+| Must show | State |
+|---|---|
+| 1. 18 KB for each transaction | 36.9 fell to 12.7 KB at the device, with 200 MB of data. With the levels of 1.5 TB it computes to 38 KB, a miss until values are separated. |
+| 2, 3 | Not run. On one disk of 250 MiB/s at 6,000 tx/s, pacing cut the commit p99 from 33 to 6.5 ms (medians of three). |
+| 4. A large transaction | The longest gap is 0.17 s beside 1,966 MiB. A transaction from the source was not run. |
+| 5. Faults and upgrades | Simulated power losses, corruptions and rolling upgrades pass. The backpressure at a backlog of 8 GiB is untested. |
+
+Next: value separation, and scans of small columns. Truncate the active binlog file at recovery, since stale bytes could make a replay refuse it.
+
+## Traffic
+
+Landed: 10,000 connections with 20,000 descriptors, [one round trip for locking and first reads](follower-round-trips.md), and [bulk writes](bulk-writes.md).
+
+| Must show | State |
+|---|---|
+| 1. Separate machines | Not run in this form. One host saturates at 9,358 tx/s beside 20,000 reads/s, in runs of seconds. |
+| 2. p99 of 15 ms | Missed: 21 ms with writers on the leader, and 42 ms with them spread |
+| 3. Scaling | Missed: 16 cores carry 1.26 times what 8 do. [The apply is 97% busy](spread-traffic.md). |
+| 4. Peers | Not run |
+| 5. Through a follower | Missed: a hot row gets 141 tx/s, and 362 on the leader. TPC-C rose from 123 to 140 tx/s. |
+| 6. Histories and planted bugs | Met for these changes |
+
+Later reads of a transaction skip their round trip **only for root** (2.08 times as fast; 1.03 for other accounts). Without a clock, that cannot be done for others unless `REVOKE` gets weaker.
+A commit in one round trip would break linearizability. Both need a decision about the promise.
+
+## Failures
+
+Landed: [pins without throttles](pins-without-throttles.md), the binlog's pin, [admission of logins](login-admission.md), dependencies for tables without a key, a paced backfill,
+a transfer that changes its sender, [a warm successor](warm-successor.md), and [a cutover beside a long write](long-writes-and-locked-instruments.md).
+
+| Must show | State |
+|---|---|
+| 1. Scripts | They pass, except the TLS script, whose last run could not reach its rate on shared cores. Not every new test was seen to fail without its change. |
+| 2. Separate machines | Not run |
+| 3. The way back | Missed: with 20,000 tables a rollback pauses for 5.4 to 6.5 s, for an unknown cause, and a cutover for 1.2 s. The 90% rate was not run. |
+| 4. Resynchronization | Not started |
+| 5. Status | Met. Only the pins have tests. |
+
+Not started: a receiver that stores the log during its transfer, and redoing only the table that recurring DDL affects.
+
+## Safety
+
+The four scripts pass. Landed: [writes that the stream cannot see](unstreamed-writes.md), [the digest table](digest-table.md), saved before images, the refusal of an incomplete fence, and a definer's roles.
+Seed 202 was a late run beside the next regular one; the checker can still report that falsely.
+
+Not done: encryption for `s3://` and TLS on loopback by default, `JSON_VALUE` in generated columns, and variable types after a rollback.
+The test of overwritten rows is weaker than the script that it replaced, and that of the fence is narrower. `reverse/overwritten_rows.go` is untested under load, and `finish` does not wait for it.
+
+The recorded histories had 235 faults and 471,137 transactions on the cluster, and four takeovers with 33 leader kills, without a violation. They precede the last changes to the throttle and to SQL.
+`make demo` passes. Of the shared scripts and cases for earlier bugs, 440 passed before a time limit ended the run, and one needs an old binary. `make test-faults` and an upgrade during a migration were not run.
+A history checker that compares binlog files must now decompress them.
+
+## Sources
+
+Landed: [the profile](source-profile.md), [managed sources](managed-sources.md) with a rollback, and [MariaDB](mariadb.md) in one direction. No real managed service was tried.
+
+| Must show | State |
+|---|---|
+| 1. Applications | WordPress and MediaWiki were taken over from MariaDB with equal rows. There is no rollback yet. |
+| 2. CI | The differential migration runs on MariaDB. The fault suite and the planted bugs run on neither new profile. |
+| 3. Speed | Runs of seconds gave 74% and 95% of MySQL's, which decides nothing |
+| 4. Documents | Only the author has read those of AWS |
+
+## Applications
+
+Landed: [the superlinear statements](superlinear-statements.md), a repeatable `init`, and [the audit log](audit-log.md). 13 of the 15 scripts pass.
+Reads of JSON still take 1.6 to 4 times MySQL's time. `builtin/regexp_limit.go` sets a private field of its library by reflection.
+
+Not started: full-text search, multi-valued indexes, PrestaShop's assignments, containers, parallel reports, and a benchmark of the slow cases.
+
+## Structure
+
+The gates are deleted, the renames are applied, and old releases are fixtures. Scripts that upgraded three nodes of those releases now open one. CI [schedules by load](ci-cost.md).
+CITIME `internal/migration` grew from 51,930 to 57,098 lines.
+
+Not started: one comparison state, the packages of `bench/` other than the full-size run, transcripts, virtual time, and the manual.
