@@ -22,7 +22,18 @@ Two were silent losses: a replay from a truncated compressed binlog file, and a 
 
 ## Full size
 
-FULLSIZE
+Landed: [no wait for sorted runs](sorted-run-stall.md), a compressed upstream, and `make bench-full-size`. [The runs](full-size.md) have the tables. Their rows are computed, so they say nothing about MySQL or a disk's bandwidth.
+
+| Must show | State |
+|---|---|
+| 1. One host | **Unfinished.** It loaded 1.5 TB in 18 minutes, and was stopped at 4% of the comparison. Three nodes shared nine cores. It needs the whole host for 30 to 40 minutes: run it first, before other work starts. |
+| 2. Five machines | **A cutover could begin after 63 minutes, not 60,** at 4.8 times the limit, with one random index and compression set by hand. The freeze took 270 ms, and all 407 million rows were right. The source kept 96% of its rate in the load, but 87% in the comparison. Three fixes and the new throttle came later. |
+| 3. Traffic | 5,166 of 6,000 tx/s, through a leader crash, with every transaction checked |
+| 4. A follower far behind | One that had missed about 40 GB caught up by a delta in 18 minutes. Its sender became the leader, which slowed the takeover. |
+| 5. Many tables and accounts | See below |
+| 6. A scale model in CI | Landed |
+
+Next: the single merge of each index's runs, the stream's lookups, and the upstream's cost for each transaction.
 
 The [limits at size](limits-at-size.md) are removed, except for the backup of 15 s. 20,000 tables of 50 columns and 50,000 accounts are taken over with an archive, but froze writes for 4.9 s.
 A `GRANT` takes 2.7 ms there. The scripts for accounts and GTID sets pass.
@@ -37,7 +48,7 @@ Landed: [no read waits for the binlog](deferred-ddl-check.md), keys with ENUM, T
 | 2. The application | Its p99 fell from 95 to 53 ms, 23 to 16, and 97 to 87. A saturated one kept about 82% of its rate, not 90%. A saturated source gives as little as 4 MB/s. |
 | 3. The source's cost | Missed: 2.6 to 7.2 plain `SELECT`s |
 | 4, 5, 7 | Not run |
-| 6. Scripts | `load_slows_source_application.py` has not passed; it needs quiet cores. The other four pass, without `--control`. |
+| 6. Scripts | All five pass, without `--control`. `load_slows_source_application.py` passed once on 16 quiet cores, with a p99 of 43 ms against 24 to 39. On a busy host, before the last fix, it failed. |
 
 Next: [one receiver, and reading on every node](one-binlog-receiver.md); the 3 s before the first comparison; parallel reads without a key; ENUM keys from a Transload source, which are still quadratic.
 
@@ -77,7 +88,7 @@ a transfer that changes its sender, [a warm successor](warm-successor.md), and [
 
 | Must show | State |
 |---|---|
-| 1. Scripts | They pass, except the TLS script, whose last run could not reach its rate on shared cores. Not every new test was seen to fail without its change. |
+| 1. Scripts | They pass. Not every new test was seen to fail without its change. |
 | 2. Separate machines | Not run |
 | 3. The way back | Missed: with 20,000 tables a rollback pauses for 5.4 to 6.5 s, for an unknown cause, and a cutover for 1.2 s. The 90% rate was not run. |
 | 4. Resynchronization | Not started |
@@ -118,6 +129,7 @@ Not started: full-text search, multi-valued indexes, PrestaShop's assignments, c
 ## Structure
 
 The gates are deleted, the renames are applied, and old releases are fixtures. Scripts that upgraded three nodes of those releases now open one. CI [schedules by load](ci-cost.md).
-CITIME `internal/migration` grew from 51,930 to 57,098 lines.
+It took 1,099 s beside other load, so it misses 15 minutes; the race tests of `sql/schemachange` and `sql/engine` end last. Of two runs so far, the first failed at the unexplained start above.
+`internal/migration` grew from 51,930 to 57,098 lines.
 
 Not started: one comparison state, the packages of `bench/` other than the full-size run, transcripts, virtual time, and the manual.
