@@ -33,7 +33,11 @@ Landed: [no wait for sorted runs](sorted-run-stall.md), a compressed upstream, a
 | 5. Many tables and accounts | See below |
 | 6. A scale model in CI | Landed |
 
-Next: the single merge of each index's runs, the stream's lookups, and the upstream's cost for each transaction.
+**The 63 minutes do not describe the present code.** A later run of 200 GB on separate machines, with two indexes and all defaults, loaded about 400 MB/s instead of about 1,200, and was stopped at 75%.
+The application kept 6,000 tx/s. The cause is unknown. One guess is that the last change of the upstream's admission leaves one slot, so that reads stay uncompressed; the new throttle also came in between.
+The correction of the row size has never run at scale, and a load can still wait at 150 sorted runs.
+
+Next: that regression, the single merge of each index's runs, the stream's lookups, and the upstream's cost for each transaction.
 
 The [limits at size](limits-at-size.md) are removed, except for the backup of 15 s. 20,000 tables of 50 columns and 50,000 accounts are taken over with an archive, but froze writes for 4.9 s.
 A `GRANT` takes 2.7 ms there. The scripts for accounts and GTID sets pass.
