@@ -133,7 +133,7 @@ Not started: full-text search, multi-valued indexes, PrestaShop's assignments, c
 ## Structure
 
 The gates are deleted, the renames are applied, and old releases are fixtures. Scripts that upgraded three nodes of those releases now open one. CI [schedules by load](ci-cost.md).
-It took 1,099 s beside other load, so it misses 15 minutes; the race tests of `sql/schemachange` and `sql/engine` end last. Of two runs so far, the first failed at the unexplained start above.
+It took 1,099 s beside other load, so it misses 15 minutes; the race tests of `sql/schemachange` and `sql/engine` end last. Of three complete runs, the first failed at the unexplained start above. The third failed because the random workload did not expect MariaDB's error for a cascade that is too deep; it now does, as for MySQL.
 `internal/migration` grew from 51,930 to 57,098 lines.
 
 Not started: one comparison state, the packages of `bench/` other than the full-size run, transcripts, virtual time, and the manual.

@@ -7,6 +7,7 @@ import (
 	"database/sql"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -120,6 +121,8 @@ func (w *Workload) connect(ctx context.Context) (*sql.Conn, error) {
 // Further MySQL error numbers that random statements cause in normal operation.
 const (
 	errorCascadeDepthExceeded9 = 6575
+	// mariaDBCascadeDepthMessage is MariaDB's form of that error: 1296, with the handler's HA_ERR_FK_DEPTH_EXCEEDED.
+	mariaDBCascadeDepthMessage = "Error 1296 (HY000): Got error 193 "
 )
 
 func (w *Workload) runTransaction(ctx context.Context, connection *sql.Conn, random *rand.Rand) error {
@@ -134,7 +137,7 @@ func (w *Workload) runTransaction(ctx context.Context, connection *sql.Conn, ran
 		case sqlerror.Deadlock, sqlerror.LockWaitTimeout:
 			return rollBack(ctx, connection, statements[1])
 		default:
-			if err != nil {
+			if err != nil && !strings.Contains(err.Error(), mariaDBCascadeDepthMessage) {
 				return fmt.Errorf("%.500s: %w", statement, err)
 			}
 		}
