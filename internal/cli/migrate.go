@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/cli/progress"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/migration/comparison"
+	"github.com/transload/transload/internal/migration/cutover"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/node/admin"
 )
@@ -316,6 +317,6 @@ func newPromoteCommand() *cobra.Command {
 }
 
 func addFreezeTimeoutFlag(command *cobra.Command, timeout *time.Duration) {
-	command.Flags().DurationVar(timeout, "timeout", migration.DefaultTimeout, "abort the attempt and lift the fence after this long")
+	command.Flags().DurationVar(timeout, "timeout", cutover.DefaultTimeout, "abort the attempt and lift the fence after this long")
 	requireOwnTable(command, "timeout")
 }

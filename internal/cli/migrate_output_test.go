@@ -8,14 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/copier"
 	"github.com/transload/transload/internal/migration/reverse"
 )
 
 func TestStatusOfManyTablesHasTotalsAndShortLists(t *testing.T) {
-	status := migration.Status{Phase: migration.PhaseLoading, Load: &migration.LoadStatus{Fraction: 0.4, ETASeconds: new(5400.0)}}
+	status := migration.Status{Phase: migration.PhaseLoading, Load: &copier.LoadStatus{Fraction: 0.4, ETASeconds: new(5400.0)}}
 	for index := range 20_000 {
 		name := fmt.Sprint("t", index)
-		status.Load.Tables = append(status.Load.Tables, migration.TableStatus{Database: "shop", Name: name, EstimatedBytes: int64(index), Complete: index >= 15_000})
+		status.Load.Tables = append(status.Load.Tables, copier.TableStatus{Database: "shop", Name: name, EstimatedBytes: int64(index), Complete: index >= 15_000})
 		status.UncheckedTables = append(status.UncheckedTables, "shop."+name)
 		status.InvalidTables = append(status.InvalidTables, migration.InvalidTable{Database: "shop", Name: name})
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/transload/transload/internal/cli/progress"
-	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/copier"
 )
 
 // maxListedItemCount bounds each list of tables or databases in text output. --json has complete lists.
@@ -30,11 +30,11 @@ func formatShortList(items []string, separator string) string {
 	return strings.TrimSuffix(strings.Join(truncateList(items), separator)+" "+describeOmittedItems(len(items)), " ")
 }
 
-func listIncompleteTables(tables []migration.TableStatus) []migration.TableStatus {
-	return slices.DeleteFunc(slices.Clone(tables), func(table migration.TableStatus) bool { return table.Complete })
+func listIncompleteTables(tables []copier.TableStatus) []copier.TableStatus {
+	return slices.DeleteFunc(slices.Clone(tables), func(table copier.TableStatus) bool { return table.Complete })
 }
 
-func describeTableCounts(tables []migration.TableStatus) string {
+func describeTableCounts(tables []copier.TableStatus) string {
 	if len(tables) == 0 {
 		return ""
 	}
@@ -43,11 +43,11 @@ func describeTableCounts(tables []migration.TableStatus) string {
 }
 
 // printTableProgress lists the incomplete tables with the most remaining bytes.
-func printTableProgress(output io.Writer, tables []migration.TableStatus) {
+func printTableProgress(output io.Writer, tables []copier.TableStatus) {
 	if tables = listIncompleteTables(tables); len(tables) == 0 {
 		return
 	}
-	slices.SortStableFunc(tables, func(left, right migration.TableStatus) int {
+	slices.SortStableFunc(tables, func(left, right copier.TableStatus) int {
 		return cmp.Compare(right.EstimatedBytes-right.CopiedBytes, left.EstimatedBytes-left.CopiedBytes)
 	})
 	writer := newTableWriter(output)

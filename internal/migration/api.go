@@ -7,6 +7,9 @@ import (
 
 	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/confirm"
+	"github.com/transload/transload/internal/migration/copier"
+	"github.com/transload/transload/internal/migration/cutover"
+	"github.com/transload/transload/internal/migration/lag"
 	"github.com/transload/transload/internal/migration/rehearsal"
 	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/source"
@@ -14,11 +17,14 @@ import (
 	"github.com/transload/transload/internal/server/proxy"
 )
 
-// These types of the replicated record are also part of the API.
+// These types of other packages are also part of the API.
 type (
-	Phase          = state.Phase
-	CutoverResult  = state.CutoverResult
-	PromoteRequest = state.PromoteRequest
+	Phase           = state.Phase
+	CutoverResult   = state.CutoverResult
+	PromoteRequest  = state.PromoteRequest
+	CutoverRequest  = cutover.Request
+	RollbackRequest = cutover.RollbackRequest
+	FinishRequest   = cutover.FinishRequest
 )
 
 // The phases, which package state describes.
@@ -74,67 +80,12 @@ type ThrottleRequest struct {
 	MaxBytesPerSecond int64 `json:"max_bytes_per_second"`
 }
 
-// DefaultTimeout applies to a cutover or rollback whose request has no timeout.
-const DefaultTimeout = 30 * time.Second
-
-// CutoverRequest moves writes from the source to the cluster. Repeating it after a lost connection
-// joins the running attempt or returns the result of the completed one.
-type CutoverRequest struct {
-	// Timeout bounds the wait for low lag and then, separately, the write freeze.
-	Timeout time.Duration `json:"timeout,omitempty"`
-	// SourceRestartsReadOnly says that the option file of a MySQL 5.7 source sets super_read_only. Other sources ignore it.
-	SourceRestartsReadOnly bool `json:"source_restarts_read_only,omitempty"`
-	// ExternalFence says that the operator has already stopped all writes to the source.
-	ExternalFence bool `json:"external_fence,omitempty"`
-	// NoReverseStream leaves the source without a replication channel from the cluster.
-	NoReverseStream bool `json:"no_reverse_stream,omitempty"`
-	// ReverseAuthorityPath is the CA certificate, on the source's machine, with which the source verifies the nodes.
-	// The default is the source's ssl_ca, unless SkipsReverseVerification is set or the nodes are on loopback.
-	ReverseAuthorityPath     string `json:"reverse_authority_path,omitempty"`
-	SkipsReverseVerification bool   `json:"skips_reverse_verification,omitempty"`
-	// AcceptsRejectedStatements skips the check that the cluster can plan the statements that applications have sent to the source.
-	AcceptsRejectedStatements bool `json:"accepts_refused_statements,omitempty"`
-	// AcceptsUnloggedWrites skips the check for sessions that have turned sql_log_bin off since the last comparison.
-	AcceptsUnloggedWrites bool `json:"accepts_unlogged_writes,omitempty"`
-	// Exclusions are added to those of the StartRequest.
-	Exclusions []string `json:"exclusions,omitempty"`
-	// AttemptNumber, unless it is zero, is Status.AttemptNumber from before the first call. If that attempt
-	// has been aborted, a repeated call reports it and does not begin another.
-	AttemptNumber uint64 `json:"attempt_number,omitempty"`
-	RepeatedCall
-}
-
-// RepeatedCall keeps a change of leader from restarting the wait before a freeze.
-type RepeatedCall struct {
-	// ElapsedTime is the time since the first call.
-	ElapsedTime time.Duration `json:"elapsed_time,omitempty"`
-}
-
-// SetElapsedTime precedes each repeated call.
-func (c *RepeatedCall) SetElapsedTime(elapsedTime time.Duration) { c.ElapsedTime = elapsedTime }
-
 // AbortRequest aborts the running cutover attempt if there is one, and otherwise the migration.
 type AbortRequest struct {
 	// Discard also drops the copied databases and the recorded position.
 	Discard bool `json:"discard,omitempty"`
 	// SourceIsStopped only ends an attempt that waits to unfence the source.
 	SourceIsStopped bool `json:"source_is_stopped,omitempty"`
-}
-
-// RollbackRequest moves writes back to the source.
-type RollbackRequest struct {
-	Timeout time.Duration `json:"timeout,omitempty"`
-	// AttemptNumber is as in CutoverRequest.
-	AttemptNumber uint64 `json:"attempt_number,omitempty"`
-	RepeatedCall
-}
-
-// FinishRequest ends the migration.
-type FinishRequest struct {
-	// KeepsSourceReadable omits offline_mode after a cutover.
-	KeepsSourceReadable bool `json:"keeps_source_readable,omitempty"`
-	// AcceptsStaleReads skips the check for accounts that keep a global SELECT on a source that cannot go offline.
-	AcceptsStaleReads bool `json:"accepts_stale_reads,omitempty"`
 }
 
 // Status describes the migration. It never contains a password.
@@ -185,18 +136,17 @@ type Status struct {
 	// SourceThrottle is set while reads of the source, or of the replica of a load, wait to protect its application.
 	SourceThrottle *source.ThrottleStatus `json:"source_throttle,omitempty"`
 	// RetryError is the last error of an operation that the leader is retrying.
-	RetryError       string            `json:"retry_error,omitempty"`
-	Load             *LoadStatus       `json:"load,omitempty"`
-	Stream           *StreamStatus     `json:"stream,omitempty"`
-	ReverseStream    *reverse.Status   `json:"reverse_stream,omitempty"`
-	ShadowValidation *rehearsal.Report `json:"rehearsal,omitempty"`
+	RetryError       string             `json:"retry_error,omitempty"`
+	Load             *copier.LoadStatus `json:"load,omitempty"`
+	Stream           *lag.Status        `json:"stream,omitempty"`
+	ReverseStream    *reverse.Status    `json:"reverse_stream,omitempty"`
+	ShadowValidation *rehearsal.Report  `json:"rehearsal,omitempty"`
 }
 
 // IsCaughtUp reports whether the cluster follows the source with a lag under one second.
 // It is true only for a Status from the leader.
 func (s Status) IsCaughtUp() bool {
-	return (s.Phase == PhaseFollowing || s.IsFollowing) && s.Failure == "" && !s.Paused &&
-		s.Stream != nil && s.Stream.Connected && s.Stream.LagSeconds < 1
+	return (s.Phase == PhaseFollowing || s.IsFollowing) && s.Failure == "" && !s.Paused && s.Stream.IsCaughtUp()
 }
 
 // HasRecopiedSince reports whether every recopy that was due at earlier has completed. A table with
@@ -204,51 +154,4 @@ func (s Status) IsCaughtUp() bool {
 func (s Status) HasRecopiedSince(earlier Status) bool {
 	// The snapshot of the first recopy to complete may precede earlier.
 	return !s.IsRecopying || s.RecopyCount > earlier.RecopyCount+1
-}
-
-// LoadStatus is the progress of the snapshot copy.
-type LoadStatus struct {
-	Tables         []TableStatus `json:"tables"`
-	CopiedRows     int64         `json:"copied_rows"`
-	CopiedBytes    int64         `json:"copied_bytes"`
-	EstimatedRows  int64         `json:"estimated_rows"`
-	EstimatedBytes int64         `json:"estimated_bytes"`
-	BytesPerSecond float64       `json:"bytes_per_second"`
-	// ReadRows and ReadBytes also count what is not committed yet, and so fall when the leader changes.
-	ReadRows  int64 `json:"read_rows"`
-	ReadBytes int64 `json:"read_bytes"`
-	// Fraction is the estimated share of the load's work that is done. It stays below 1.
-	Fraction float64 `json:"fraction"`
-	// ETASeconds is nil while there is no estimate.
-	ETASeconds *float64 `json:"eta_seconds,omitempty"`
-}
-
-// TableStatus is the progress of one table's copy.
-type TableStatus struct {
-	Database       string `json:"database"`
-	Name           string `json:"name"`
-	CopiedRows     int64  `json:"copied_rows"`
-	CopiedBytes    int64  `json:"copied_bytes"`
-	EstimatedRows  int64  `json:"estimated_rows"`
-	EstimatedBytes int64  `json:"estimated_bytes"`
-	Complete       bool   `json:"complete"`
-}
-
-// StreamStatus is the progress of the change stream.
-type StreamStatus struct {
-	// Connected is false while the source is unreachable; the lag is then a lower bound.
-	Connected             bool    `json:"connected"`
-	LagSeconds            float64 `json:"lag_seconds"`
-	LagTransactions       uint64  `json:"lag_transactions"`
-	TransactionsPerSecond float64 `json:"transactions_per_second"`
-	BytesPerSecond        float64 `json:"bytes_per_second"`
-	// IsLagUnknown means that no recent login has shown that the source's address still leads to the measured server.
-	IsLagUnknown bool `json:"lag_is_unknown,omitempty"`
-	// ETASeconds is nil while the lag is not shrinking.
-	ETASeconds *float64 `json:"eta_seconds,omitempty"`
-	// PurgeMarginSeconds is the time until the source may purge the oldest unapplied transaction.
-	// It is nil if the source never purges by age.
-	PurgeMarginSeconds *float64 `json:"purge_margin_seconds,omitempty"`
-	// BlockingConnectionIDs are the holders of the table or global read lock for which the stream waits.
-	BlockingConnectionIDs []uint64 `json:"blocking_connection_ids,omitempty"`
 }

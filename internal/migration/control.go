@@ -69,7 +69,7 @@ func (m *Manager) Abort(ctx context.Context, request AbortRequest) (Status, erro
 			return errors.New("cannot discard the migration: the proxy is enabled; connect the applications to the source, and run `transload migrate proxy --disable`")
 		}
 		if request.SourceIsStopped {
-			if err := c.abandonUnfencing(ctx); err != nil || !request.Discard {
+			if err := c.promoter.AbandonUnfencing(ctx); err != nil || !request.Discard {
 				return err
 			}
 		}
@@ -90,7 +90,7 @@ func (c *leaderController) abort(ctx context.Context, discards bool) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.waitForAttemptEnd(ctx); err != nil {
+	if _, err := c.cutover.WaitForAttemptEnd(ctx); err != nil {
 		return err
 	}
 	return c.waitForStoppedTasks(ctx)

@@ -2,27 +2,28 @@ package migration
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/comparison"
+	"github.com/transload/transload/internal/migration/copier"
+	"github.com/transload/transload/internal/migration/cutover"
 	"github.com/transload/transload/internal/migration/dump"
 	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/identity"
+	"github.com/transload/transload/internal/migration/lag"
+	"github.com/transload/transload/internal/migration/promotion"
+	"github.com/transload/transload/internal/migration/proxying"
 	"github.com/transload/transload/internal/migration/recordstore"
-	"github.com/transload/transload/internal/migration/rehearsal"
 	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
-	"github.com/transload/transload/internal/migration/switchover"
-	"github.com/transload/transload/internal/migration/unlogged"
 	"github.com/transload/transload/internal/migration/unstreamed"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/statemachine"
@@ -38,40 +39,36 @@ type leaderController struct {
 	machine *statemachine.Machine
 	logger  *slog.Logger
 
-	store   *recordstore.Store
-	reverse *reverse.Stream
+	store *recordstore.Store
 
 	// tasksMutex guards the tasks. A task never takes it, because its holder waits for tasks.
-	tasksMutex                                   sync.Mutex
-	copyTask, checkTask, monitorTask, switchTask task
+	tasksMutex                                                                    sync.Mutex
+	copyTask, checkTask, monitorTask, switchTask, proxyTask, shadowValidationTask task
 
-	copyState
-	comparer   *comparison.Comparer
-	unstreamed *unstreamed.Detector
-	proxyState
-	lagMonitor    atomic.Pointer[lagMonitor]
-	sourceAddress atomic.Pointer[source.AddressMonitor]
-	// probeConnections passes on the logins of sourceAddress. Further logins could lock the account, or use up its hourly limit.
-	probeConnections chan *source.Conn
-	// releasedLockNames are the named locks whose holders the last cutover has ended. Only switchTask uses them.
-	releasedLockNames []string
-	// preparedSnapshot is the result of prepareFreeze, or nil.
-	preparedSnapshot atomic.Pointer[unlogged.Snapshot]
-	spareConnections spareConnections
-	// connectedAttemptNumber is the last attempt in which this term has reached the source.
-	connectedAttemptNumber atomic.Uint64
-	// connectionLimitAttemptNumber is the last attempt whose unfencing has met a connection limit of the source.
-	connectionLimitAttemptNumber atomic.Uint64
-	// freezeDuration is that of the cutover that this term completed.
-	freezeDuration atomic.Int64
+	streamProgress stream.Progress
+	identity       *identity.Tracker
+	lag            *lag.Monitor
+	copier         *copier.Copier
+	comparer       *comparison.Comparer
+	unstreamed     *unstreamed.Detector
+	reverse        *reverse.Stream
+	proxies        *proxying.Coordinator
+	cutover        *cutover.Coordinator
+	promoter       *promotion.Promoter
 }
 
 func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Epoch) *leaderController {
 	c := &leaderController{manager: manager, epoch: epoch, machine: manager.config.Machine, logger: manager.config.Logger}
 	c.ctx, c.cancel = context.WithCancel(ctx)
-	c.probeConnections = make(chan *source.Conn)
-	c.store, c.throttle = recordstore.New(c.ctx, epoch, c.machine, c.logger), rate.NewLimiter(rate.Inf, 1)
-	config := manager.config
+	c.store = recordstore.New(c.ctx, epoch, c.machine, c.logger)
+	config, throttle := manager.config, rate.NewLimiter(rate.Inf, 1)
+	c.identity = identity.New(c.store, &c.streamProgress)
+	c.lag = lag.New(c.store, &c.streamProgress, c.identity)
+	c.copier = copier.New(c.store, copier.Config{
+		Engine: config.Engine, Evaluator: config.Evaluator, MemoryBudget: config.MemoryBudget, DataDirectory: config.DataDirectory, Throttle: throttle,
+		Progress: &c.streamProgress, Identity: c.identity, ProbeConnections: c.lag.ProbeConnections, NewPreflightOptions: manager.newPreflightOptions,
+		ReportRetry: c.copyTask.setRetryError,
+	})
 	c.reverse = reverse.New(c.store, reverse.Config{
 		Transactions: config.Transactions, SQLAddress: config.SQLAddress, PurgedGTIDSet: config.PurgedGTIDSet, ListPeerSQLAddresses: config.ListPeerSQLAddresses,
 		NewReplicaRules: config.Engine.NewReplicaRules, ReportRetry: c.switchTask.setRetryError,
@@ -79,14 +76,28 @@ func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Ep
 			return comparison.ListDifferingTables(c.machine.State(), current)
 		},
 	})
-	c.shadowValidation.Store(rehearsal.New())
 	c.comparer = comparison.New(c.ctx, c.store, comparison.Config{
-		Throttle: c.throttle, Evaluator: config.Evaluator, ReadFreeBytes: config.ReadFreeBytes, Members: config.Members, IdentifySource: c.identifySource,
-		OpenViewAt: c.openViewAt, OpenReverseViewAt: c.reverse.OpenViewAt, WaitUntilApplied: c.waitUntilApplied, WaitForRecopy: c.waitForRecopy,
+		Throttle: throttle, Evaluator: config.Evaluator, ReadFreeBytes: config.ReadFreeBytes, Members: config.Members, IdentifySource: c.identity.IdentifySource,
+		OpenViewAt: c.copier.OpenViewAt, OpenReverseViewAt: c.reverse.OpenViewAt, WaitUntilApplied: c.copier.WaitUntilApplied, WaitForRecopy: c.copier.WaitForRecopy,
 		RequestSave: c.reverse.RequestSave, WaitForSaves: c.reverse.WaitForSaves, ChangeCatalog: c.changeCatalog, RejectBlockedTables: manager.rejectBlockedTables,
 		FormatRecopyCommand: manager.formatRecopyCommand, ReportRetry: c.checkTask.setRetryError,
 	})
 	c.unstreamed = unstreamed.New(c.store, &c.comparer.Feed)
+	c.copier.Comparer, c.copier.Unstreamed = c.comparer, c.unstreamed
+	c.proxies = proxying.New(c.store, proxying.Config{
+		Engine: config.Engine, Transactions: config.Transactions, ListPeerSQLAddresses: config.ListPeerSQLAddresses, CallProxies: config.CallProxies,
+		OpenViews: c.copier.OpenViewsBetween,
+	})
+	c.cutover = cutover.New(c.ctx, c.store, cutover.Config{
+		Progress: &c.streamProgress, Copier: c.copier, Comparer: c.comparer, Unstreamed: c.unstreamed, Reverse: c.reverse, Proxies: c.proxies, Identity: c.identity,
+		Engine: config.Engine, Definitions: config.Definitions, SQLAddress: config.SQLAddress, WaitForArchive: config.WaitForArchive, PauseEvents: config.PauseEvents,
+		HasAccount: manager.hasAccount, WaitForLowLag: c.waitForLowLag, ReconcileTasks: c.reconcileTasks,
+		ReportRetry: c.switchTask.setRetryError, GetRetryError: c.switchTask.getRetryError,
+	})
+	c.promoter = promotion.New(c.store, promotion.Config{
+		Progress: &c.streamProgress, Lag: c.lag, Comparer: c.comparer, Proxies: c.proxies, HasConnected: c.cutover.HasConnected,
+		Transactions: config.Transactions, WaitForArchive: config.WaitForArchive,
+	})
 	return c
 }
 
@@ -122,13 +133,13 @@ func (c *leaderController) reconcileTasks() {
 		keys = current.ListTasks()
 	}
 	// The source may have only the one connection that it reserves for an administrator.
-	if current.IsUnfencingSource() && c.connectionLimitAttemptNumber.Load() == current.AttemptNumber {
+	if current.IsUnfencingSource() && c.cutover.HasMetConnectionLimit(current.AttemptNumber) {
 		keys = state.Tasks{Switch: keys.Switch, ProxyMonitor: keys.ProxyMonitor}
 	}
 	if keys.ShadowValidation != (state.TaskKey{}) { // Enabling the proxy again starts a new validation.
-		keys.ShadowValidation.Number = c.shadowValidation.Load().ID ^ keys.ShadowValidation.Number<<1
+		keys.ShadowValidation.Number = c.proxies.ShadowValidation().ID ^ keys.ShadowValidation.Number<<1
 	}
-	c.setThrottle(&current)
+	c.copier.SetThrottle(&current)
 	// The unfencing outlasts the attempt's timeout, and must not wait for a connection that has become silent. Slow steps get more time.
 	unfenceTimeout := fence.StepTimeout
 	c.switchTask.ensure(c, keys.Switch, func(ctx context.Context) error {
@@ -143,57 +154,18 @@ func (c *leaderController) reconcileTasks() {
 				}
 			}()
 		}
-		return switchover.RunPhase(ctx, &switchLeader{Store: c.store, controller: c}, current)
+		return c.cutover.RunPhase(ctx, current)
 	})
-	c.copyTask.ensure(c, keys.Copy, func(ctx context.Context) error { return c.runCopy(ctx, current) })
-	c.monitorTask.ensure(c, keys.LagMonitor, func(ctx context.Context) error { return c.monitorLag(ctx, current) })
-	c.proxyTask.ensure(c, keys.ProxyMonitor, c.monitorProxies)
-	c.shadowValidationTask.ensure(c, keys.ShadowValidation, func(ctx context.Context) error { return c.runShadowValidation(ctx, current) })
+	c.copyTask.ensure(c, keys.Copy, func(ctx context.Context) error { return c.copier.Run(ctx, current) })
+	c.monitorTask.ensure(c, keys.LagMonitor, func(ctx context.Context) error { return c.lag.Run(ctx, current) })
+	c.proxyTask.ensure(c, keys.ProxyMonitor, c.proxies.Monitor)
+	c.shadowValidationTask.ensure(c, keys.ShadowValidation, func(ctx context.Context) error { return c.proxies.RunShadowValidation(ctx, current) })
 	c.checkTask.ensure(c, keys.Comparison, func(ctx context.Context) error { return c.comparer.RunBackgroundChecks(ctx, current) })
 }
 
-// waitForState returns when check reports true, or fails, for an applied state.
-func (c *leaderController) waitForState(ctx context.Context, check func(*statemachine.State) (bool, error)) error {
-	for applied := c.machine.State(); ; {
-		isMet, err := check(applied)
-		if isMet || err != nil {
-			return err
-		}
-		if applied, err = c.machine.WaitForChange(ctx, applied.AppliedIndex); err != nil {
-			return err
-		}
-	}
-}
-
-// waitForAttemptEnd returns the record once no cutover or rollback attempt is running. The leader retries the
-// unfencing of the source without limit, so the wait for it fails after another timeout of the attempt.
-func (c *leaderController) waitForAttemptEnd(ctx context.Context) (current state.Record, err error) {
-	const minimumUnfenceTimeout = 5 * time.Second
-	waitForRecord := func(ctx context.Context, isExpected func() bool) error {
-		return c.waitForState(ctx, func(applied *statemachine.State) (bool, error) {
-			current, err = state.Read(applied)
-			return isExpected(), err
-		})
-	}
-	err = waitForRecord(ctx, func() bool { return current.Attempt == nil || current.IsUnfencingSource() })
-	if err == nil && current.Attempt != nil {
-		timeout := max(current.Attempt.Timeout, minimumUnfenceTimeout)
-		unfenceContext, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		if err = waitForRecord(unfenceContext, func() bool { return current.Attempt == nil }); err != nil && unfenceContext.Err() != nil && ctx.Err() == nil {
-			err = fmt.Errorf("the source was not unfenced within %s, and the migration stays in phase %s; %s",
-				timeout, current.Phase, state.DescribeLostSourceHint(current.Phase))
-		}
-	}
-	if retryError := c.switchTask.getRetryError(); err != nil && retryError != "" {
-		err = errors.Join(err, errors.New("the leader keeps retrying: "+retryError))
-	}
-	return current, err
-}
-
 func (c *leaderController) addMeasurements(status *Status, current *state.Record, applied *statemachine.State) {
-	if status.RecopyCount = c.recopyCount.Load(); current.Phase == PhaseLoading || status.IsRecopying {
-		status.Load = c.getLoadStatus(applied)
+	if status.RecopyCount = c.copier.RecopyCount(); current.Phase == PhaseLoading || status.IsRecopying {
+		status.Load = c.copier.GetLoadStatus(applied)
 	}
 	if status.WaitingFor = source.DescribeLongestWait(current.Source); status.WaitingFor == "" && current.Replica != nil {
 		status.WaitingFor = source.DescribeLongestWait(*current.Replica)
@@ -205,13 +177,14 @@ func (c *leaderController) addMeasurements(status *Status, current *state.Record
 		status.SourceThrottle = source.GetThrottleStatus(*current.Replica)
 	}
 	measurement := c.streamProgress.Measure()
-	if monitor := c.lagMonitor.Load(); monitor != nil && current.IsMigrating() {
-		status.Stream = monitor.getStatus(applied.SourceGTIDSet(), measurement, time.Now())
-		status.Stream.IsLagUnknown = !c.sourceAddress.Load().IsConfirmed()
+	if current.IsMigrating() {
+		status.Stream = c.lag.GetStatus(applied.SourceGTIDSet(), measurement)
+	}
+	if status.Stream != nil {
 		status.Stream.BlockingConnectionIDs = c.manager.config.Engine.GetTransactionManager().ListStreamBlockers()
 	}
-	if measured := c.proxyStatus.Load(); measured != nil && current.Proxy != nil {
-		status.Proxy, status.ShadowValidation = measured, c.shadowValidation.Load().GetReport()
+	if measured := c.proxies.Status(); measured != nil && current.Proxy != nil {
+		status.Proxy, status.ShadowValidation = measured, c.proxies.ShadowValidation().GetReport()
 	}
 	if current.Reverse != nil {
 		status.ReverseStream = c.reverse.Status()
@@ -224,4 +197,10 @@ func (c *leaderController) addMeasurements(status *Status, current *state.Record
 	if status.RetryError == "" {
 		status.RetryError = c.checkTask.getRetryError()
 	}
+}
+
+// detachRestoredRecord keeps a cluster that was restored from a backup from acting on the source of the
+// original, which may have moved on to any later phase. Such a cluster has a new server UUID.
+func (c *leaderController) detachRestoredRecord() error {
+	return c.store.CommitEvent(nil, state.LeaderElected{})
 }

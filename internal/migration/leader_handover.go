@@ -32,7 +32,7 @@ func (m *Manager) ApplyReceivedTransactions(ctx context.Context) error {
 	defer cancel()
 	var err error
 	for backlogTime := time.Now(); err == nil && time.Since(backlogTime) < idleTime; err = poll.Sleep(ctx, idleTime/10) {
-		if monitor := c.lagMonitor.Load(); monitor != nil && monitor.getLastSampleTime().After(startTime) {
+		if c.lag.GetLastSampleTime().After(startTime) {
 			return nil // The source is only slow.
 		}
 		if c.streamProgress.IsWaitingForSource() {

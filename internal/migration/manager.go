@@ -8,6 +8,7 @@ import (
 
 	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/proxying"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
@@ -58,14 +59,16 @@ type Config struct {
 // Manager runs the migration while its node leads. Except for Status and Check, its operations fail
 // with commit.ErrNotLeader elsewhere, and are then repeated on the leader.
 type Manager struct {
+	*proxying.Router
 	config Config
 	// controller is nil while the node does not lead.
 	controller atomic.Pointer[leaderController]
-	route      atomic.Pointer[cachedRoute]
 }
 
 // NewManager returns a Manager that does nothing until Run is called.
-func NewManager(config Config) *Manager { return &Manager{config: config} }
+func NewManager(config Config) *Manager {
+	return &Manager{Router: proxying.NewRouter(config.Pipeline, config.Machine), config: config}
+}
 
 // Run continues the recorded migration in each term of leadership, until ctx ends.
 func (m *Manager) Run(ctx context.Context) error {
@@ -117,6 +120,17 @@ func (m *Manager) Verify(ctx context.Context, request comparison.VerifyRequest) 
 func (m *Manager) runAndGetStatus(ctx context.Context, operation func(context.Context, *leaderController) error) (Status, error) {
 	err := m.runOperation(ctx, operation)
 	return m.Status(), err
+}
+
+// runAndGetWarnings is runAndGetStatus for the operations that have warnings.
+func (m *Manager) runAndGetWarnings(ctx context.Context, operation func(context.Context, *leaderController) ([]string, error)) (Status, error) {
+	var warnings []string
+	status, err := m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) (err error) {
+		warnings, err = operation(ctx, c)
+		return err
+	})
+	status.Warnings = warnings
+	return status, err
 }
 
 // Status returns the migration's state as this node has applied it, and on the leader its measurements.

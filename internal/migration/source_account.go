@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/transload/transload/internal/migration/identity"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 )
@@ -13,7 +14,7 @@ import (
 
 // replaceCredentials makes a completed migration reach the same old source with config.
 func (c *leaderController) replaceCredentials(ctx context.Context, checked state.Record, config source.Config) error {
-	uuid, _, err := readSourceIdentity(ctx, config)
+	uuid, _, err := identity.Read(ctx, config)
 	if err != nil {
 		return err
 	}

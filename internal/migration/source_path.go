@@ -14,7 +14,7 @@ func (m *Manager) IsSourceSilent(duration time.Duration) bool {
 	if leading == nil {
 		return false
 	}
-	if monitor := leading.lagMonitor.Load(); monitor != nil && time.Since(monitor.getLastSampleTime()) < duration {
+	if time.Since(leading.lag.GetLastSampleTime()) < duration {
 		return false
 	}
 	current, err := state.Read(m.config.Machine.State())

@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 
-	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/standby"
 	"github.com/transload/transload/internal/node/admin"
 	"github.com/transload/transload/internal/node/archive"
 	"github.com/transload/transload/internal/node/backup"
@@ -34,11 +34,11 @@ func (n *node) newAdminServer(binlog *binlogserver.Server) (*admin.Server, error
 	admin.Promote.Handle(server, n.migration.Promote)
 	admin.FinishMigration.Handle(server, n.migration.Finish)
 	admin.StartStandby.Handle(server, n.migration.StartStandby)
-	admin.GetStandbyRelation.Handle(server, func(ctx context.Context, _ admin.Empty) (migration.StandbyRelation, error) {
+	admin.GetStandbyRelation.Handle(server, func(ctx context.Context, _ admin.Empty) (standby.Relation, error) {
 		if err := n.consensus.ReadIndex(ctx); err != nil {
-			return migration.StandbyRelation{}, err
+			return standby.Relation{}, err
 		}
-		return migration.ReadStandbyRelation(n.machine.State())
+		return standby.ReadRelation(n.machine.State())
 	})
 
 	admin.AddMember.Handle(server, adaptMemberChange(n.consensus.AddMember))

@@ -12,8 +12,8 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/consensus"
-	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/standby"
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/mysql/binlog/binlogfile"
 	"github.com/transload/transload/internal/node/archive"
@@ -129,7 +129,7 @@ func dropOtherTables(ctx context.Context, epoch *commit.Epoch, names source.Tabl
 		restoration.Warnings = append(restoration.Warnings, "The restored state has no table "+absent.FormatArgument()+".")
 	}
 	return epoch.Commit(ctx, &logentry.Transaction{
-		Catalog: schema.PlanDropTables(others), Records: []logentry.RecordWrite{{Name: migration.PartialRestoreRecordName, Value: []byte{1}}},
+		Catalog: schema.PlanDropTables(others), Records: []logentry.RecordWrite{{Name: standby.PartialRestoreRecordName, Value: []byte{1}}},
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/standby"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -14,7 +14,7 @@ import (
 // waitForRowsOfEarlierRelease precedes the check of computed keys. The backlog of an upgraded standby may have values
 // that its primary computed before its own upgrade. So may that of a read-only cluster that becomes a standby later.
 func (n *node) waitForRowsOfEarlierRelease(ctx context.Context, epoch *commit.Epoch) (hasPrimaryCurrentKeys bool) {
-	if epoch.State().GetFunctionsVersion() >= statemachine.FunctionsVersion || !migration.MayBecomeStandby(epoch) && !migration.MayBeStandby(epoch) {
+	if epoch.State().GetFunctionsVersion() >= statemachine.FunctionsVersion || !standby.MayBecomeStandby(epoch) && !standby.MayBeStandby(epoch) {
 		return false
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -30,10 +30,10 @@ func (n *node) waitForRowsOfEarlierRelease(ctx context.Context, epoch *commit.Ep
 		_ = n.engine.RebuildChangedKeys(ctx, epoch, []*catalog.Table{table})
 	}
 	const modeCheckInterval = 200 * time.Millisecond
-	for migration.MayBecomeStandby(epoch) {
+	for standby.MayBecomeStandby(epoch) {
 		if poll.Sleep(ctx, modeCheckInterval) != nil {
 			return false
 		}
 	}
-	return migration.WaitForPrimaryBacklog(ctx, epoch)
+	return standby.WaitForPrimaryBacklog(ctx, epoch)
 }

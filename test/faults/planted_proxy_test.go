@@ -9,7 +9,7 @@ import (
 )
 
 func TestPlantedProxyReadsTheFencedSource(t *testing.T) {
-	useMutatedBinary(t, mutation{"internal/migration/switch_steps.go", "if current.HasUsedProxy || !areAllDrained {", "if !areAllDrained && false {"})
+	useMutatedBinary(t, mutation{"internal/migration/cutover/switch_steps.go", "if current.HasUsedProxy || !areAllDrained {", "if !areAllDrained && false {"})
 	require.Regexp(t, "not linearizable|dependency cycle", checkProxiedClients(t, 1, (*proxiedRun).switchWithoutFollower))
 }
 

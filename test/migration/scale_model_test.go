@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/cli/localcluster"
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/copier"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/store/statemachine/synthetic"
 	"github.com/transload/transload/internal/testenv/clustertest"
@@ -74,7 +75,7 @@ func TestScaleModelStreamAddsNoSortedRunsToALoad(t *testing.T) {
 		"CREATE TABLE documents (id BIGINT PRIMARY KEY, account_id BIGINT, content TEXT, KEY (account_id))")
 	k.startMigration("--max-rate", "100KB")
 	k.waitForStatus(func(status migration.Status) bool {
-		return status.Load != nil && slices.ContainsFunc(status.Load.Tables, func(table migration.TableStatus) bool { return table.Complete })
+		return status.Load != nil && slices.ContainsFunc(status.Load.Tables, func(table copier.TableStatus) bool { return table.Complete })
 	})
 	var writers errgroup.Group
 	writers.SetLimit(writerCount)

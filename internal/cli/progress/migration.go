@@ -7,6 +7,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/transload/transload/internal/migration"
+	"github.com/transload/transload/internal/migration/copier"
+	"github.com/transload/transload/internal/migration/lag"
 )
 
 // NewMigrationObserver returns a function that shows successive statuses of a migration on d.
@@ -30,18 +32,18 @@ func (d *Display) NewMigrationObserver() func(migration.Status) {
 }
 
 // DescribeLoad summarizes a load in one line.
-func DescribeLoad(load *migration.LoadStatus) string {
+func DescribeLoad(load *copier.LoadStatus) string {
 	return fmt.Sprintf("%s rows, %s of about %s, %s/s%s", humanize.Comma(max(load.CopiedRows, load.ReadRows)), FormatBytes(max(load.CopiedBytes, load.ReadBytes)),
 		FormatBytes(load.EstimatedBytes), FormatBytes(int64(load.BytesPerSecond)), describeSeconds(", ETA ", load.ETASeconds))
 }
 
 // DescribeLoadProgress says in one line how far the copied rows are behind the source.
-func DescribeLoadProgress(stream *migration.StreamStatus) string {
+func DescribeLoadProgress(stream *lag.Status) string {
 	return fmt.Sprintf("%.1f s behind the source%s", stream.LagSeconds, describeSeconds(", purge margin ", stream.PurgeMarginSeconds))
 }
 
 // DescribeStream summarizes a stream in one line.
-func DescribeStream(stream *migration.StreamStatus) string {
+func DescribeStream(stream *lag.Status) string {
 	if !stream.Connected {
 		return fmt.Sprintf("not connected to the source, lag at least %.1f s", stream.LagSeconds)
 	}

@@ -141,3 +141,16 @@ func (s *Store) HasAttemptAfter(checked state.Record) bool {
 	current, err := s.Read()
 	return err == nil && current.AttemptNumber != checked.AttemptNumber
 }
+
+// WaitForState returns when check reports true, or fails, for an applied state.
+func (s *Store) WaitForState(ctx context.Context, check func(*statemachine.State) (bool, error)) error {
+	for applied := s.Machine.State(); ; {
+		isMet, err := check(applied)
+		if isMet || err != nil {
+			return err
+		}
+		if applied, err = s.Machine.WaitForChange(ctx, applied.AppliedIndex); err != nil {
+			return err
+		}
+	}
+}

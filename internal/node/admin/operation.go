@@ -7,6 +7,7 @@ import (
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/standby"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/node/archive"
 	"github.com/transload/transload/internal/node/backup"
@@ -58,7 +59,7 @@ var (
 	FinishMigration = Operation[migration.FinishRequest, migration.Status]{"migrate_finish", true}
 
 	StartStandby       = Operation[migration.StandbyRequest, migration.Status]{"standby_start", true}
-	GetStandbyRelation = Operation[Empty, migration.StandbyRelation]{migration.StandbyRelationOperation, true}
+	GetStandbyRelation = Operation[Empty, standby.Relation]{standby.RelationOperation, true}
 
 	AddMember          = Operation[MemberRequest, Empty]{"member_add", false}
 	RemoveMember       = Operation[MemberRequest, Empty]{"member_remove", false}
