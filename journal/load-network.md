@@ -87,3 +87,12 @@ Single runs in the same namespaces, with links of 230 MB/s. "New" has the change
 | `large`, 2 GB | 15.7 | 21.7 | 15; 508 |
 | `mixed`, 1.5 GB | 21.3 | 40.5 | 79; 831 |
 | `keyless`, 0.7 GB | 12.9 | 20.2 | 83; 389 |
+
+## When the source's cores limit the reads
+
+A load from the built-in upstream on separate machines fell from 1,200 to 400 MB/s. Its samples showed 7 of 8 reads queued for [a slot](admission-control.md), and the source sending 250 to 340 MB/s, so mostly plain rows.
+Only the holder of the one slot could be in the state `Sending to client`. That is fewer than the quarter from which reads were compressed. Earlier, with more slots, the link had been the limit.
+Encrypting and sending those rows took 55% of the reads' processor time, and more in the network's tunnel. The new throttle, which was the other suspect, does not apply to that source.
+
+The process list cannot show which transport is cheaper. So one read in 65 now uses the other one, and is compared with the last read of the same table. The odds of compression double if it was 1.3 times as fast, and halve otherwise.
+The earlier signal still sets a minimum, because equal speeds are not the best mix on a congested link. Where compression is slower, the test reads add 1.5% of its cost. A comparison that reads rows now adapts too.

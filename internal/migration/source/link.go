@@ -29,8 +29,11 @@ type link struct {
 	mutex      sync.Mutex
 	rate       float64
 	expiryTime time.Time
-	// compressedShare is the share of reads for which Conn.SelectTransport selects the compressed connection.
+	// compressedShare is the share of reads that the link's congestion requires to be compressed. costs may call for more.
 	compressedShare float64
+	costs           transportCosts
+	// compressionCredit is the sum of those shares over all reads, less the number of compressed ones.
+	compressionCredit float64
 }
 
 // getLinkRate measures the link unless it has a recent measurement.

@@ -4,14 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
 )
 
-// Compression costs the source several times as much as sending wide rows, and is fixed when a session starts. So a load has a
-// compressed counterpart of each connection, and uses the compressed connections only while its reads wait for the link. See journal/load-network.md.
+// Compression costs the source several times as much as sending wide rows, and is fixed when a session starts. So a snapshot has a
+// compressed counterpart of each connection, and uses the compressed connections only while its reads wait for the link,
+// or while transportCosts finds them faster. See journal/load-network.md.
 
 const (
 	linkSampleInterval = 50 * time.Millisecond
@@ -44,7 +44,7 @@ func (s observedSocket) Read(buffer []byte) (int, error) {
 
 // SelectTransport returns c or its compressed connection, which has the same snapshot, for one range of rows.
 func (c *Conn) SelectTransport() *Conn {
-	if c.compressedConnection != nil && rand.Float64() < c.usage.link.getCompressedShare() {
+	if c.compressedConnection != nil && c.usage.link.selectsCompression() {
 		return c.compressedConnection
 	}
 	return c
@@ -103,4 +103,21 @@ func (l *link) getCompressedShare() float64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.compressedShare
+}
+
+// selectsCompression reports whether the next read is to be compressed.
+func (l *link) selectsCompression() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.compressionCredit += max(l.compressedShare, l.costs.getCompressedShare()); l.compressionCredit < 1 {
+		return false
+	}
+	l.compressionCredit--
+	return true
+}
+
+func (l *link) addRead(tableID uint32, read timedRead, allowsCompression bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.costs.addRead(tableID, read, allowsCompression)
 }

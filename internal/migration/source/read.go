@@ -69,7 +69,11 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 	defer stopYielding()
 	defer conn.isReceivingRows.Store(false)
 	startTime := time.Now()
+	var byteCount int64
 	rows := startReadAhead(ctx, func(cells [][]byte) error {
+		for _, cell := range cells {
+			byteCount += int64(len(cell))
+		}
 		if err := visit(cells); err != nil || query.AfterRow == nil {
 			return err
 		}
@@ -80,6 +84,9 @@ func (s *Snapshot) Read(ctx context.Context, conn *Conn, query ReadQuery, visit 
 	if visitError := rows.finish(); visitError != nil {
 		conn.Close()
 		err = visitError
+	}
+	if err == nil {
+		s.usage.link.addRead(query.Table.ID, timedRead{conn.isCompressed(), byteCount, time.Since(startTime)}, s.usage.throttle.getStatus() == nil)
 	}
 	if err == nil && conn.Profile().MayEndScansEarly {
 		// A second row clears the end-of-range flag that the query may have left for the next user of its table handle.

@@ -137,6 +137,9 @@ func (s *Snapshot) connectReaders(ctx context.Context, isCompressed, hasCompress
 	return err
 }
 
+// ListReaders returns Connections and their compressed counterparts.
+func (s *Snapshot) ListReaders() []*Conn { return s.readers }
+
 // pairReaders makes a compressed reader the compressedConnection of an uncompressed one, as far as both kinds last. It returns
 // the readers that no other refers to, since only one query at a time may use each.
 func pairReaders(readers []*Conn) []*Conn {

@@ -110,7 +110,7 @@ func (v *verifier) runRound(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	options := &v.options
-	snapshotOptions := source.SnapshotOptions{ConnectionCount: options.ConnectionCount, Databases: options.Databases, Feed: options.Feed}
+	snapshotOptions := source.SnapshotOptions{ConnectionCount: options.ConnectionCount, Databases: options.Databases, Feed: options.Feed, AdaptsCompression: true}
 	// A comparison after DDL reads tables outside InnoDB only during a freeze.
 	if options.TableIDs == nil || options.LocksNontransactionalTables {
 		snapshotOptions.NeedsLockedCopy = options.IncludesTable
@@ -127,7 +127,7 @@ func (v *verifier) runRound(ctx context.Context) error {
 	defer view.Close()
 	if options.IdentifyServer != nil {
 		var group errgroup.Group
-		for _, conn := range snapshot.Connections {
+		for _, conn := range snapshot.ListReaders() {
 			group.Go(func() error { return options.IdentifyServer(ctx, conn) })
 		}
 		if err := group.Wait(); err != nil {
