@@ -85,7 +85,8 @@ func (n *Node) applyNextEntries(target uint64) (missingFiles []logentry.FileRefe
 	if err != nil {
 		return nil, err
 	}
-	entries, missingFiles, err := convertEntries(stored, n.files, n.containsFile)
+	n.preparer.prepareCommitted(stored)
+	entries, missingFiles, err := convertEntries(stored, n.preparer, n.files, n.containsFile)
 	if err != nil || len(entries) == 0 {
 		return missingFiles, err
 	}
@@ -104,6 +105,7 @@ func (n *Node) applyNextEntries(target uint64) (missingFiles []logentry.FileRefe
 	n.appliedIndex.Store(last.Index)
 	n.proposals.resolveApplied(entries)
 	n.reads.releaseApplied()
+	n.preparer.discardThrough(last.Index)
 	if last.Term != n.views.load().appliedTerm {
 		n.views.update(func(next *view) { next.appliedTerm = last.Term })
 	}
@@ -119,7 +121,7 @@ func (n *Node) ReadAppliedEntries(firstIndex, lastIndex uint64) ([]logentry.Entr
 	} else if err != nil {
 		return nil, err
 	}
-	entries, _, err := convertEntries(stored, n.files, func(logentry.FileReference) bool { return true })
+	entries, _, err := convertEntries(stored, nil, n.files, func(logentry.FileReference) bool { return true })
 	return entries, err
 }
 
@@ -152,20 +154,20 @@ func (r *replica) waitForReplacementState(appliedIndex uint64) error {
 }
 
 // convertEntries converts stored up to the first entry that lacks a file, and
-// returns the files that this entry lacks. It ends early once the decompressed data has maximumApplySize bytes.
-func convertEntries(stored []*raftpb.Entry, files *bulk.Store, isAvailable func(logentry.FileReference) bool) (entries []logentry.Entry, missingFiles []logentry.FileReference, err error) {
+// returns the files that this entry lacks. It ends early once the decompressed data has maximumApplySize bytes. preparer may be nil.
+func convertEntries(stored []*raftpb.Entry, preparer *entryPreparer, files *bulk.Store,
+	isAvailable func(logentry.FileReference) bool) (entries []logentry.Entry, missingFiles []logentry.FileReference, err error) {
 	entries = make([]logentry.Entry, 0, len(stored))
 	size := 0
 	for _, entry := range stored {
 		decoded, err := decodePayload(entry.GetType(), entry.Data)
-		var data []byte
+		converted := logentry.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Configuration: decoded.configuration}
 		if err == nil {
-			data, err = decoded.decodeData()
+			converted.Data, converted.StoredWrites, err = preparer.loadData(entry, decoded)
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 		}
-		converted := logentry.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: data, Configuration: decoded.configuration}
 		for _, file := range decoded.files {
 			converted.FilePaths = append(converted.FilePaths, files.FormatPath(file.ID))
 		}
@@ -173,7 +175,7 @@ func convertEntries(stored []*raftpb.Entry, files *bulk.Store, isAvailable func(
 			return entries, missingFiles, nil
 		}
 		entries = append(entries, converted)
-		if size += len(data); size >= maximumApplySize {
+		if size += len(converted.Data); size >= maximumApplySize {
 			break
 		}
 	}

@@ -61,13 +61,13 @@ func TestEntriesAreStoredCompressedAndAppliedInBoundedBatches(t *testing.T) {
 	stored := encodeDataEntry(content, nil, true)
 	require.Less(t, len(stored.Data), len(content)/100)
 	require.False(t, isCompressible(stored))
-	entries, _, err := convertEntries(slices.Repeat([]*raftpb.Entry{stored}, 100), nil, nil)
+	entries, _, err := convertEntries(slices.Repeat([]*raftpb.Entry{stored}, 100), nil, nil, nil)
 	require.NoError(t, err)
 	require.Len(t, entries, 3)
 	require.True(t, bytes.Equal(content, entries[2].Data))
 
 	stored.Data = stored.Data[:len(stored.Data)-1]
-	_, _, err = convertEntries([]*raftpb.Entry{stored}, nil, nil)
+	_, _, err = convertEntries([]*raftpb.Entry{stored}, nil, nil, nil)
 	require.Error(t, err)
 }
 

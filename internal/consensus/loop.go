@@ -164,7 +164,7 @@ func (r *replica) stepProposals() []*Proposal {
 }
 
 // assignIndexes pairs proposals with the entries that Raft appended for them.
-func assignIndexes(proposals []*Proposal, entries []*raftpb.Entry) {
+func (r *replica) assignIndexes(proposals []*Proposal, entries []*raftpb.Entry) {
 	for _, proposal := range proposals {
 		if proposal.entry == nil {
 			continue
@@ -172,6 +172,7 @@ func assignIndexes(proposals []*Proposal, entries []*raftpb.Entry) {
 		// Raft empties a configuration entry while another one is pending.
 		if entries[0].GetType() == proposal.entry.GetType() {
 			proposal.index = entries[0].GetIndex()
+			r.node.preparer.prepareAppended(entries[0], proposal.data)
 		}
 		entries = entries[1:]
 	}
@@ -186,7 +187,7 @@ func (r *replica) handleReady(proposals []*Proposal) {
 			ready = r.rawNode.Ready()
 		}
 		if len(proposals) > 0 {
-			assignIndexes(proposals, ready.Entries)
+			r.assignIndexes(proposals, ready.Entries)
 			r.node.proposals.recordAppended(proposals)
 			proposals = nil
 		}
@@ -213,6 +214,9 @@ func (r *replica) routeMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgStorageAppend:
 		r.appender.enqueue(message)
+		for _, entry := range message.Entries {
+			r.node.preparer.prepareAppended(entry, nil)
+		}
 	case raftpb.MsgStorageApply:
 		r.handleCommitted(message.Entries)
 		for _, response := range message.Responses {

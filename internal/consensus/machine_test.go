@@ -68,6 +68,11 @@ func (n *testNode) blockApply() (release func()) {
 	return release
 }
 
+// PrepareWrites returns a copy of data as the only key, which Apply checks.
+func (*listMachine) PrepareWrites(data []byte) []logentry.Write {
+	return []logentry.Write{{Key: bytes.Clone(data)}}
+}
+
 func (m *listMachine) Apply(entries []logentry.Entry) error {
 	m.applySemaphore.Lock()
 	defer m.applySemaphore.Unlock()
@@ -77,6 +82,9 @@ func (m *listMachine) Apply(entries []logentry.Entry) error {
 	for _, entry := range entries {
 		if entry.Index != next.Index+1 || entry.Term < next.Term {
 			return fmt.Errorf("entry %d of term %d follows entry %d of term %d", entry.Index, entry.Term, next.Index, next.Term)
+		}
+		if entry.StoredWrites != nil && !bytes.Equal(entry.StoredWrites[0].Key, entry.Data) {
+			return fmt.Errorf("entry %d has the prepared writes of another entry", entry.Index)
 		}
 		contents := [][]byte{entry.Data}
 		for _, path := range entry.FilePaths {

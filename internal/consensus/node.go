@@ -56,6 +56,7 @@ type Node struct {
 	reports   reportTable
 	logPins   logPinList
 	proposals *proposalQueue
+	preparer  *entryPreparer
 	reads     *readCoordinator
 	// loop serves the probe links. It is nil on a system that does not support one.
 	loop    *eventloop.Loop
@@ -115,6 +116,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 		config: config, logger: config.Logger, machine: machine, startTime: time.Now(),
 		proposals: newProposalQueue(), relays: newRelayTable(), changeSlot: make(chan struct{}, 1), done: make(chan struct{}),
 		fileSemaphore: semaphore.NewWeighted(fileSemaphoreCapacity), foundingRequests: make(chan chan<- FoundingResult),
+		preparer: newEntryPreparer(machine, config.getLogCacheSize()),
 	}
 	node.ctx, node.cancel = context.WithCancelCause(context.Background())
 	node.reads = newReadCoordinator(config.ElectionTimeout, node.sendControlMessage, &node.appliedIndex)

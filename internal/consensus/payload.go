@@ -56,13 +56,18 @@ func (p payload) decodeData() ([]byte, error) {
 	return p.storedData, nil
 }
 
+// getDataSize returns the size of the proposed data.
+func (p payload) getDataSize() int {
+	if p.isCompressed && len(p.storedData) >= dataSizeFieldSize {
+		return int(binary.LittleEndian.Uint32(p.storedData))
+	}
+	return len(p.storedData)
+}
+
 // measureSavedBytes implements logstore.Options.MeasureSavedBytes.
 func measureSavedBytes(entry *raftpb.Entry) int {
 	decoded, _ := decodePayload(entry.GetType(), entry.Data) // Applying the entry reports an error.
-	if !decoded.isCompressed || len(decoded.storedData) < dataSizeFieldSize {
-		return 0
-	}
-	return max(0, int(binary.LittleEndian.Uint32(decoded.storedData))-len(decoded.storedData))
+	return max(0, decoded.getDataSize()-len(decoded.storedData))
 }
 
 func encodeDataEntry(data []byte, files []logentry.FileReference, mayCompress bool) *raftpb.Entry {

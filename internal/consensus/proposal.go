@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 
@@ -20,8 +21,10 @@ const (
 // Proposal is an entry whose outcome is pending.
 type Proposal struct {
 	term, index uint64
-	entry       *raftpb.Entry // nil once appended
-	cost        int64
+	// entry and data are nil once appended. data is also nil unless entry has it compressed.
+	entry *raftpb.Entry
+	data  []byte
+	cost  int64
 	// configurationVersion is that of a configuration entry, and otherwise zero.
 	configurationVersion uint64
 
@@ -97,6 +100,9 @@ func (n *Node) Propose(ctx context.Context, term uint64, data []byte, files []lo
 	}
 	proposal := newProposal(term, len(data))
 	proposal.entry = encodeDataEntry(data, files, n.GetCommonFormatVersion() >= byte(logentry.FeatureCompressedLogs))
+	if proposal.entry.Data[0] == compressedPayloadVersion && len(data) <= n.preparer.sizeLimit {
+		proposal.data = bytes.Clone(data)
+	}
 	if err := n.submitProposal(ctx, proposal, files); err != nil {
 		return nil, err
 	}

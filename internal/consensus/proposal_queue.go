@@ -112,7 +112,7 @@ func (q *proposalQueue) recordAppended(proposals []*Proposal) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, proposal := range proposals {
-		proposal.entry = nil
+		proposal.entry, proposal.data = nil, nil
 		if proposal.index == 0 {
 			q.windowUsage -= proposal.cost
 			proposal.resolve(ErrNotCommitted)

@@ -145,7 +145,7 @@ func applyRemainingLog(opened *store, machine StateMachine) (droppedCount uint64
 		if err != nil {
 			return 0, fmt.Errorf("read the log after index %d: %w", appliedIndex, err)
 		}
-		entries, _, err := convertEntries(stored, files, func(file logentry.FileReference) bool { return files.Verify(file, diskfile.SkipThrottling) == nil })
+		entries, _, err := convertEntries(stored, nil, files, func(file logentry.FileReference) bool { return files.Verify(file, diskfile.SkipThrottling) == nil })
 		if err != nil || len(entries) == 0 {
 			return lastIndex - appliedIndex, err
 		}

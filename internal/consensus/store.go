@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -148,7 +147,7 @@ func (s *store) openUnmarkedLog() error {
 func (s *store) openLog() (err error) {
 	s.log, err = logstore.Open(logstore.Options{
 		FS: s.settings.FS, Directory: s.formatPath(logDirectoryName), SegmentSize: s.settings.segmentSize, ObserveSync: s.settings.ObserveLogSync,
-		CacheSize: min(cmp.Or(s.settings.LogCacheBytes, maximumLogCacheSize), maximumLogCacheSize), Annotate: annotateEntry, MeasureSavedBytes: measureSavedBytes,
+		CacheSize: s.settings.getLogCacheSize(), Annotate: annotateEntry, MeasureSavedBytes: measureSavedBytes,
 	})
 	return err
 }

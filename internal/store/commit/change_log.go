@@ -120,12 +120,12 @@ func (w *changeWriter) listWrites(indexes []loggedIndex, rows []logentry.RowChan
 	if len(indexes) == 0 {
 		return nil
 	}
-	var list writeList
+	var list logentry.WriteList
 	for _, index := range indexes {
-		_ = w.writeRows(&list, index, rows) // A writeList cannot fail.
+		_ = w.writeRows(&list, index, rows) // A WriteList cannot fail.
 	}
-	slices.SortFunc(list.writes, func(a, b logentry.Write) int { return bytes.Compare(a.Key, b.Key) })
-	return list.writes
+	slices.SortFunc(list.Writes, func(a, b logentry.Write) int { return bytes.Compare(a.Key, b.Key) })
+	return list.Writes
 }
 
 func (w *changeWriter) allocateSequence(logID uint32) uint64 {

@@ -16,34 +16,6 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// writeList is a storage.Writer that collects changes in memory.
-type writeList struct {
-	writes []logentry.Write
-	// arena is the unused part of the last block that keys and values were copied to.
-	arena     []byte
-	blockSize int
-}
-
-func (l *writeList) copyBytes(source []byte) []byte {
-	if len(source) > len(l.arena) {
-		l.blockSize = min(max(2*l.blockSize, 128), 64<<10)
-		l.arena = make([]byte, max(l.blockSize, len(source)))
-	}
-	copied := l.arena[:copy(l.arena, source):len(source)]
-	l.arena = l.arena[len(source):]
-	return copied
-}
-
-func (l *writeList) Set(key, value []byte) error {
-	l.writes = append(l.writes, logentry.Write{Key: l.copyBytes(key), Value: l.copyBytes(value)})
-	return nil
-}
-
-func (l *writeList) Delete(key []byte) error {
-	l.writes = append(l.writes, logentry.Write{Key: l.copyBytes(key), Delete: true})
-	return nil
-}
-
 // resolvedTransaction is the part of a transaction's encoding that does not depend on its position.
 type resolvedTransaction struct {
 	body []byte
@@ -76,7 +48,7 @@ func (e *Epoch) resolveTransaction(basis *statemachine.State, t *logentry.Transa
 		return resolved, err
 	}
 	if len(t.Writes) > 0 {
-		writes = mergeWrites(writes, sortWrites(slices.Clone(t.Writes)))
+		writes = mergeWrites(writes, logentry.SortWrites(slices.Clone(t.Writes)))
 	}
 	// Loading the counters here keeps enqueueTransaction from reading storage under the mutex.
 	for _, counter := range t.Counters {
@@ -128,7 +100,7 @@ func isDataKey(key []byte) bool { return len(key) > 0 && key[0] >= storage.First
 func (e *Epoch) resolveRows(schema *catalog.Catalog, rows []logentry.RowChange) ([]logentry.Write, error) {
 	var resolver RowResolver
 	var table *catalog.Table
-	list := writeList{writes: make([]logentry.Write, 0, 2*len(rows))}
+	list := logentry.WriteList{Writes: make([]logentry.Write, 0, 2*len(rows))}
 	for i := range rows {
 		row := &rows[i]
 		if table == nil || table.ID != row.TableID {
@@ -136,7 +108,7 @@ func (e *Epoch) resolveRows(schema *catalog.Catalog, rows []logentry.RowChange) 
 				return nil, fmt.Errorf("%w: ID %d", statemachine.ErrUnknownTable, row.TableID)
 			}
 		}
-		list.writes = append(list.writes, logentry.Write{Key: row.Key, Value: row.After, Delete: row.After == nil})
+		list.Writes = append(list.Writes, logentry.Write{Key: row.Key, Value: row.After, Delete: row.After == nil})
 		if err := resolver.WriteIndexChanges(&list, table, row); err != nil {
 			return nil, err
 		}
@@ -146,7 +118,7 @@ func (e *Epoch) resolveRows(schema *catalog.Catalog, rows []logentry.RowChange) 
 			return nil, err
 		}
 	}
-	return sortWrites(list.writes), nil
+	return logentry.SortWrites(list.Writes), nil
 }
 
 func (e *Epoch) resolveRowsInParallel(schema *catalog.Catalog, rows []logentry.RowChange, workerCount int) ([]logentry.Write, error) {

@@ -8,6 +8,8 @@ type Entry struct {
 	// Data holds encoded transactions. It is empty in the entries that
 	// consensus itself appends.
 	Data []byte
+	// StoredWrites is nil, or the result of statemachine.PrepareWrites for Data.
+	StoredWrites []Write
 	// FilePaths are the local paths of the files that were proposed with the
 	// entry. The state machine links them and never removes them.
 	FilePaths []string

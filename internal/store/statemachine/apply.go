@@ -133,6 +133,7 @@ func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) 
 	}
 
 	t, decoder := &a.transaction, &a.decoder
+	var rejectedPositions []int
 	decoder.Reset(entry.Data)
 	for decoder.Next(t) {
 		if len(t.Files) != len(entry.FilePaths) || len(t.Files) > 0 && len(t.Rows)+len(t.Writes) > 0 {
@@ -147,17 +148,21 @@ func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) 
 		}
 		after, rejection := a.state.Advance(t)
 		if rejection != nil {
+			rejectedPositions = append(rejectedPositions, acceptedCount+len(rejectedPositions))
 			a.machine.rejectedCount.Add(1)
 			a.machine.options.Logger.Warn("skipped a refused transaction", "index", entry.Index, "reason", rejection)
 			continue
 		}
-		if err := a.addTransaction(t, after, entry.Data[0]); err != nil {
+		if err := a.addTransaction(t, after, &entry); err != nil {
 			return 0, err
 		}
 		a.state = after
 		acceptedCount++
 	}
-	return acceptedCount, decoder.Err()
+	if decoder.Err() != nil || entry.StoredWrites == nil {
+		return acceptedCount, decoder.Err()
+	}
+	return acceptedCount, a.addStoredWrites(entry, rejectedPositions)
 }
 
 // newRowSource returns the rows in the row files of t, which is the transaction of entry.
@@ -174,7 +179,8 @@ func (m *Machine) newRowSource(t *logentry.Transaction, entry logentry.Entry) lo
 	}
 }
 
-func (a *applier) addTransaction(t *logentry.Transaction, after *State, entryFormat byte) error {
+func (a *applier) addTransaction(t *logentry.Transaction, after *State, entry *logentry.Entry) error {
+	entryFormat := entry.Data[0]
 	if selectObserverCall(t, a.state, after) != nil {
 		a.isObserved = true
 		for _, file := range t.Files {
@@ -198,6 +204,9 @@ func (a *applier) addTransaction(t *logentry.Transaction, after *State, entryFor
 	if err := a.addReceipt(t, after); err != nil {
 		return err
 	}
+	if entry.StoredWrites != nil {
+		return nil
+	}
 	spans := ListDeletedSpans(t, retiredIDs)
 	if len(t.Files) > 0 {
 		a.ingestedSpans = spans
@@ -217,12 +226,7 @@ func (a *applier) addTransaction(t *logentry.Transaction, after *State, entryFor
 			return err
 		}
 	}
-	for i := range t.Writes {
-		if err := writeKey(output, t.Writes[i].Key, t.Writes[i].Value); err != nil {
-			return err
-		}
-	}
-	return nil
+	return copyWrites(output, t.Writes)
 }
 
 // ListDeletedSpans returns the union of t.DeleteSpans and the key ranges of retiredIDs, as sorted

@@ -115,6 +115,9 @@ func (f *observerFeed) addEntries(entries []logentry.Entry, fileBytes int64, isO
 	}
 	if isObserved {
 		batch.entries, batch.memorySize = slices.Clone(entries), batchOverhead+batch.byteCount-fileBytes
+		for i := range batch.entries {
+			batch.entries[i].StoredWrites = nil // memorySize does not count them.
+		}
 	}
 	if f.enqueue(batch); f.machine.options.ReadLog == nil {
 		return f.waitForIndex(f.ctx, after.AppliedIndex)
