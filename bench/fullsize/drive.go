@@ -97,7 +97,7 @@ func (s *settings) drive(ctx context.Context) error {
 	var samplers errgroup.Group
 	samplers.Go(func() error {
 		self := sampler.Target{FindPID: func() (int, error) { return os.Getpid(), nil }, Interface: s.interfaceName}
-		return self.Record(ctx, filepath.Join(s.outputDirectory, driverName))
+		return self.Record(ctx, filepath.Join(s.outputDirectory, driverName), sampler.LongRun)
 	})
 	err := d.runPhases(ctx)
 	if stopSampler(); err != nil {

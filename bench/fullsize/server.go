@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/transload/transload/bench/sampler"
+	"github.com/transload/transload/bench/timetable"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/cli/localcluster"
@@ -24,8 +25,8 @@ import (
 )
 
 const (
-	upstreamName = "source"
-	driverName   = "clients"
+	upstreamName = timetable.SourceName
+	driverName   = timetable.ClientsName
 
 	peerPortOffset = 10
 	httpPortOffset = 20
@@ -132,7 +133,7 @@ func (s *settings) runServer(ctx context.Context, name string, address serverAdd
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return sampler.Target{FindPID: server.FindPID, HTTPAddress: httpAddress, Directory: directory, Interface: s.interfaceName}.Record(groupContext, pathPrefix)
+		return sampler.Target{FindPID: server.FindPID, HTTPAddress: httpAddress, Directory: directory, Interface: s.interfaceName}.Record(groupContext, pathPrefix, sampler.LongRun)
 	})
 	group.Go(func() error {
 		injector := s.newFaultInjector(name, string(address), server)

@@ -8,7 +8,9 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
@@ -40,11 +42,22 @@ const (
 
 const (
 	sampleInterval = time.Second
+	requestTimeout = 2 * time.Second
+	// ProfileDirectorySuffix ends the name of a process's directory of CPU profiles.
+	ProfileDirectorySuffix = ".profiles"
+)
+
+// Schedule says how often a server's profiles are read.
+type Schedule struct {
 	// Every stackSampleCount-th sample has the goroutines' stacks.
-	stackSampleCount = 4
-	requestTimeout   = 2 * time.Second
-	profileDuration  = 8 * time.Second
-	profileInterval  = 2 * time.Minute
+	stackSampleCount                 int
+	profileDuration, profileInterval time.Duration
+}
+
+// ShortRun profiles without a pause, for phases of seconds. LongRun is for phases of many minutes.
+var (
+	ShortRun = Schedule{1, 2 * time.Second, 2 * time.Second}
+	LongRun  = Schedule{4, 8 * time.Second, 2 * time.Minute}
 )
 
 // Target is a process to sample.
@@ -59,14 +72,21 @@ type Target struct {
 
 // Record appends a sample of t to the file pathPrefix+FileSuffix each second until ctx ends, and saves CPU profiles beside it.
 // A sample omits what cannot be read at that time, since the process may be down.
-func (t Target) Record(ctx context.Context, pathPrefix string) error {
+func (t Target) Record(ctx context.Context, pathPrefix string, schedule Schedule) error {
 	output, err := createSeriesFile(pathPrefix + FileSuffix)
 	if err != nil {
 		return err
 	}
 	defer output.close()
 	if t.HTTPAddress != "" {
-		go t.saveProfiles(ctx, pathPrefix)
+		if err := os.MkdirAll(pathPrefix+ProfileDirectorySuffix, 0o700); err != nil {
+			return err
+		}
+		var profiling sync.WaitGroup
+		defer profiling.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		profiling.Go(func() { t.saveProfiles(ctx, pathPrefix+ProfileDirectorySuffix, schedule) })
 	}
 	for index := 0; poll.Sleep(ctx, time.Until(time.Now().Truncate(sampleInterval).Add(sampleInterval))) == nil; index++ {
 		sample := Sample{Time: time.Now(), Values: map[string]float64{}}
@@ -76,7 +96,7 @@ func (t Target) Record(ctx context.Context, pathPrefix string) error {
 		}
 		if t.HTTPAddress != "" {
 			t.readMetrics(ctx, sample.Values)
-			if index%stackSampleCount == 0 {
+			if index%schedule.stackSampleCount == 0 {
 				if stacks, err := t.fetch(ctx, "/debug/pprof/goroutine?debug=1", requestTimeout); err == nil {
 					sample.GoroutineCounts = countGoroutines(stacks)
 				}
@@ -156,10 +176,11 @@ func (t Target) readMetrics(ctx context.Context, values map[string]float64) {
 	}
 }
 
-func (t Target) saveProfiles(ctx context.Context, pathPrefix string) {
-	for delay := profileInterval / 3; poll.Sleep(ctx, delay) == nil; delay = profileInterval - profileDuration {
-		path := fmt.Sprintf("%s-%s.pprof", pathPrefix, time.Now().Format("150405"))
-		if profile, err := t.fetch(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", profileDuration.Seconds()), profileDuration+requestTimeout); err == nil {
+func (t Target) saveProfiles(ctx context.Context, directory string, s Schedule) {
+	for next := time.Now(); poll.Sleep(ctx, time.Until(next)) == nil; {
+		next = time.Now().Add(s.profileInterval)
+		path := filepath.Join(directory, time.Now().Format("20060102-150405.pprof"))
+		if profile, err := t.fetch(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", s.profileDuration.Seconds()), s.profileDuration+requestTimeout); err == nil {
 			_ = os.WriteFile(path, []byte(profile), 0o600) // The next sample reports a full disk.
 		}
 	}

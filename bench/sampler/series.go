@@ -18,7 +18,7 @@ type Sample struct {
 	Time   time.Time          `json:"time"`
 	Values map[string]float64 `json:"values"`
 	// GoroutineCounts is by call site. Most samples lack it.
-	GoroutineCounts map[string]int `json:"goroutines,omitempty"`
+	GoroutineCounts map[string]int `json:"goroutines"`
 }
 
 // seriesFile has one JSON object for each sample, and is readable while it grows.
@@ -105,9 +105,9 @@ func (s Series) FindPeak(name string) (peak float64) {
 	return peak
 }
 
-// ComputeMeanGoroutineCounts returns the mean number of goroutines at each call site, among the samples that have any.
+// ComputeMeanGoroutineCounts returns the mean number of goroutines at each call site, among the samples that have the stacks.
 func (s Series) ComputeMeanGoroutineCounts() map[string]float64 {
-	s = slices.DeleteFunc(slices.Clone(s), func(sample Sample) bool { return len(sample.GoroutineCounts) == 0 })
+	s = slices.DeleteFunc(slices.Clone(s), func(sample Sample) bool { return sample.GoroutineCounts == nil })
 	means := map[string]float64{}
 	for _, sample := range s {
 		for site, count := range sample.GoroutineCounts {
