@@ -145,7 +145,7 @@ func (b *Benchmark) AlternateOnNewTargets(ctx context.Context, systems []System,
 // longer than a run. The targets that are not being measured are idle.
 type TargetSet map[string]Target
 
-// StartTargets starts and prepares the targets concurrently. The caller closes the set, also after an error.
+// StartTargets starts and prepares the targets concurrently.
 func (b *Benchmark) StartTargets(ctx context.Context, systems []System, prepare func(context.Context, Target) error) (TargetSet, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.RunTimeout)
 	defer cancel()
@@ -170,7 +170,11 @@ func (b *Benchmark) StartTargets(ctx context.Context, systems []System, prepare 
 			targets[systems[i].Name] = t
 		}
 	}
-	return targets, err
+	if err != nil {
+		targets.Close()
+		return nil, err
+	}
+	return targets, nil
 }
 
 func (s TargetSet) Close() {

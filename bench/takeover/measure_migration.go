@@ -91,10 +91,10 @@ func measureVerify(ctx context.Context, b *benchmark) error {
 	}
 	systems := b.ListSystemsExcept(harness.ReplicasPeerName, harness.ClonePeerName, harness.GroupPeerName)
 	targets, err := b.StartTargets(ctx, systems, func(ctx context.Context, t harness.Target) error { return takeOver(ctx, t, o, workload.Database) })
-	defer targets.Close()
 	if err != nil {
 		return err
 	}
+	defer targets.Close()
 	return b.Alternate(ctx, systems, nil, func(ctx context.Context, s harness.System) error {
 		startTime := time.Now()
 		cpuSeconds, err := o.measureCPU(ctx, func() error { return targets[s.Name].VerifyAgainst(ctx, o.Endpoint, workload.Database) })
@@ -151,10 +151,10 @@ func (b *benchmark) measureCatchUp(ctx context.Context, o *origin, database stri
 		}
 		return t.SetFollowing(ctx, false)
 	})
-	defer targets.Close()
 	if err != nil {
 		return err
 	}
+	defer targets.Close()
 	for _, backlog := range backlogs {
 		var transactionCount int64
 		writeBacklog := func() error {

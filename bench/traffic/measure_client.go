@@ -172,10 +172,10 @@ func measureQueries(ctx context.Context, b *benchmark) error {
 	}
 	systems := b.ListSystemsExcept(harness.ReplicasPeerName, harness.GroupPeerName)
 	targets, err := b.startQueryTargets(ctx, systems)
-	defer targets.Close()
 	if err != nil {
 		return err
 	}
+	defer targets.Close()
 	responses := map[string]tabledigest.Digest{}
 	return b.Alternate(ctx, systems, nil, func(ctx context.Context, s harness.System) error {
 		endpoints, err := targets[s.Name].ListEndpoints(ctx)

@@ -55,10 +55,10 @@ func measureShapes(ctx context.Context, b *benchmark) (failures error) {
 		}
 		return data.load(ctx, endpoints[0])
 	})
-	defer targets.Close()
 	if err != nil {
 		return err
 	}
+	defer targets.Close()
 	var clients []*shapeClient
 	for _, s := range systems {
 		endpoints, err := targets[s.Name].ListEndpoints(ctx)

@@ -52,6 +52,9 @@ var templateWorkloads = templateWorkloadList{
 func (workloads templateWorkloadList) measure(ctx context.Context, b *benchmark) error {
 	systems := b.ListSystemsExcept(harness.ReplicasPeerName, harness.GroupPeerName)
 	targets, err := b.startQueryTargets(ctx, systems)
+	if err != nil {
+		return err
+	}
 	defer targets.Close()
 	for i := 0; i < len(workloads) && err == nil; i++ {
 		workload := workloads[i]

@@ -27,10 +27,10 @@ func measureFreight(ctx context.Context, b *benchmark) error {
 		}
 		return harness.WaitForOrigin(ctx, t, endpoints[0])
 	})
-	defer targets.Close()
 	if err != nil {
 		return err
 	}
+	defer targets.Close()
 	ledgers := map[string]*workload.Ledger{}
 	for name := range targets {
 		ledgers[name] = workload.NewLedger(dataset)

@@ -49,10 +49,10 @@ func newWorkloadMeasure(name, database string, newWorkload func(*benchmark, harn
 		limits := &harness.Confinement{MachineSettings: b.MachineSettings}
 		defer limits.Close()
 		targets, err := b.StartTargets(ctx, systems, func(context.Context, harness.Target) error { return nil })
-		defer targets.Close()
 		if err != nil {
 			return err
 		}
+		defer targets.Close()
 		m := &workloadMeasure{b, name, database, targets, map[string]trafficWorkload{}}
 		for systemName, t := range targets {
 			m.workloads[systemName] = newWorkload(b, t)
