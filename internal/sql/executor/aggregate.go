@@ -20,13 +20,23 @@ type Aggregation struct {
 	// Precomputed is nil, or the column in Scan.Precomputed of the only argument. HasPrecomputed is then that of the scan.
 	Precomputed    *plan.Column
 	HasPrecomputed expression.ColumnID
+	// RowHash, unless nil, computes the only argument.
+	RowHash *RowHash
 }
 
-func (a *Aggregation) evaluateArguments(ctx *expression.Context, dst []sqlvalue.Value) (_ []sqlvalue.Value, isCounted bool, _ error) {
-	if a.Precomputed == nil || ctx.Registers[a.HasPrecomputed] == nil {
+func (a *Aggregation) evaluateArguments(ctx *expression.Context, scratch *aggregateScratch) (_ []sqlvalue.Value, isCounted bool, err error) {
+	var datum sqlvalue.Datum
+	dst := scratch.arguments[:0]
+	switch {
+	case a.RowHash != nil:
+		if datum, err = a.RowHash.evaluate(ctx, &scratch.hashedRow); err != nil {
+			return dst, false, err
+		}
+	case a.Precomputed == nil || ctx.Registers[a.HasPrecomputed] == nil:
 		return a.Function.EvaluateArguments(ctx, dst)
+	default:
+		datum = ctx.Registers[a.Precomputed.ID]
 	}
-	datum := ctx.Registers[a.Precomputed.ID]
 	return append(dst, sqlvalue.Value{Type: a.Function.Arguments[0].Type(), Datum: datum}), datum != nil || a.Function.Function.AcceptsNull, nil
 }
 
@@ -53,6 +63,7 @@ type retainedValues struct {
 
 // aggregateScratch has the buffers that the aggregates of all groups share.
 type aggregateScratch struct {
+	hashedRow []byte
 	arguments []sqlvalue.Value
 	key       []byte
 	// distinctSize is the memory of the keys of the unfinished DISTINCT aggregates that can spill.
@@ -88,7 +99,7 @@ func newAggregateState(call *expression.Aggregate) aggregateState {
 func (s *aggregateState) addRow(ctx *expression.Context, aggregation *Aggregation, scratch *aggregateScratch) (err error) {
 	call := aggregation.Function
 	var isCounted bool
-	if scratch.arguments, isCounted, err = aggregation.evaluateArguments(ctx, scratch.arguments[:0]); !isCounted {
+	if scratch.arguments, isCounted, err = aggregation.evaluateArguments(ctx, scratch); !isCounted {
 		return err
 	}
 	if aggregation.RoundsArgument || call.IsDistinct { // MySQL stores the distinct values in their type.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/sql/expression"
+	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -63,6 +64,11 @@ func (g *group) release(ctx *expression.Context) {
 
 // Run implements Operator.
 func (g *Group) Run(ctx *expression.Context, emit func() error) error {
+	if slices.ContainsFunc(g.Aggregates, func(a Aggregation) bool { return a.RowHash != nil }) {
+		// An outer query may still need its own row.
+		state := getState(ctx)
+		defer func(outer rowcodec.Row) { state.DirectRow = outer }(state.DirectRow)
+	}
 	switch {
 	case g.IsAdjacent || len(g.Keys) == 0:
 		return g.runAdjacent(ctx, g.Input.Run, false, emit)

@@ -43,7 +43,9 @@ func (b *Builder) buildGroup(group *plan.Group, above request) (_ executor.Opera
 		fallback := plan.Modify(operator, func(g *executor.Group) { g.Input = b.buildAll(input, g.Read) })
 		return newSpeculation(group, request{required: above.required}, operator, fallback, b.estimate(group.Input).cost*speculationShare), false
 	}
-	b.precomputeArguments(operator)
+	if !planRowHash(operator) {
+		b.precomputeArguments(operator)
+	}
 	if stored := listOwnScaleColumns(group.Columns()); stored != nil && b.isGroupedInTemporaryTable(group) {
 		return b.addStore(operator, stored, above.required), operator.IsAdjacent && ordersByKeys
 	}
