@@ -308,7 +308,7 @@ func (p *RangeQuery) readDigest(ctx context.Context, conn *source.Conn, keys Ran
 	} else if digest.isOrdered {
 		query.Text = "COUNT(*), BIT_XOR(" + rowHash + ")" + clauses
 	}
-	p.readDuration, err = p.snapshot.Read(ctx, conn, query, func(cells [][]byte) error {
+	duration, err := p.snapshot.Read(ctx, conn, query, func(cells [][]byte) error {
 		if digest.isOrdered {
 			digest.rowCount, digest.combined = int64(parseNumber(cells[0])), parseNumber(cells[1])
 		} else {
@@ -316,5 +316,6 @@ func (p *RangeQuery) readDigest(ctx context.Context, conn *source.Conn, keys Ran
 		}
 		return nil
 	})
+	p.readDuration += duration
 	return digest, err
 }

@@ -17,6 +17,7 @@ type Target struct {
 	RowBytes float64
 
 	rowsPerSecond float64
+	readRate      readRate
 	readBytes     int64
 	// requestedRowCount is the number of rows that are read or being read.
 	requestedRowCount int64

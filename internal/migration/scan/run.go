@@ -341,7 +341,7 @@ func (s *scheduler) finishRangeQuery(job *Job, target *Target, rangeQuery *Range
 	if rangeQuery.remainder != nil || rangeQuery.rowCount == int64(rangeQuery.rowLimit) {
 		s.rangeQueryShift = max(0, s.rangeQueryShift-1)
 		target.RowBytes = float64(rangeQuery.byteCount) / float64(rangeQuery.rowCount)
-		target.rowsPerSecond = float64(rangeQuery.rowCount) / rangeQuery.readDuration.Seconds()
+		target.rowsPerSecond = target.readRate.addQuery(rangeQuery.rowCount, rangeQuery.readDuration)
 	}
 	if rangeQuery.rowCount > 0 {
 		target.paths, target.hasDeferredRows = rangeQuery.paths, rangeQuery.hasDeferredRows
