@@ -173,6 +173,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Mixed traffic on separate machines](traffic-on-separate-machines.md)
 - [The cost of a statement, and why linearizable point reads miss their target](point-reads.md)
 - [Admission control](admission-control.md)
+- [What a takeover costs the built-in upstream](upstream-cost.md)
 - [session_track_gtids](gtid-tracking.md)
 - [The warnings of a moved session](warnings-of-moved-sessions.md)
 - [Server-side cursors](server-side-cursors.md)
