@@ -65,6 +65,7 @@ func (g conditionGenerator) generate(depth int) string {
 
 // TestIndexRangesAgreeWithFullScan compares a table read through its index with the same table read without it.
 func TestIndexRangesAgreeWithFullScan(t *testing.T) {
+	t.Parallel()
 	client := enginetest.Start(t).Connect(t)
 	client.MustExecute("SET time_zone = '+02:00'")
 	random := rand.New(rand.NewPCG(1, 2))

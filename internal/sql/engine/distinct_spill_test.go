@@ -11,6 +11,7 @@ import (
 )
 
 func TestDistinctAggregatesOfManyGroupsShareOneSpill(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	spilling := enginetest.Start(t, func(config *engine.Config) {
 		config.MemoryLimit, config.SpillDirectory = smallMemoryLimit, directory

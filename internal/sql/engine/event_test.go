@@ -13,6 +13,7 @@ import (
 )
 
 func TestEveryKindOfCommitOfAnEventCarriesTheRecordsOfItsHook(t *testing.T) {
+	t.Parallel()
 	node := enginetest.Start(t)
 	client := node.Connect(t)
 	client.MustExecute("CREATE TABLE t (v LONGBLOB)")

@@ -58,6 +58,7 @@ func newExpressionTable(t *testing.T, random *rand.Rand, hasZeroDates bool) *eng
 }
 
 func TestFunctionalIndexAgreesWithFullScan(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, hasZeroDates := range []bool{false, true} {
 		client := newExpressionTable(t, random, hasZeroDates)

@@ -73,6 +73,7 @@ func createReportTables(client *enginetest.Client) {
 }
 
 func TestSearchedJoinOrders(t *testing.T) {
+	t.Parallel()
 	client := enginetest.Start(t).Connect(t)
 	createReportTables(client)
 	t.Run("a sample finds the rare value", func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 // The table without a key is the oracle, because its scan tests every condition on every row.
 func TestLookupsByKeyEqualFullScans(t *testing.T) {
+	t.Parallel()
 	client := enginetest.Start(t).Connect(t)
 	var rows []string
 	for i := range 125 {

@@ -63,6 +63,7 @@ func requireSameOutcome(t *testing.T, client *enginetest.Client, reference, quer
 }
 
 func TestHashedDisjunctionsAgreeWithShortOnes(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	client, successCount := startWithComparedColumns(t, random), 0
 	for range 400 {
@@ -168,6 +169,7 @@ func TestUnionChainRemovesDuplicatesOnce(t *testing.T) {
 }
 
 func TestLongListPartitionsAcceptWrites(t *testing.T) {
+	t.Parallel()
 	engine := enginetest.Start(t)
 	client := engine.Connect(t)
 	client.MustExecute("CREATE TABLE t (a INT) PARTITION BY LIST (a) (PARTITION p0 VALUES IN (NULL, -1), PARTITION p1 VALUES IN (" +

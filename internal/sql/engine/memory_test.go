@@ -93,6 +93,7 @@ func (o *spillObserver) WriteRow(row []wire.Value) error {
 }
 
 func TestWritesOfMoreRowsThanFitInMemory(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	spilling := enginetest.Start(t, func(config *engine.Config) {
 		config.MemoryLimit, config.SpillDirectory = smallMemoryLimit, directory
@@ -117,6 +118,7 @@ func TestWritesOfMoreRowsThanFitInMemory(t *testing.T) {
 }
 
 func TestJoinedWritesSpillOrChargeTheirKeys(t *testing.T) {
+	t.Parallel()
 	client := enginetest.Start(t, func(config *engine.Config) {
 		config.MemoryLimit, config.SpillDirectory = 2*smallMemoryLimit, t.TempDir()
 	}).Connect(t)
@@ -129,6 +131,7 @@ func TestJoinedWritesSpillOrChargeTheirKeys(t *testing.T) {
 }
 
 func TestSpilledResultsEqualThoseInMemory(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	spilling := enginetest.Start(t, func(config *engine.Config) {
 		config.MemoryLimit, config.SpillDirectory = smallMemoryLimit, directory

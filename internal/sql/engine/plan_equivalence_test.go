@@ -124,6 +124,7 @@ func listPlanRows(client *enginetest.Client, query string) []string {
 
 // TestIndexPlansAgreeWithScans runs each query on a table with indexes, and on one without any, with barriers.
 func TestIndexPlansAgreeWithScans(t *testing.T) {
+	t.Parallel()
 	engine, random := enginetest.Start(t), rand.New(rand.NewPCG(3, 4))
 	indexed, scanned := engine.Connect(t), engine.Connect(t)
 	insert := generatePlanRows(random)

@@ -45,6 +45,7 @@ func TestTemporaryTablesShareOneMemoryLimit(t *testing.T) {
 }
 
 func TestTemporaryTableOnDiskEqualsOneInMemory(t *testing.T) {
+	t.Parallel()
 	spilling := enginetest.Start(t, func(config *engine.Config) {
 		config.Transactions = txn.NewManager(config.Pipeline, 5<<20)
 	}).Connect(t)

@@ -94,8 +94,10 @@ func connectWithNameCase(t *testing.T, nameCase catalog.NameCase) *enginetest.Cl
 }
 
 func TestAnswersMatchMySQL(t *testing.T) {
+	t.Parallel()
 	for _, path := range listTranscripts(t) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
 			client := connectWithNameCase(t, getTranscriptNameCase(path))
 			for _, expected := range readTranscript(t, path) {
 				actual, err := executeOnEngine(t, client, expected.statement)

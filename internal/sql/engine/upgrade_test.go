@@ -88,6 +88,7 @@ func TestOnlyIndexesOnChangedFunctionsAreAvoided(t *testing.T) {
 }
 
 func TestKeysOfFunctionsVersion3AreChecked(t *testing.T) {
+	t.Parallel()
 	for key, isChanged := range map[string]bool{
 		"v DATETIME AS (CAST(JSON_VALUE(j, '$.t' RETURNING DATE) AS DATETIME)), UNIQUE (v)": true,
 		"v DATE AS (JSON_VALUE(j, '$.t' RETURNING DATE)), UNIQUE (v)":                       false,
