@@ -35,9 +35,9 @@ test:
 	go test $(TEST_FLAGS) ./...
 
 # The race detector needs cgo. By default it maps the shadow memory of each large allocation again. On a virtual machine, those
-# page faults stall a process for longer than an election timeout. See journal/ci-cost.md.
+# page faults stall a process for longer than an election timeout. See journal/ci-cost.md. The longest packages start first.
 test-race:
-	CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=1073741824 go test $(TEST_FLAGS) -race ./internal/...
+	CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=1073741824 go test $(TEST_FLAGS) -race ./internal/sql/schemachange ./internal/sql/engine ./internal/...
 
 # Runs only the tests in files with the build tag "mysql".
 MYSQL_TEST_FILES = $(shell grep -rlE '^//go:build.*mysql' --include='*_test.go' internal test)

@@ -48,3 +48,19 @@ The race build and the other test builds now happen during the fault tests, at t
 | Fixed cores for the tests with time bounds | The cores idle while such a script sleeps, and the disk stays shared. These tests get `nice -n -5` instead, and the fault tests with MySQL still run beside no other test. |
 
 A failed test is never repeated. The first `durations.txt` measured only the 43 scripts with the longest sleeps and deadlines. The options were compared by reasoning, not by whole runs.
+
+## Transcripts and virtual time
+
+The longest lane was `make test` followed by the race tests, whose `sql/engine` ran nearly all tests one after another. The race tests now have their own lane, and the long tests of that package are parallel.
+
+**Transcripts gain little.** A text search had suggested 100 scripts that only send SQL. I recorded what 79 candidates really send. Only 13 could become transcripts without losing an assertion, which is about 1% of the scripts.
+
+| Why a script stays | Count |
+|---|---|
+| Its sessions overlap, or an earlier one holds state | 32 |
+| It checks metadata or messages, or sets options of the server or the connection | 16 |
+| It accepts error 1235 or the result of any plan, while a transcript has MySQL's one answer | 10 |
+| Large or generated input, or statements that MySQL lacks | 8 |
+
+**The consensus tests stay on real time.** `testing/synctest` advances its clock only while no goroutine waits for a socket. The probes of linearizable reads go through `transport/eventloop`, which polls real descriptors.
+Virtual time therefore needs a second socket and event loop, and the tests would then cover those in place of the ones that users run. This is argued from the code, not tried. The package is not on CI's longest lane.

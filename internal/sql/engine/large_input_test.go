@@ -169,7 +169,6 @@ func TestUnionChainRemovesDuplicatesOnce(t *testing.T) {
 }
 
 func TestLongListPartitionsAcceptWrites(t *testing.T) {
-	t.Parallel()
 	engine := enginetest.Start(t)
 	client := engine.Connect(t)
 	client.MustExecute("CREATE TABLE t (a INT) PARTITION BY LIST (a) (PARTITION p0 VALUES IN (NULL, -1), PARTITION p1 VALUES IN (" +
