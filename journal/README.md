@@ -81,6 +81,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Old and empty disks](old-disks.md)
 - [Snapshots and bulk files](snapshots.md)
 - [A minority never slows the majority](pins-without-throttles.md)
+- [The log during a snapshot transfer](log-during-transfer.md)
 - [Where a commit waits](commit-latency.md)
 - [A cluster is founded on request](explicit-founding.md)
 - [A witness expires](witness-lifetime.md)

@@ -222,7 +222,7 @@ func (r *replica) handOver(current *view, assessment healthAssessment) error {
 	err := r.runInLoop(current.leadership, func() {
 		successor = r.selectSuccessor(func(voter Member) bool {
 			last, _ := node.loadReport(voter.ID)
-			isNoWorse := last.diskLevel == diskspace.LevelUnconstrained && r.configuration.GetZoneRank(voter.Zone) <= r.configuration.GetZoneRank(node.config.Zone)
+			isNoWorse := !last.isServingDelta && last.diskLevel == diskspace.LevelUnconstrained && r.configuration.GetZoneRank(voter.Zone) <= r.configuration.GetZoneRank(node.config.Zone)
 			return slices.Contains(assessment.successorIDs, voter.ID) && (isNoWorse || !isOptional)
 		})
 	})

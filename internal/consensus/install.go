@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -41,6 +42,9 @@ func (r *replica) fetchSnapshots() error {
 	node, receiver := r.node, r.node.snapshotReceiver
 	defer node.reads.setAwaitingSnapshot(false)
 	failureCounts := map[string]int{}
+	if r.snapshotLog.isAwaitingInstall {
+		r.requireSnapshot(node.log.State().CompactedIndex)
+	}
 	for lastProgressTime := time.Now(); ; {
 		node.reads.setAwaitingSnapshot(r.needsSnapshot())
 		if staged := receiver.Progress(); staged.Source != "" && staged.Index <= node.appliedIndex.Load() {
@@ -64,8 +68,10 @@ func (r *replica) fetchSnapshots() error {
 			before, previousFailureCount := receiver.Progress(), failureCounts[source.PeerAddress]
 			manifest, err := r.downloadSnapshot(source)
 			if err == nil {
-				r.stagedSenderTerm = manifest.SenderTerm
+				r.stagedManifest = manifest
 				return errSnapshotStaged
+			} else if errors.Is(err, errLogResetRequired) {
+				return err
 			}
 			if receiver.Progress().ReceivedBytes > before.ReceivedBytes {
 				failureCounts[source.PeerAddress], lastProgressTime = 0, time.Now()
@@ -178,7 +184,7 @@ func (r *replica) downloadSnapshot(source Member) (snapshot.Manifest, error) {
 		}
 	})
 	node.logger.Info("receiving a snapshot", "source", source.PeerAddress, "applied_index", node.appliedIndex.Load())
-	return node.snapshotReceiver.Download(ctx, source.PeerAddress, r.requiredSnapshotIndex.Load())
+	return node.snapshotReceiver.Download(ctx, source.PeerAddress, r.requiredSnapshotIndex.Load(), r.checkLogContinues)
 }
 
 // installSnapshot replaces the state with the staged snapshot, while no replica
@@ -206,6 +212,9 @@ func (n *Node) installSnapshot(senderTerm uint64) error {
 		return fmt.Errorf("install the snapshot of index %d: the state machine is at index %d", staged.Index, index)
 	}
 	if err := n.alignLog(n.machine); err != nil {
+		return err
+	}
+	if err := n.writeIdentity(); err != nil {
 		return err
 	}
 	n.appliedIndex.Store(index)

@@ -54,7 +54,7 @@ func (r *replica) monitorLeaderZone() error {
 // listHealthyVoterIDs returns the other voters that report no problem, and have applied commitIndex.
 func (n *Node) listHealthyVoterIDs(commitIndex uint64) (ids []uint64) {
 	for _, other := range n.listReachablePeers() {
-		if !other.Learner && !other.isPinning && !other.hasCompactionDebt && other.health.level < healthSlow && other.diskLevel == diskspace.LevelUnconstrained && other.appliedIndex >= commitIndex {
+		if !other.Learner && !other.isPinning && !other.isServingDelta && !other.hasCompactionDebt && other.health.level < healthSlow && other.diskLevel == diskspace.LevelUnconstrained && other.appliedIndex >= commitIndex {
 			ids = append(ids, other.ID)
 		}
 	}

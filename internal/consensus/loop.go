@@ -81,6 +81,16 @@ func (r *replica) stepQueuedMessages() {
 }
 
 func (r *replica) stepMessage(message *raftpb.Message) {
+	if !r.snapshotLog.isAwaitingInstall || message.GetType() != raftpb.MsgApp {
+		r.stepAdmittedMessage(message)
+		return
+	}
+	for _, admitted := range r.snapshotLog.admitAppend(message) {
+		r.stepAdmittedMessage(admitted)
+	}
+}
+
+func (r *replica) stepAdmittedMessage(message *raftpb.Message) {
 	if r.ctx.Err() != nil {
 		return
 	}
@@ -133,6 +143,7 @@ func (r *replica) stepMessage(message *raftpb.Message) {
 	if isFromLeader {
 		r.silentTickCount, r.campaignTickCount = 0, 0
 		if string(message.Context) == snapshotHint && r.rawNode.BasicStatus().GetCommit() < message.GetIndex() {
+			r.snapshotLog.isHinted.Store(true)
 			r.requireSnapshot(message.GetIndex())
 		}
 	}

@@ -23,7 +23,7 @@ type Recovery struct {
 	Index uint64 `json:"index"`
 	Term  uint64 `json:"term"`
 	// DroppedEntryCount counts the entries of the local log that were not kept,
-	// because a bulk file that one of them references is missing.
+	// because a bulk file that one of them references, or the snapshot that precedes them, is missing.
 	DroppedEntryCount uint64 `json:"dropped_entry_count"`
 }
 
@@ -110,8 +110,14 @@ func ForceNewCluster(config Config, machine StateMachine) (_ Recovery, err error
 	return recovery, opened.handleWatermarkError(opened.watermark.MarkUnverified(opened.identity.WatermarkToken, trustDelay))
 }
 
-// FindLastRecoverableEntry returns the last entry that ForceNewCluster would keep: the one before the first that lacks a file.
+// FindLastRecoverableEntry returns the last entry that ForceNewCluster would keep: the one before the first that is missing or lacks a file.
 func (n *Node) FindLastRecoverableEntry() (index, term uint64) {
+	n.installMutex.RLock()
+	index, term, _ = n.machine.Applied()
+	n.installMutex.RUnlock()
+	if index < n.log.State().CompactedIndex {
+		return index, term
+	}
 	for _, annotation := range n.log.ListAnnotations(n.appliedIndex.Load()+1, math.MaxUint64) {
 		files := listReferencedFiles(n.log, annotation.Index, annotation.Index+1)
 		if len(slices.DeleteFunc(files, n.containsFile)) == 0 {
@@ -138,8 +144,8 @@ func applyRemainingLog(opened *store, machine StateMachine) (droppedCount uint64
 	lastIndex, _ := opened.log.LastEntry()
 	for {
 		appliedIndex, _, _ := machine.Applied()
-		if appliedIndex == lastIndex {
-			return 0, nil
+		if appliedIndex == lastIndex || appliedIndex > 0 && opened.isAwaitingInstall(appliedIndex) {
+			return lastIndex - appliedIndex, nil
 		}
 		stored, err := opened.log.ReadEntries(appliedIndex+1, lastIndex+1, maximumApplyReadSize)
 		if err != nil {

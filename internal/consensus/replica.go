@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/consensus/logstore"
 	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/snapshot"
 )
 
 const (
@@ -58,8 +59,9 @@ type replica struct {
 	wakeHandover chan struct{}
 	// These describe the last failed downloads, for the status.
 	snapshotFailure, fileFailure atomic.Pointer[string]
-	// stagedSenderTerm is set when the replica ends with errSnapshotStaged.
-	stagedSenderTerm uint64
+	// stagedManifest is set when the replica ends with errSnapshotStaged or errLogResetRequired.
+	stagedManifest snapshot.Manifest
+	snapshotLog    snapshotLog
 	// supersedingIncarnation is set when the replica ends with errStaleWatermark.
 	supersedingIncarnation uint64
 	// voteFloor, while not nil, is the oldest log for which the node may vote.
@@ -96,12 +98,15 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.configuration, running.incomingLinkCounts = n.identity.Configuration, map[uint64]int{}
 	running.responseTicks = map[uint64]uint64{}
 	running.appender = newAppender(running)
+	running.snapshotLog.isAwaitingInstall = n.isAwaitingInstall(n.appliedIndex.Load())
 	n.reports.resetTicks()
 	n.refreshBinlogState() // The first report after a snapshot installation must have it.
 
 	running.startWorker(running.appender.writeAppends)
 	running.startWorker(running.applyEntries)
 	running.startWorker(running.fetchSnapshots)
+	running.startWorker(running.storeFilesAfterSnapshot)
+	running.startWorker(running.handOverWhileServingDelta)
 	running.startWorker(running.maintainStorage)
 	running.startWorker(running.flushBeforeIngestions)
 	running.startWorker(running.monitorMembership)
@@ -130,7 +135,7 @@ func (r *replica) startWorker(work func() error) {
 	r.workers.Go(func() {
 		if err := work(); r.ctx.Err() == nil {
 			r.stop(err)
-		} else if err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, errSnapshotStaged) {
+		} else if err != nil && !errors.Is(err, context.Canceled) && !errors.Is(err, errSnapshotStaged) && !errors.Is(err, errLogResetRequired) {
 			r.node.cancel(err)
 		}
 	})

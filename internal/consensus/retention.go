@@ -15,14 +15,15 @@ import (
 )
 
 const (
-	// The default retention for a member that is behind is a fraction of the
-	// state's size, since replaying that much log beats sending the state.
+	// The default retention for a member that is behind is a fraction of the state's size, both as stored. A delta would read
+	// all of that state on two members, and then replay the log of its own duration.
 	retentionDivisor      = 4
 	minimumRetentionBytes = 2 << 30
 	// retentionSpaceDivisor bounds it by a fraction of the space that the log could grow into.
 	retentionSpaceDivisor = 4
-	// maximumRetainedCount bounds the memory of the log's index, 12 bytes an entry.
-	maximumRetainedCount = 16 << 20
+	// The log's index takes 12 bytes of memory for each entry. One is retained for each stateBytesPerEntry, and at least minimumRetainedCount.
+	minimumRetainedCount = 16 << 20
+	stateBytesPerEntry   = 32 << 10
 	// tailSegmentCount sets the log that is kept although no member needs it.
 	tailSegmentCount = 2
 	// flushSegmentCount sets the log that a restart may have to replay. It exceeds the log of a memtable and of the time of its paced flush.
@@ -89,16 +90,22 @@ func (r *replica) compactLog() error {
 // planRetention returns the index through which the peers allow compaction, and publishes their pins.
 func (r *replica) planRetention() (index uint64) {
 	node := r.node
-	retentionBytes := cmp.Or(node.config.LogRetentionBytes, max(minimumRetentionBytes, node.machine.Size()/retentionDivisor))
+	stateSize := node.machine.Size()
+	retentionBytes := cmp.Or(node.config.LogRetentionBytes, max(minimumRetentionBytes, stateSize/retentionDivisor))
+	retentionIndex := r.findIndexWithin(node.log.MeasureContentAfter, cmp.Or(node.config.LogRetentionBytes, minimumRetentionBytes))
+	if node.config.LogRetentionBytes == 0 {
+		retentionIndex = min(retentionIndex, r.findIndexWithin(node.log.MeasureBytesAfter, stateSize/retentionDivisor))
+	}
 	var pinBudget int64 = math.MaxInt64
 	if usage, err := node.config.FS.GetDiskUsage(node.config.Directory); err == nil {
 		space := int64(usage.AvailBytes) + node.log.MeasureBytesAfter(0)
 		retentionBytes = min(retentionBytes, space/retentionSpaceDivisor)
+		retentionIndex = max(retentionIndex, r.findIndexWithin(node.log.MeasureBytesAfter, retentionBytes))
 		pinBudget = max(retentionBytes, int64(pinBudgetFraction*float64(space-node.config.MeasureRequiredFreeBytes())))
 	}
 	lastIndex := node.loadLastEntry().Index
-	retentionIndex := max(r.findIndexWithin(retentionBytes), lastIndex-min(lastIndex, maximumRetainedCount))
-	tailIndex := max(retentionIndex, r.findIndexWithin(tailSegmentCount*node.config.segmentSize))
+	retentionIndex = max(retentionIndex, lastIndex-min(lastIndex, uint64(max(minimumRetainedCount, stateSize/stateBytesPerEntry))))
+	tailIndex := max(retentionIndex, r.findIndexWithin(node.log.MeasureContentAfter, tailSegmentCount*node.config.segmentSize))
 
 	index = tailIndex
 	var pins []LogPin
@@ -106,7 +113,7 @@ func (r *replica) planRetention() (index uint64) {
 	for _, member := range node.views.load().configuration.ListPeers(r.id) {
 		last, isReachable := node.loadReport(member.ID)
 		pin := LogPin{Member: member, IsReachable: isReachable, LimitBytes: retentionBytes}
-		requiredIndex := max(last.appliedIndex, retentionIndex)
+		requiredIndex := max(last.appliedIndex, last.pinnedIndex, retentionIndex)
 		if pin.IsForSnapshot = last.isPinning && time.Since(last.receiveTime) <= snapshot.Expiry; pin.IsForSnapshot {
 			pin.index, pin.LimitBytes = last.pinnedIndex, pinBudget
 			wasReleased := slices.ContainsFunc(previousPins, func(previous LogPin) bool {
@@ -151,12 +158,11 @@ func (l *logPinList) load() []LogPin {
 	return nil
 }
 
-// findIndexWithin returns the lowest index after which the log has at most size bytes.
-func (r *replica) findIndexWithin(size int64) uint64 {
-	log := r.node.log
-	low := log.State().CompactedIndex
+// findIndexWithin returns the lowest index after which the log has at most size bytes, as measureAfter counts them.
+func (r *replica) findIndexWithin(measureAfter func(index uint64) int64, size int64) uint64 {
+	low := r.node.log.State().CompactedIndex
 	return low + uint64(sort.Search(int(r.node.loadLastEntry().Index-low), func(offset int) bool {
-		return log.MeasureContentAfter(low+uint64(offset)) <= size
+		return measureAfter(low+uint64(offset)) <= size
 	}))
 }
 

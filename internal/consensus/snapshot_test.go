@@ -145,7 +145,7 @@ func startPinningCluster(t *testing.T, freeBytes uint64, configure ...func(*test
 	cluster.leaveBehind(behind)
 	cluster.startNodes(behind)
 	index := behind.waitForSnapshotProgress().Index
-	cluster.waitForPins(behind, func(pin LogPin) bool { return pin.index == index })
+	cluster.waitForPins(behind, func(pin LogPin) bool { return pin.index >= index })
 	behind.kill()
 	return cluster, behind
 }

@@ -52,6 +52,8 @@ type identity struct {
 	SalvagedCommitIndex uint64 `json:"salvaged_commit_index,omitempty"`
 	// SalvagedEnd is the end of that log, or nil if it is unknown.
 	SalvagedEnd *logEnd `json:"salvaged_end,omitempty"`
+	// AwaitedSnapshotIndex is the index to which resetLogToSnapshot has reset the log. It is zero once the state has reached the log.
+	AwaitedSnapshotIndex uint64 `json:"awaited_snapshot_index,omitempty"`
 	// IsRecoveryIncomplete is true from the start of ForceNewCluster to its end.
 	IsRecoveryIncomplete bool `json:"is_recovery_incomplete,omitempty"`
 	// IsRestoreUnchecked is true from the restore of a backup until confirmRestore accepts it.
@@ -224,6 +226,9 @@ func (s *store) alignLog(machine StateMachine) error {
 		if err := s.log.Reset(index, term); err != nil {
 			return err
 		}
+	}
+	if !s.isAwaitingInstall(index) {
+		s.identity.AwaitedSnapshotIndex = 0
 	}
 	configuration, err := findNewestConfiguration(s.identity.Configuration, encoded, s.log.ListAnnotations(0, max(index, s.log.State().Commit)+1))
 	if err == nil {

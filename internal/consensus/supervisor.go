@@ -23,7 +23,9 @@ func (n *Node) superviseReplicas() error {
 			continue
 		case errors.Is(err, errSnapshotStaged):
 			n.setWaitingFor("the installation of a snapshot")
-			err = n.installSnapshot(ended.stagedSenderTerm)
+			err = n.installSnapshot(ended.stagedManifest.SenderTerm)
+		case errors.Is(err, errLogResetRequired):
+			err = n.resetLogToSnapshot(ended.stagedManifest)
 		case errors.Is(err, errLostEntries):
 			n.logger.Warn("the data directory lacks entries that this member acknowledged")
 			n.identity.HasLostEntries, n.isCurrent = true, false

@@ -117,9 +117,9 @@ func (r *replica) handleLeaderLoss(from uint64) {
 		return
 	}
 	r.campaignTickCount = 2
-	ownRank := r.configuration.GetZoneRank(r.node.config.Zone)
+	ownRank, ownDeltaRank := r.configuration.GetZoneRank(r.node.config.Zone), encodeFlag(r.node.snapshotSender.IsServingDelta())
 	for _, other := range r.node.listReachablePeers() {
-		campaignsEarlier := cmp.Or(cmp.Compare(r.configuration.GetZoneRank(other.Zone), ownRank), cmp.Compare(other.ID, r.id)) < 0
+		campaignsEarlier := cmp.Or(cmp.Compare(encodeFlag(other.isServingDelta), ownDeltaRank), cmp.Compare(r.configuration.GetZoneRank(other.Zone), ownRank), cmp.Compare(other.ID, r.id)) < 0
 		if !other.Learner && other.ID != from && other.health.level < healthSlow && campaignsEarlier {
 			r.campaignTickCount += campaignStaggerTickCount
 		}
@@ -127,7 +127,7 @@ func (r *replica) handleLeaderLoss(from uint64) {
 }
 
 func (r *replica) mayCampaign() bool {
-	return r.voteFloor.Load() == nil && (r.silentTickCount > campaignDelayTickCount || !r.isPoorLeader() && !r.hasLessSpaceThanQuorum() && r.node.getHealth().level < healthSlow)
+	return r.voteFloor.Load() == nil && (r.silentTickCount > campaignDelayTickCount || !r.isPoorLeader() && !r.yieldsCampaign() && !r.hasLessSpaceThanQuorum() && r.node.getHealth().level < healthSlow)
 }
 
 // hasLessSpaceThanQuorum reports whether this node's disk is nearly full, and those of a quorum are not.
@@ -251,7 +251,7 @@ func (r *replica) computeQuorumAppliedIndex() uint64 {
 }
 
 // selectSuccessor returns the replicating voter that has applied most, or raft.None. One with a nearly full disk is the last choice,
-// after a slow one. A ready one in a preferred zone is the first. isEligible, unless nil, limits the candidates.
+// after a slow one and the sender of a delta. A ready one in a preferred zone is the first. isEligible, unless nil, limits the candidates.
 func (r *replica) selectSuccessor(isEligible func(Member) bool) uint64 {
 	progress := r.rawNode.Status().Progress
 	candidates := slices.DeleteFunc(r.node.listReachablePeers(), func(candidate reachablePeer) bool {
@@ -262,7 +262,7 @@ func (r *replica) selectSuccessor(isEligible func(Member) bool) uint64 {
 	}
 	return slices.MaxFunc(candidates, func(a, b reachablePeer) int {
 		return cmp.Or(compareDiskShortage(b, a), cmp.Compare(max(b.health.level, healthDistant), max(a.health.level, healthDistant)),
-			cmp.Compare(r.getSuccessorRank(b.Member), r.getSuccessorRank(a.Member)), cmp.Compare(b.health.level, a.health.level),
+			cmp.Compare(encodeFlag(b.isServingDelta), encodeFlag(a.isServingDelta)), cmp.Compare(r.getSuccessorRank(b.Member), r.getSuccessorRank(a.Member)), cmp.Compare(b.health.level, a.health.level),
 			cmp.Compare(a.appliedIndex, b.appliedIndex), cmp.Compare(progress[a.ID].Match, progress[b.ID].Match))
 	}).ID
 }

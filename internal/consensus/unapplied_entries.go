@@ -1,8 +1,8 @@
 package consensus
 
-// VisitUnappliedEntries passes the proposed data of each entry after the applied one to visit, in order. The entries may be uncommitted.
+// VisitUnappliedEntries passes the proposed data of each entry of the log after the applied one to visit, in order. The entries may be uncommitted.
 func (n *Node) VisitUnappliedEntries(visit func(data []byte) error) error {
-	for index, lastIndex := n.appliedIndex.Load()+1, n.loadLastEntry().Index; index <= lastIndex; {
+	for index, lastIndex := max(n.appliedIndex.Load(), n.log.State().CompactedIndex)+1, n.loadLastEntry().Index; index <= lastIndex; {
 		entries, err := n.log.ReadEntries(index, lastIndex+1, maximumApplySize)
 		if err != nil {
 			return err

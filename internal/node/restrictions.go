@@ -63,7 +63,7 @@ func (n *node) listPins(status consensus.Status, binlogLimitBytes int64) (pins [
 func describeLogPin(pin consensus.LogPin) string {
 	switch {
 	case pin.IsReleased:
-		return pin.SQLAddress + " will need a delta after its snapshot, because the log since then has exceeded the limit"
+		return pin.SQLAddress + " will need a delta after its snapshot, because the log that it has not stored has exceeded the limit"
 	case pin.IsForSnapshot && pin.IsReachable:
 		return pin.SQLAddress + " catches up from a snapshot"
 	case pin.IsForSnapshot:

@@ -59,6 +59,8 @@ func (s *Sender) serveDelta(ctx context.Context, _ transport.Hello, stream net.C
 		return
 	}
 	defer s.releaseOffer(current)
+	s.deltaStreamCount.Add(1)
+	defer s.deltaStreamCount.Add(-1)
 	checkpoint, err := s.openCheckpoint(current)
 	var ranges []delta.Range
 	if err == nil && request.RangeSize > 0 {

@@ -67,7 +67,7 @@ type transfer struct {
 }
 
 // Receiver stages one snapshot at a time. A file gets its final name only when
-// it is synced. Progress and LacksSpace are safe for concurrent use; the other methods are not.
+// it is synced. Progress, LacksSpace and MeasureReservedBytes are safe for concurrent use; the other methods are not.
 type Receiver struct {
 	options    ReceiverOptions
 	limiter    *rate.Limiter
@@ -110,6 +110,16 @@ func (r *Receiver) Progress() Progress {
 
 // LacksSpace reports whether the last check of the free disk space has refused a transfer.
 func (r *Receiver) LacksSpace() bool { return r.lacksSpace.Load() }
+
+// MeasureReservedBytes returns the free disk space that other writers must leave, so that the staged transfer passes its checks.
+func (r *Receiver) MeasureReservedBytes() int64 {
+	progress := r.Progress()
+	reservedBytes := 2 * progress.TotalBytes / spaceMarginDivisor
+	if !progress.IsDelta {
+		reservedBytes += progress.TotalBytes - progress.ReceivedBytes
+	}
+	return reservedBytes
+}
 
 func (r *Receiver) resetProgress(receivedBytes int64) {
 	r.mutex.Lock()
@@ -155,12 +165,13 @@ func (r *Receiver) removeManifest() error {
 
 // Download stages a snapshot of at least minimumIndex from source. It continues
 // the staged transfer if source still has that checkpoint, and otherwise uses most of a staged snapshot as the base of a delta.
-func (r *Receiver) Download(ctx context.Context, source string, minimumIndex uint64) (Manifest, error) {
-	manifest, err := r.downloadOnce(ctx, source, minimumIndex)
+// It calls accept before it fetches any data. An error of accept interrupts the transfer, which stays staged.
+func (r *Receiver) Download(ctx context.Context, source string, minimumIndex uint64, accept func(Manifest) error) (Manifest, error) {
+	manifest, err := r.downloadOnce(ctx, source, minimumIndex, accept)
 	if errors.Is(err, errDeltaUnsuitable) || errors.Is(err, delta.ErrUnreadable) {
 		r.options.Logger.Info("receiving the whole snapshot", "reason", err)
 		if err = r.beginFiles(transfer{Source: source, Manifest: manifest}); err == nil {
-			manifest, err = r.downloadOnce(ctx, source, minimumIndex)
+			manifest, err = r.downloadOnce(ctx, source, minimumIndex, accept)
 		}
 	}
 	return manifest, err
@@ -182,7 +193,7 @@ func (r *Receiver) openReadStream(ctx context.Context, source string, minimumInd
 	return stream, manifest, nil
 }
 
-func (r *Receiver) downloadOnce(ctx context.Context, source string, minimumIndex uint64) (Manifest, error) {
+func (r *Receiver) downloadOnce(ctx context.Context, source string, minimumIndex uint64, accept func(Manifest) error) (Manifest, error) {
 	stream, manifest, err := r.openReadStream(ctx, source, minimumIndex)
 	if err != nil {
 		return manifest, err
@@ -191,6 +202,9 @@ func (r *Receiver) downloadOnce(ctx context.Context, source string, minimumIndex
 	err = manifest.validate()
 	if err == nil && manifest.ID != r.staged.Manifest.ID {
 		err = r.beginTransfer(ctx, transfer{Source: source, Manifest: manifest})
+	}
+	if err == nil {
+		err = accept(manifest)
 	}
 	switch {
 	case err != nil:
@@ -224,6 +238,7 @@ func (r *Receiver) stageTransfer(next transfer) error {
 	err := diskfile.WriteJSON(r.options.FS, r.formatPath(manifestName), formatVersion, next)
 	if err == nil {
 		r.staged = next
+		r.resetProgress(0)
 	}
 	return err
 }

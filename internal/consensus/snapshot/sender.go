@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,6 +34,8 @@ type Sender struct {
 	directory    string
 	checkpoint   CheckpointFunc
 	requestScrub func()
+
+	deltaStreamCount atomic.Int64
 
 	mutex sync.Mutex
 	// offers is keyed by Manifest.ID, which is also the name of the subdirectory.
@@ -111,6 +114,9 @@ func (s *Sender) ListReceivers() (addresses []string) {
 	slices.Sort(addresses)
 	return addresses
 }
+
+// IsServingDelta reports whether a receiver compares its data with a checkpoint. It does not block.
+func (s *Sender) IsServingDelta() bool { return s.deltaStreamCount.Load() > 0 }
 
 func (s *Sender) removeOffers(matches func(*offer) bool) (err error) {
 	var ids []string

@@ -138,7 +138,7 @@ func (s testSource) requireTransfer(t testing.TB, options ReceiverOptions) (prog
 	start := time.Now()
 	receiver, err := OpenReceiver(options)
 	require.NoError(t, err)
-	_, err = receiver.Download(t.Context(), s.address, 10)
+	_, err = receiver.Download(t.Context(), s.address, 10, acceptManifest)
 	require.NoError(t, err)
 	progress = receiver.Progress()
 	require.NoError(t, receiver.Install(context.Background(), func(directory string) error {
@@ -222,7 +222,7 @@ func TestDeltaSurvivesPowerLossAtEveryStep(t *testing.T) {
 		}))
 		receiver, err := OpenReceiver(options)
 		if err == nil {
-			_, err = receiver.Download(t.Context(), source.address, 10)
+			_, err = receiver.Download(t.Context(), source.address, 10, acceptManifest)
 		}
 		if count.Load() <= step {
 			require.NoError(t, err)
@@ -284,7 +284,7 @@ func TestInterruptedInstallKeepsTheStagedFiles(t *testing.T) {
 	options := source.buildOptions(openDatabase(t, vfs.NewMem(), "/"))
 	receiver, err := OpenReceiver(options)
 	require.NoError(t, err)
-	_, err = receiver.Download(t.Context(), source.address, 10)
+	_, err = receiver.Download(t.Context(), source.address, 10, acceptManifest)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -307,7 +307,7 @@ func (s testSource) downloadPart(t *testing.T, options ReceiverOptions, fraction
 	opened, err := OpenReceiver(options)
 	require.NoError(t, err)
 	receiver.Store(opened)
-	_, err = opened.Download(t.Context(), s.address, 10)
+	_, err = opened.Download(t.Context(), s.address, 10, acceptManifest)
 	require.ErrorIs(t, err, errorfs.ErrInjected)
 }
 
@@ -338,3 +338,5 @@ func TestTransferContinuesFromAnotherSender(t *testing.T) {
 		})
 	}
 }
+
+func acceptManifest(Manifest) error { return nil }

@@ -51,7 +51,7 @@ func TestParallelStreamsResumeAfterPowerLossAtEveryStep(t *testing.T) {
 		}))
 		receiver := openParallelReceiver(t, options, func(number int) { streamCount = number })
 		isArmed.Store(true)
-		_, err := receiver.Download(t.Context(), source.address, 10)
+		_, err := receiver.Download(t.Context(), source.address, 10, acceptManifest)
 		options.FS = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * int(step%2), RNG: rand.New(rand.NewPCG(uint64(step), 0))})
 		progress, _ := source.requireTransfer(t, options)
 		if writeCount.Load() <= step {
@@ -75,7 +75,7 @@ func TestParallelStreamsNeverMixCheckpoints(t *testing.T) {
 			_, releaseError = transport.Call[struct{}](t.Context(), source.dial, source.address, releaseService, receiver.staged.Manifest.ID)
 		}
 	})
-	_, err := receiver.Download(t.Context(), source.address, 10)
+	_, err := receiver.Download(t.Context(), source.address, 10, acceptManifest)
 	require.NoError(t, releaseError)
 	require.Error(t, err)
 	source.requireTransfer(t, options)
@@ -91,6 +91,6 @@ func TestParallelStreamsReportACorruptFile(t *testing.T) {
 	_, err = file.WriteAt([]byte("corrupt"), 100)
 	require.NoError(t, err)
 	require.NoError(t, file.Close())
-	_, err = openParallelReceiver(t, source.buildOptions(openDatabase(t, vfs.NewMem(), "/")), func(int) {}).Download(t.Context(), source.address, 10)
+	_, err = openParallelReceiver(t, source.buildOptions(openDatabase(t, vfs.NewMem(), "/")), func(int) {}).Download(t.Context(), source.address, 10, acceptManifest)
 	require.True(t, storage.IsCorruption(err), "error: %v", err)
 }
