@@ -34,7 +34,7 @@ func (m *discardMachine) Apply(entries []logentry.Entry) error {
 	return nil
 }
 
-func (*discardMachine) PrepareWrites([]byte) []logentry.Write { return nil }
+func (*discardMachine) PrepareWrites([]byte) *logentry.StoredWrites { return nil }
 
 func (m *discardMachine) Applied() (index, term uint64, configuration []byte) {
 	if last := m.last.Load(); last != nil {

@@ -34,7 +34,7 @@ type preparation struct {
 	// done is closed once the fields below are set.
 	done         chan struct{}
 	data         []byte
-	storedWrites []logentry.Write
+	storedWrites *logentry.StoredWrites
 	err          error
 }
 
@@ -80,7 +80,7 @@ func (p *entryPreparer) startPreparation(entry *raftpb.Entry, data []byte, sizeL
 }
 
 // loadData returns Data and StoredWrites for entry, whose payload is decoded. p may be nil.
-func (p *entryPreparer) loadData(entry *raftpb.Entry, decoded payload) (data []byte, storedWrites []logentry.Write, err error) {
+func (p *entryPreparer) loadData(entry *raftpb.Entry, decoded payload) (data []byte, storedWrites *logentry.StoredWrites, err error) {
 	if p != nil && decoded.getDataSize() >= minimumPreparedSize {
 		p.mutex.Lock()
 		started := p.preparations[&entry.Data[0]]

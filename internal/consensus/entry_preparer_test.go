@@ -27,7 +27,7 @@ func TestPreparerIsBoundedAndDistinguishesEntriesOfOneIndex(t *testing.T) {
 		for index, entry := range converted {
 			require.Equal(t, bytes.Repeat([]byte{"abc"[index]}, entrySize), entry.Data)
 			if entry.StoredWrites != nil {
-				contents += string(entry.StoredWrites[0].Key[:1])
+				contents += string(entry.StoredWrites.Writes[0].Key[:1])
 			}
 		}
 		return contents

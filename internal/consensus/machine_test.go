@@ -69,8 +69,8 @@ func (n *testNode) blockApply() (release func()) {
 }
 
 // PrepareWrites returns a copy of data as the only key, which Apply checks.
-func (*listMachine) PrepareWrites(data []byte) []logentry.Write {
-	return []logentry.Write{{Key: bytes.Clone(data)}}
+func (*listMachine) PrepareWrites(data []byte) *logentry.StoredWrites {
+	return &logentry.StoredWrites{Writes: []logentry.Write{{Key: bytes.Clone(data)}}}
 }
 
 func (m *listMachine) Apply(entries []logentry.Entry) error {
@@ -83,7 +83,7 @@ func (m *listMachine) Apply(entries []logentry.Entry) error {
 		if entry.Index != next.Index+1 || entry.Term < next.Term {
 			return fmt.Errorf("entry %d of term %d follows entry %d of term %d", entry.Index, entry.Term, next.Index, next.Term)
 		}
-		if entry.StoredWrites != nil && !bytes.Equal(entry.StoredWrites[0].Key, entry.Data) {
+		if entry.StoredWrites != nil && !bytes.Equal(entry.StoredWrites.Writes[0].Key, entry.Data) {
 			return fmt.Errorf("entry %d has the prepared writes of another entry", entry.Index)
 		}
 		contents := [][]byte{entry.Data}

@@ -133,7 +133,7 @@ func (t *Transaction) submitChanges(ctx context.Context) (*commit.Future, error)
 	for _, record := range t.rowRecords {
 		records = append(records, record)
 	}
-	transaction := logentry.Transaction{Origin: logentry.OriginClient, Records: records}
+	transaction := logentry.Transaction{Origin: logentry.OriginClient, Records: records, HasExactBeforeImages: !t.changes.hasReencodedRow}
 	if len(t.rowSettings) > 0 {
 		transaction.Binlog = &logentry.BinlogDetails{Settings: t.rowSettings}
 	}

@@ -67,6 +67,8 @@ type changeSet struct {
 	count, size int
 	// version increases with each change and each undo.
 	version uint64
+	// hasReencodedRow is true if a Before may differ from the bytes that it replaces.
+	hasReencodedRow bool
 	// insertedCounts counts the insertions by table ID, undone ones too.
 	insertedCounts map[uint32]int
 	// reservedMemory and privateMemory are the changes' parts of changeMemory.used and privateUsed.

@@ -60,11 +60,13 @@ type Cursor struct {
 	remote *remoteScan
 
 	// row is nil until it is read.
-	primaryKey, row      []byte
-	keyBuffer, rowBuffer []byte
-	stepCount            int
-	lookupCount          int
-	isDone               bool
+	primaryKey, row []byte
+	// separatedRow is nil unless GetStoredRow has looked up such a row for the current entry.
+	separatedRow                    []byte
+	keyBuffer, rowBuffer, joinedRow []byte
+	stepCount                       int
+	lookupCount                     int
+	isDone                          bool
 	// hasSkippedOwnDeletion is true once the cursor has passed a secondary entry that the transaction has removed.
 	hasSkippedOwnDeletion bool
 	err                   error
@@ -136,6 +138,7 @@ func (c *Cursor) Next(ctx context.Context) bool {
 	if c.isDone {
 		return false
 	}
+	c.separatedRow = nil
 	found, err := false, c.transaction.err
 	switch {
 	case err != nil:
@@ -204,12 +207,22 @@ func (c *Cursor) Row() (row []byte, err error) {
 	return c.row, err
 }
 
-// GetStoredRow is Row, except that the result may be compressed; see rowcodec.IsCompressedRow.
-func (c *Cursor) GetStoredRow() ([]byte, error) {
-	if c.row != nil || !c.isPrimary {
-		return c.Row()
+// GetStoredRow is Row, except that the result may be compressed or separated; see rowcodec.HasOutline.
+func (c *Cursor) GetStoredRow() (stored []byte, err error) {
+	switch {
+	case c.row != nil:
+		return c.row, nil
+	case c.isPrimary:
+		return c.iterator.StoredValue(), c.iterator.Err()
+	case c.separatedRow != nil:
+		return c.separatedRow, nil
 	}
-	return c.iterator.StoredValue(), c.iterator.Err()
+	if stored, err = c.lookUpRow(); rowcodec.IsSeparatedRow(stored) {
+		c.separatedRow = stored
+	} else {
+		c.row = stored
+	}
+	return stored, err
 }
 
 // readRow returns the row of the entry at which the iterator is.
@@ -218,12 +231,24 @@ func (c *Cursor) readRow() (row []byte, err error) {
 		row = c.iterator.Value()
 		return row, c.iterator.Err()
 	}
+	if row, c.separatedRow = c.separatedRow, nil; row == nil {
+		row, err = c.lookUpRow()
+	}
+	if !rowcodec.IsSeparatedRow(row) {
+		return row, err
+	}
+	c.joinedRow, err = storage.AppendRow(c.joinedRow[:0], c.reader, c.primaryKey, row)
+	return c.joinedRow, err
+}
+
+// lookUpRow returns the unjoined row of a secondary entry.
+func (c *Cursor) lookUpRow() (row []byte, err error) {
 	if row, isChanged := findChange(c.changes, c.primaryKey); isChanged || c.getChangesError() != nil {
 		return row, c.getChangesError()
 	}
 	c.prefetchRows()
 	var found bool
-	if c.rowBuffer, found, err = c.reader.Get(c.rowBuffer[:0], c.primaryKey); err != nil {
+	if c.rowBuffer, found, err = storage.GetUnjoined(c.reader, c.rowBuffer[:0], c.primaryKey); err != nil {
 		return nil, err
 	}
 	if !found {

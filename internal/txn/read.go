@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/storage"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // LockMode selects between a snapshot read and a current read under a row lock.
@@ -68,6 +69,11 @@ func (t *Transaction) getTimeout(policy WaitPolicy) time.Duration {
 
 // Get returns the encoded row at primaryKey, or nil. The row stays valid and must not be modified.
 func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey []byte, options ReadOptions) ([]byte, error) {
+	return t.GetRowOrOutline(ctx, table, primaryKey, options, nil)
+}
+
+// GetRowOrOutline is Get, except that it may return an outline that isSufficient accepts; see rowcodec.GetOutline. isSufficient may be nil.
+func (t *Transaction) GetRowOrOutline(ctx context.Context, table *catalog.Table, primaryKey []byte, options ReadOptions, isSufficient func(outline []byte) bool) ([]byte, error) {
 	if table.IsTemporary() {
 		t.noteTemporaryRead(table, options)
 		return t.getTemporaryRow(table, primaryKey)
@@ -98,8 +104,14 @@ func (t *Transaction) Get(ctx context.Context, table *catalog.Table, primaryKey 
 	if options.Lock != LockNone {
 		t.streamed.addSpan(table, table.Primary, primaryKey, getSuccessorKey(primaryKey))
 	}
-	row, _, err := snapshot.Get(nil, primaryKey)
-	return row, err
+	stored, _, err := storage.GetUnjoined(snapshot, nil, primaryKey)
+	if !rowcodec.IsSeparatedRow(stored) {
+		return stored, err
+	}
+	if outline, err := rowcodec.GetOutline(stored); err != nil || isSufficient != nil && isSufficient(outline) {
+		return outline, err
+	}
+	return storage.AppendRow(nil, snapshot, primaryKey, stored)
 }
 
 // openForRead returns either the table whose rows a read locks, or else the state that it reads. It sets options.Lock to the mode in use.

@@ -173,7 +173,7 @@ func (t *Transaction) lockExistingRow(ctx context.Context, table *catalog.Table,
 	// A stored row lacks the columns that were added later, but its image in the binlog has them. Every limit on memory
 	// and disk space counts encoded bytes.
 	if err == nil && estimateRowSize(write.before) > len(write.encodedBefore)+maxUncountedCellSize*len(write.before) {
-		write.encodedBefore = rowcodec.AppendRow(nil, table, write.before)
+		write.encodedBefore, t.changes.hasReencodedRow = rowcodec.AppendRow(nil, table, write.before), true
 	}
 	return write, err
 }

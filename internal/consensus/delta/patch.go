@@ -94,7 +94,7 @@ func (c *Checkpoint) sendChunks(ctx context.Context, stream io.Writer, request r
 	if err != nil {
 		return err
 	}
-	iterator, err := c.database.NewIterator(request.Lower, request.Upper)
+	iterator, err := c.database.NewUnjoinedIterator(request.Lower, request.Upper)
 	if err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func (c *Checkpoint) ServeRange(stream io.ReadWriter) (err error) {
 	if comparison.hasher, err = newHasher(request.HashKey); err != nil {
 		return err
 	}
-	if comparison.iterator, err = c.database.NewIterator(request.Lower, request.Upper); err != nil {
+	if comparison.iterator, err = c.database.NewUnjoinedIterator(request.Lower, request.Upper); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, comparison.iterator.Close()) }()

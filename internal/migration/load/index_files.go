@@ -69,7 +69,7 @@ func replicateIndexFiles(ctx context.Context, epoch *commit.Epoch, chunks []*chu
 		}
 		followers.Go(func() { epoch.DeriveFiles(ctx, inputs, parameters) })
 	}
-	outputs, err := mergeRanges(ctx, runs, ranges, epoch.NewFilePath)
+	outputs, err := mergeRanges(ctx, runs, ranges, epoch.SupportsFeature(logentry.FeatureLargeCellKeys), epoch.NewFilePath)
 	if err != nil {
 		return nil, err
 	}
@@ -137,11 +137,11 @@ func planDerivation(chunks []*chunk, ranges []indexRange) (derivation indexDeriv
 }
 
 // mergeRanges returns a finished writer for each of ranges. The bytes of its files depend only on the entries in that range.
-func mergeRanges(ctx context.Context, runs runsByIndex, ranges []indexRange, newPath func() string) ([]*storage.SplitWriter, error) {
+func mergeRanges(ctx context.Context, runs runsByIndex, ranges []indexRange, separatesRows bool, newPath func() string) ([]*storage.SplitWriter, error) {
 	outputs := make([]*storage.SplitWriter, len(ranges))
 	err := runInParallel(len(ranges), func(i int) error {
 		outputs[i] = storage.NewSplitWriter(func() (string, error) { return newPath(), nil })
-		outputs[i].OmitsFilters = ranges[i].OmitsFilter
+		outputs[i].OmitsFilters, outputs[i].SeparatesRows = ranges[i].OmitsFilter, separatesRows
 		err := storage.MergeRuns(ctx, outputs[i], ranges[i].Lower, ranges[i].Upper, runs[ranges[i].IndexID])
 		if err == nil {
 			_, err = outputs[i].Finish()
@@ -181,7 +181,7 @@ func DeriveIndexFiles(ctx context.Context, parameters []byte, inputPaths []strin
 	for _, sorter := range sorters {
 		runs.addRuns(sorter.runs)
 	}
-	outputs, err := mergeRanges(ctx, runs, derivation.Ranges, newPath)
+	outputs, err := mergeRanges(ctx, runs, derivation.Ranges, false, newPath)
 	var files []diskfile.WrittenFile
 	for _, output := range outputs {
 		finished, _ := output.Finish() // It has succeeded before.
@@ -197,6 +197,14 @@ func (s *entrySorter) addRowFile(tables map[uint32]*catalog.Table, path string) 
 	var row rowcodec.Row
 	var entry, value []byte
 	return storage.VisitTables(vfs.Default, []string{path}, nil, nil, func(key, encoded []byte) (err error) {
+		// An index of a large cell gets other entries than the leader's, which then sends its file.
+		if key[0] == storage.LargeCellByte {
+			return nil
+		} else if rowcodec.IsSeparatedRow(encoded) {
+			if encoded, err = rowcodec.GetOutline(encoded); err != nil {
+				return err
+			}
+		}
 		if indexID, _ := rowcodec.DecodeIndexID(key); table == nil {
 			if table = tables[indexID]; table == nil {
 				return fmt.Errorf("%s has rows of the unknown index %d", path, indexID)

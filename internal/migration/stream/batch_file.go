@@ -32,15 +32,33 @@ func moveRowsToFiles(ctx context.Context, epoch *commit.Epoch, schema *catalog.C
 	}
 	rows := sortRows(transaction.Rows)
 	output := &batchWriter{ctx: ctx, epoch: epoch, splitKeys: listSplitKeys(rows, earlierLastKeys)}
-	merger := &rowMerger{output: epoch.CompressRows(output), rows: rows}
-	err := storage.MergeSorters(ctx, merger, entries)
+	largeCellOutput := &batchWriter{ctx: ctx, epoch: epoch}
+	for _, key := range output.splitKeys {
+		largeCellOutput.splitKeys = append(largeCellOutput.splitKeys, storage.GetLargeCellBound(key))
+	}
+	rowWriter, release, err := epoch.Machine().NewRowWriter(output)
+	if err != nil {
+		return err
+	}
+	defer release()
+	rowWriter.LargeCellOutput = largeCellOutput
+	merger := &rowMerger{output: rowWriter, rows: rows}
+	err = storage.MergeSorters(ctx, merger, entries)
 	if err == nil {
 		err = merger.writeRowsBefore(nil)
 	}
+	if err == nil {
+		err = output.closeFile()
+	}
+	largeCellFiles, err := largeCellOutput.finish(err)
 	files, err := output.finish(err)
-	transaction.Rows, transaction.Files = nil, files
+	if err != nil {
+		epoch.DiscardFiles(largeCellFiles...)
+		return err
+	}
+	transaction.Rows, transaction.Files = nil, append(files, largeCellFiles...)
 	transaction.Counters = append(transaction.Counters, indexes.Counters()...)
-	return err
+	return nil
 }
 
 // minAppendedFileSize bounds the number of files of a batch.

@@ -84,5 +84,5 @@ func listOtherSpans(tables []*catalog.Table) (spans []logentry.Span) {
 		}
 		firstID = id + 1
 	}
-	return spans
+	return storage.AppendLargeCellSpans(spans)
 }

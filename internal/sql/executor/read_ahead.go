@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/txn"
+	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -85,20 +86,21 @@ func (r *readAhead) fill(b *batch) bool {
 	if r.isExhausted {
 		return false
 	}
-	b.copyEntries(r.iterator, r.entryCount)
+	b.copyEntries(r.iterator, r.entryCount, r.countsLargeCells)
 	r.isExhausted = b.isLast
 	r.filled <- b
 	return true
 }
 
-func (b *batch) copyEntries(iterator storage.Iterator, maxCount int) {
+func (b *batch) copyEntries(iterator storage.Iterator, maxCount int, countsLargeCells bool) {
 	// A panic fails only the statement, as it does in a sequential scan.
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			b.isLast, b.err = true, fmt.Errorf("panic while reading index entries: %v", recovered)
 		}
 	}()
-	for b.data, b.ends = b.data[:0], b.ends[:0]; len(b.ends) < maxCount && len(b.data) < batchSize; {
+	largeCellSize := 0
+	for b.data, b.ends = b.data[:0], b.ends[:0]; len(b.ends) < maxCount && len(b.data)+largeCellSize < batchSize; {
 		if !iterator.Next() {
 			b.isLast, b.err = true, iterator.Err()
 			return
@@ -108,9 +110,17 @@ func (b *batch) copyEntries(iterator storage.Iterator, maxCount int) {
 			b.isLast, b.isBeforeLargeEntry = true, b.err == nil
 			return
 		}
+		if countsLargeCells {
+			largeCellSize += rowcodec.GetLargeCellSize(value)
+		}
 		b.data = append(append(b.data, key...), value...)
 		b.ends = append(b.ends, [2]int{len(b.data) - len(value), len(b.data)})
 	}
+}
+
+// mayExceedBatch reports whether reading stored may join a row that is too large for a worker.
+func (r *rowReader) mayExceedBatch(stored []byte) bool {
+	return rowcodec.GetLargeCellSize(stored) > batchSize && r.mayReadLargeCells()
 }
 
 func (b *batch) evaluate(worker *expression.Worker, reader *rowReader, rows storage.Reader) {
@@ -121,6 +131,9 @@ func (b *batch) evaluate(worker *expression.Worker, reader *rowReader, rows stor
 	size := 0
 	for b.evaluatedCount = 0; b.evaluatedCount < len(b.ends) && size < 2*batchSize; b.evaluatedCount++ {
 		key, value := b.getEntry(b.evaluatedCount)
+		if reader.mayExceedBatch(value) {
+			return
+		}
 		worker.HasWarned = false
 		encoded, isMatch, err := reader.readEntry(worker.Context, rows, key, value)
 		for i := 0; isMatch && err == nil && i < len(reader.Precomputed); i++ {
@@ -145,13 +158,15 @@ func (b *batch) evaluate(worker *expression.Worker, reader *rowReader, rows stor
 // iterator, and then fetch, decode and filter its rows in parallel. The statement receives the rows in the order of the index.
 type readAhead struct {
 	// mutex guards iterator and isExhausted, and keeps filled in the order of the index.
-	mutex        sync.Mutex
-	iterator     storage.Iterator
-	isExhausted  bool
-	entryCount   int
-	free, filled chan *batch
-	stopped      chan struct{}
-	view         *statemachine.View
+	mutex       sync.Mutex
+	iterator    storage.Iterator
+	isExhausted bool
+	entryCount  int
+	// countsLargeCells is true if the size of a batch includes the cells that its workers may join.
+	countsLargeCells bool
+	free, filled     chan *batch
+	stopped          chan struct{}
+	view             *statemachine.View
 }
 
 // canReadAhead reports whether workers can evaluate the current pass, and would have enough to do.
@@ -181,6 +196,7 @@ func (s *scanRun) runReadAhead(ctx *expression.Context, cursor *txn.Cursor) (isE
 	r := &readAhead{entryCount: batchCost / s.getEntryCost(), free: make(chan *batch, batchCount), filled: make(chan *batch, batchCount), stopped: make(chan struct{})}
 	if workerCount >= minWorkerCount && memory.Grow(ctx, batchCount*batchMemory) == nil {
 		r.iterator, r.view = cursor.Share()
+		r.countsLargeCells = s.mayReadLargeCells()
 	}
 	if r.iterator == nil {
 		workerSlots.Release(int64(workerCount))

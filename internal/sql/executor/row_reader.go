@@ -23,15 +23,31 @@ type rowReader struct {
 	// computedCells is a copy of cells with the values of virtual columns. The cells themselves still locate the index entry.
 	cells, computedCells rowcodec.Row
 	// keyValues holds the bytes of cells if the index is covering.
-	keyValues, primaryKey, fetchedRow []byte
+	keyValues, primaryKey []byte
+	entry                 storedEntry
 }
 
-// readEntry evaluates an entry of the pass's index in a snapshot, and sets the registers if it matches. It returns the stored row if
-// it read it.
+// rowSource returns the whole row of which a stored form was read.
+type rowSource interface{ Row() ([]byte, error) }
+
+// storedEntry is the rowSource of readEntry.
+type storedEntry struct {
+	rows                   storage.Reader
+	key, stored            []byte
+	fetchedRow, decodedRow []byte
+}
+
+func (e *storedEntry) Row() (_ []byte, err error) {
+	e.decodedRow, err = storage.AppendRow(e.decodedRow[:0], e.rows, e.key, e.stored)
+	return e.decodedRow, err
+}
+
+// readEntry evaluates an entry of the pass's index in a snapshot, and sets the registers if it matches. It returns the row or its
+// outline if it read that.
 func (r *rowReader) readEntry(ctx *expression.Context, rows storage.Reader, key, value []byte) (encoded []byte, isMatch bool, err error) {
-	table := r.Source.Table
-	if r.pass.Index == table.Primary {
-		encoded, err = r.decompressIfNeeded(value)
+	table, entry := r.Source.Table, &r.entry
+	if entry.rows, entry.key, entry.stored = rows, key, nil; r.pass.Index == table.Primary {
+		entry.stored = value
 	} else if r.needsCells() {
 		if r.primaryKey, err = rowcodec.PrimaryKeyFromIndexEntry(r.primaryKey[:0], table, key, value); err != nil {
 			return nil, false, err
@@ -39,48 +55,89 @@ func (r *rowReader) readEntry(ctx *expression.Context, rows storage.Reader, key,
 		if r.isCovering {
 			err = r.decodeKeys(key, r.primaryKey)
 		} else {
-			encoded, err = r.fetchRow(rows)
+			err = r.fetchRow()
 		}
+	}
+	var deferred rowSource
+	if err == nil {
+		encoded, deferred, err = r.selectFilteredRow(entry.stored, entry)
 	}
 	if err == nil {
 		isMatch, err = r.match(ctx, encoded)
 	}
 	if isMatch {
-		err = r.decodeRemainingColumns(ctx)
+		encoded, err = r.completeRow(ctx, encoded, deferred)
 	}
 	return encoded, isMatch, err
 }
 
-// decompressIfNeeded returns an encoded row in which the cells that the scan reads are those of stored.
-func (r *rowReader) decompressIfNeeded(stored []byte) (_ []byte, err error) {
-	if !rowcodec.IsCompressedRow(stored) {
-		return stored, nil
+// selectFilteredRow returns an encoded row that has the cells of stored that the conditions read. deferred is source if a match needs more.
+func (r *rowReader) selectFilteredRow(stored []byte, source rowSource) (encoded []byte, deferred rowSource, err error) {
+	if !rowcodec.HasOutline(stored) {
+		return stored, nil, nil
 	}
-	if r.Computed == nil && r.Source.StoredRow == nil && r.pass.Sample == nil && r.pass.Repeated == nil {
-		outline, err := rowcodec.GetOutline(stored)
-		if err == nil {
-			err = r.decodeCells(outline)
-		}
-		if err != nil || !slices.ContainsFunc(r.Decoded, r.mayBeOmitted) && !slices.ContainsFunc(r.DirectColumns, r.mayBeOmitted) {
-			return outline, err
-		}
+	outline, err := rowcodec.GetOutline(stored)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case !r.decodeOutline(outline) || r.mayOmitAny(r.Decoded[:r.FilterColumnCount]) || r.filter != nil && r.mayOmitAny(r.filter.Decoded):
+		encoded, err = source.Row()
+		return encoded, nil, err
+	case r.mayOmitAny(r.Decoded[r.FilterColumnCount:]) || r.mayOmitAny(r.DirectColumns):
+		return outline, source, nil
 	}
-	r.fetchedRow, err = rowcodec.AppendDecompressedRow(r.fetchedRow[:0], stored)
-	return r.fetchedRow, err
+	return outline, nil, nil
 }
 
-// mayBeOmitted reports whether the outline in r.cells may lack the value of a column.
-func (r *rowReader) mayBeOmitted(id expression.ColumnID) bool {
-	columnIndex := id - r.Source.Output[0].ID
-	return r.cells[columnIndex] == nil && r.Source.Table.Columns[columnIndex].Type.MaxSize() >= rowcodec.MinLargeCellSize
+// isOutlineSufficient reports whether outline has all cells that the scan reads.
+func (r *rowReader) isOutlineSufficient(outline []byte) bool {
+	return r.decodeOutline(outline) && !r.mayOmitAny(r.Decoded) && !r.mayOmitAny(r.DirectColumns) && (r.filter == nil || !r.mayOmitAny(r.filter.Decoded))
 }
 
-func (r *rowReader) fetchRow(rows storage.Reader) (_ []byte, err error) {
-	var isFound bool
-	if r.fetchedRow, isFound, err = rows.Get(r.fetchedRow[:0], r.primaryKey); err == nil && !isFound {
+// decodeOutline reports false if the scan may read any cell. It leaves an error to the decoding of the whole row.
+func (r *rowReader) decodeOutline(outline []byte) bool {
+	return r.readsListedColumns() && r.decodeCells(outline) == nil
+}
+
+func (r *rowReader) readsListedColumns() bool {
+	return r.Computed == nil && r.Source.StoredRow == nil && r.pass.Sample == nil && r.pass.Repeated == nil
+}
+
+// mayOmitAny reports whether the outline in r.cells may lack the value of one of the columns.
+func (r *rowReader) mayOmitAny(ids []expression.ColumnID) bool {
+	return slices.ContainsFunc(ids, func(id expression.ColumnID) bool { return r.cells[id-r.Source.Output[0].ID] == nil && r.mayBeLarge(id) })
+}
+
+func (r *rowReader) mayBeLarge(id expression.ColumnID) bool {
+	return r.Source.Table.Columns[id-r.Source.Output[0].ID].Type.MaxSize() >= rowcodec.MinLargeCellSize
+}
+
+// mayReadLargeCells reports false if every outline is sufficient.
+func (r *rowReader) mayReadLargeCells() bool {
+	return !r.readsListedColumns() || slices.ContainsFunc(r.Decoded, r.mayBeLarge) || slices.ContainsFunc(r.DirectColumns, r.mayBeLarge)
+}
+
+// completeRow follows a match of encoded, and returns the row that replaces it. deferred is a result of selectFilteredRow.
+func (r *rowReader) completeRow(ctx *expression.Context, encoded []byte, deferred rowSource) (_ []byte, err error) {
+	if deferred != nil {
+		if encoded, err = deferred.Row(); err == nil {
+			err = r.decodeCells(encoded)
+		}
+	}
+	if err == nil {
+		err = r.decodeRemainingColumns(ctx)
+	}
+	return encoded, err
+}
+
+// fetchRow makes r.entry that of r.primaryKey.
+func (r *rowReader) fetchRow() (err error) {
+	entry, isFound := &r.entry, false
+	if entry.fetchedRow, isFound, err = storage.GetUnjoined(entry.rows, entry.fetchedRow[:0], r.primaryKey); err == nil && !isFound {
 		err = fmt.Errorf("index %s of table %s has an entry for the missing row %x", r.pass.Index.Name, r.Source.Table.QualifiedName(), r.primaryKey)
 	}
-	return r.fetchedRow, err
+	entry.key, entry.stored = r.primaryKey, entry.fetchedRow
+	return err
 }
 
 func (r *rowReader) decodeCells(encoded []byte) (err error) {

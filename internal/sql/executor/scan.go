@@ -203,10 +203,10 @@ func (s *scanRun) readSpans(ctx *expression.Context, spans []keyrange.Span) (err
 
 func (s *scanRun) readByPrimaryKey(ctx *expression.Context, primaryKey []byte) (err error) {
 	var encoded []byte
-	if encoded, err = s.state.Transaction.Get(ctx, s.Source.Table, primaryKey, s.options); encoded != nil && err == nil {
+	if encoded, err = s.state.Transaction.GetRowOrOutline(ctx, s.Source.Table, primaryKey, s.options, s.isOutlineSufficient); encoded != nil && err == nil {
 		ctx.ExaminedRowCount++
 		var isMatch bool
-		if isMatch, err = s.visitRow(ctx, primaryKey, encoded); !isMatch && err == nil && (s.state.Writes || len(s.spans) > 1) { // MySQL keeps the one row of a query locked.
+		if isMatch, err = s.visitRow(ctx, primaryKey, encoded, nil); !isMatch && err == nil && (s.state.Writes || len(s.spans) > 1) { // MySQL keeps the one row of a query locked.
 			s.state.Transaction.UnlockRow(primaryKey)
 		}
 	}
@@ -295,17 +295,18 @@ func (s *scanRun) getEntryCost() int {
 func (s *scanRun) visitEntry(ctx *expression.Context, cursor *txn.Cursor) (isMatch bool, err error) {
 	ctx.ExaminedRowCount++
 	var encoded []byte
+	var deferred rowSource
 	switch err = ctx.Err(); {
 	case err != nil || !s.needsCells():
 	case s.isCovering && cursor.IndexKey() != nil:
 		err = s.decodeKeys(cursor.IndexKey(), cursor.PrimaryKey())
 	default:
 		if encoded, err = cursor.GetStoredRow(); err == nil {
-			encoded, err = s.decompressIfNeeded(encoded)
+			encoded, deferred, err = s.selectFilteredRow(encoded, cursor)
 		}
 	}
 	if err == nil {
-		isMatch, err = s.visitRow(ctx, cursor.PrimaryKey(), encoded)
+		isMatch, err = s.visitRow(ctx, cursor.PrimaryKey(), encoded, deferred)
 	}
 	if !isMatch && err == nil {
 		cursor.UnlockRow()
@@ -313,8 +314,8 @@ func (s *scanRun) visitEntry(ctx *expression.Context, cursor *txn.Cursor) (isMat
 	return isMatch, err
 }
 
-// visitRow emits a row if it matches. encoded is nil if the cells are already decoded, or not needed.
-func (s *scanRun) visitRow(ctx *expression.Context, primaryKey, encoded []byte) (isMatch bool, err error) {
+// visitRow emits a row if it matches. encoded is nil if the cells are already decoded, or not needed. deferred may be nil.
+func (s *scanRun) visitRow(ctx *expression.Context, primaryKey, encoded []byte, deferred rowSource) (isMatch bool, err error) {
 	if s.IsUnion {
 		if _, isRepeated := s.returnedKeys[string(primaryKey)]; isRepeated {
 			return true, nil
@@ -327,7 +328,7 @@ func (s *scanRun) visitRow(ctx *expression.Context, primaryKey, encoded []byte) 
 		s.returnedKeys[string(primaryKey)], err = struct{}{}, s.memory.Grow(ctx, len(primaryKey)+expression.EntryOverhead)
 	}
 	if err == nil {
-		err = s.decodeRemainingColumns(ctx)
+		encoded, err = s.completeRow(ctx, encoded, deferred)
 	}
 	if err == nil {
 		err = s.emitRow(ctx, primaryKey, encoded)

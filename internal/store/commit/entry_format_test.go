@@ -13,7 +13,7 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-func TestRowsOfEntriesAndFilesAreCompressed(t *testing.T) {
+func TestRowsOfEntriesAndFilesAreSeparatedAndCompressed(t *testing.T) {
 	node := committest.Start(t)
 	epoch := node.WaitForEpoch(t)
 	row := rowcodec.AppendRow(nil, &catalog.Table{Columns: make([]catalog.Column, 1)}, rowcodec.Row{make([]byte, 4000)})
@@ -27,8 +27,15 @@ func TestRowsOfEntriesAndFilesAreCompressed(t *testing.T) {
 	require.NoError(t, err)
 	for range 2 {
 		require.True(t, iterator.Next())
-		require.True(t, rowcodec.IsCompressedRow(iterator.StoredValue()))
+		require.True(t, rowcodec.IsSeparatedRow(iterator.StoredValue()))
 		require.Equal(t, row, iterator.Value())
+	}
+	require.NoError(t, iterator.Close())
+	iterator, err = view.NewIterator(storage.GetLargeCellBound(getKey(0)), storage.GetLargeCellBound(getKey(9)))
+	require.NoError(t, err)
+	for range 2 {
+		require.True(t, iterator.Next())
+		require.True(t, rowcodec.IsCompressedRow(iterator.StoredValue()))
 	}
 	require.NoError(t, iterator.Close())
 	require.NoError(t, storage.VisitKeys(view.Reader, slices.All([][]byte{getKey(1), getKey(2)}), func(_ int, value []byte, _ bool) bool {

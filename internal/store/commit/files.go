@@ -32,9 +32,11 @@ func (e *Epoch) NewSorter(memoryBudget int) *storage.Sorter {
 	return storage.NewSorter(filepath.Dir(e.NewFilePath()), memoryBudget)
 }
 
-// NewSplitWriter returns a writer of sstables to pass to ReplicateOutput.
+// NewSplitWriter returns a writer of sstables to pass to ReplicateOutput. Its rows must replace no others.
 func (e *Epoch) NewSplitWriter() *storage.SplitWriter {
-	return storage.NewSplitWriter(func() (string, error) { return e.NewFilePath(), nil })
+	output := storage.NewSplitWriter(func() (string, error) { return e.NewFilePath(), nil })
+	output.SeparatesRows = e.SupportsFeature(logentry.FeatureLargeCellKeys)
+	return output
 }
 
 // WriteFiles replicates, as sstables, the ascending keys that write produces.
@@ -57,7 +59,12 @@ func (e *Epoch) writeFiles(ctx context.Context, admit admitFunc, write func(outp
 		return nil, err
 	}
 	output := e.NewSplitWriter()
-	if err := write(e.CompressRows(output)); err != nil {
+	rows, release, err := e.pipeline.machine.NewRowWriter(output)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if err := write(rows); err != nil {
 		output.Abort()
 		return nil, err
 	}

@@ -73,6 +73,7 @@ func (d *Decoder) readHeader(t *Transaction) {
 	flags := d.readNumber()
 	t.CommitTime = time.UnixMicro(int64(d.readNumber()))
 	t.Conditions.NoTables = flags&hasNoTablesCondition != 0
+	t.HasExactBeforeImages = flags&hasExactBeforeImages != 0
 	t.RequestHash = flags&hasHashRequest != 0
 	if flags&hasGTIDs != 0 {
 		t.GTIDs = *d.readGTIDSet()

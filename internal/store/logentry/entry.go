@@ -9,13 +9,20 @@ type Entry struct {
 	// consensus itself appends.
 	Data []byte
 	// StoredWrites is nil, or the result of statemachine.PrepareWrites for Data.
-	StoredWrites []Write
+	StoredWrites *StoredWrites
 	// FilePaths are the local paths of the files that were proposed with the
 	// entry. The state machine links them and never removes them.
 	FilePaths []string
 	// Configuration is non-nil when the entry changes the consensus
 	// membership. The state machine stores it without interpreting it.
 	Configuration []byte
+}
+
+// StoredWrites are the changes of an entry in their stored form.
+type StoredWrites struct {
+	Writes []Write
+	// RowFormatVersion is the result of storage.DB.GetRowFormatVersion for which they are valid.
+	RowFormatVersion uint64
 }
 
 // FileReference names a file that a quorum of members has synced.

@@ -29,6 +29,8 @@ const (
 	FeatureMinimumRate Feature = 12
 	// FeatureCompressedLogs: every member reads compressed Raft entries, and none returns to a release that cannot read its compressed binlog files.
 	FeatureCompressedLogs Feature = 12
+	// FeatureLargeCellKeys: every member reads rows whose large cells are stored under keys of their own.
+	FeatureLargeCellKeys Feature = 12
 	// FeatureTermProofs: every leader accepts a forwarded request with a consensus.TermProof.
 	FeatureTermProofs Feature = 12
 	// FeatureManagedReverseStream: every member keeps state.Fence.ChannelControl, and obeys binlogserver.ReverseLimitRecordName.

@@ -50,7 +50,7 @@ type applier struct {
 	// are collected in ingestedSpans.
 	batch         storage.Batch
 	ingestedSpans []logentry.Span
-	compressor    storage.RowCompressor
+	rows          *storage.RowWriter
 	receiptBuffer []byte
 	// isObserved is true if a transaction concerns the Observer. observedFileBytes is the size of the files of those transactions.
 	isObserved        bool
@@ -63,6 +63,11 @@ func (a *applier) applyPrefix(entries []logentry.Entry) (entryCount int, err err
 	m := a.machine
 	before := m.State()
 	a.state, a.isObserved, a.observedFileBytes = before, false, 0
+	if data := entries[0].Data; before.HasAppliedVersion12 || len(data) > 0 && data[0] >= byte(logentry.FeatureLargeCellKeys) {
+		if err := m.generation.db.EnableSeparation(); err != nil {
+			return 0, err
+		}
+	}
 	if len(entries[0].FilePaths) > 0 {
 		entryCount, err = 1, a.ingestEntry(entries[0])
 	} else {
@@ -91,6 +96,7 @@ func (a *applier) commitEntries(entries []logentry.Entry) (entryCount int, err e
 	}
 	db := a.machine.generation.db
 	a.batch = db.NewBatch(size + size/16 + 1024)
+	a.rows = db.NewRowWriter(a.batch)
 	hashRequestCount := a.state.HashRequestCount
 	for i, entry := range entries[:entryCount] {
 		if _, err := a.addEntry(entry); err != nil {
@@ -132,6 +138,9 @@ func (a *applier) addEntry(entry logentry.Entry) (acceptedCount int, err error) 
 		a.metadata[configurationKey] = a.state.Configuration
 	}
 
+	if entry.StoredWrites != nil && entry.StoredWrites.RowFormatVersion != a.machine.generation.db.GetRowFormatVersion() {
+		entry.StoredWrites = nil
+	}
 	t, decoder := &a.transaction, &a.decoder
 	var rejectedPositions []int
 	decoder.Reset(entry.Data)
@@ -207,7 +216,7 @@ func (a *applier) addTransaction(t *logentry.Transaction, after *State, entry *l
 	if entry.StoredWrites != nil {
 		return nil
 	}
-	spans := ListDeletedSpans(t, retiredIDs)
+	spans := storage.AppendLargeCellSpans(ListDeletedSpans(t, retiredIDs))
 	if len(t.Files) > 0 {
 		a.ingestedSpans = spans
 		return nil
@@ -217,16 +226,8 @@ func (a *applier) addTransaction(t *logentry.Transaction, after *State, entry *l
 			return err
 		}
 	}
-	var output storage.Writer = a.batch
-	if a.state.CompressesRows {
-		a.compressor.Output, output = a.batch, &a.compressor
-	}
-	for i := range t.Rows {
-		if err := writeKey(output, t.Rows[i].Key, t.Rows[i].After); err != nil {
-			return err
-		}
-	}
-	return copyWrites(output, t.Writes)
+	a.rows.Compresses = a.state.CompressesRows
+	return writeRows(a.rows, t)
 }
 
 // ListDeletedSpans returns the union of t.DeleteSpans and the key ranges of retiredIDs, as sorted

@@ -198,6 +198,20 @@ func (m *Machine) useDatabase(use func(*storage.DB) error) error {
 	return use(current.generation.db)
 }
 
+// NewRowWriter is storage.DB.NewRowWriter for the files of a later entry. It must not be used after release.
+func (m *Machine) NewRowWriter(output storage.Writer) (_ *storage.RowWriter, release func(), _ error) {
+	current, err := m.acquireVersion()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer current.release()
+	generation := current.generation
+	generation.referenceCount.Add(1)
+	writer := generation.db.NewRowWriter(output)
+	writer.Compresses = current.state.CompressesRows
+	return writer, generation.release, nil
+}
+
 // DurableIndex returns an applied index that survives a power loss; 0 after the Machine has stopped.
 func (m *Machine) DurableIndex() uint64 {
 	var durable position

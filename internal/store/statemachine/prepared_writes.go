@@ -1,51 +1,70 @@
 package statemachine
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/storage"
 )
 
-// PrepareWrites does the part of an entry's apply that depends on no state, so it can run concurrently and before the entry is
+// PrepareWrites does the part of an entry's apply that depends only on the format of rows, so it can run concurrently and before the entry is
 // committed. It returns the last change of each key, in its stored form and in key order, which memtables favor. The result is nil
 // if the order of the entry's changes matters, or if data is malformed. See journal/prepared-apply.md.
-func (*Machine) PrepareWrites(data []byte) []logentry.Write { return listStoredWrites(data, nil) }
+func (m *Machine) PrepareWrites(data []byte) (prepared *logentry.StoredWrites) {
+	_ = m.useDatabase(func(db *storage.DB) error { // Apply reports that the Machine has stopped.
+		prepared = listStoredWrites(db, data, nil)
+		return nil
+	})
+	return prepared
+}
 
 // listStoredWrites is PrepareWrites without the transactions at rejectedPositions.
-func listStoredWrites(data []byte, rejectedPositions []int) []logentry.Write {
+func listStoredWrites(db *storage.DB, data []byte, rejectedPositions []int) *logentry.StoredWrites {
 	if len(data) == 0 || data[0] < logentry.CompressedRowsFormatVersion {
 		return nil
 	}
 	var t logentry.Transaction
 	var decoder logentry.Decoder
-	var writes []logentry.Write
+	var stored logentry.WriteList
+	version := db.GetRowFormatVersion()
+	output := db.NewRowWriter(&stored)
+	output.Compresses = true
 	decoder.Reset(data)
 	for position := 0; decoder.Next(&t); position++ {
-		if t.Catalog != nil || len(t.DeleteSpans)+len(t.Files) > 0 {
+		if t.Catalog != nil || len(t.DeleteSpans)+len(t.Files) > 0 || !slices.Contains(rejectedPositions, position) && writeRows(output, &t) != nil {
 			return nil
 		}
-		if slices.Contains(rejectedPositions, position) {
-			continue
-		}
-		for _, row := range t.Rows {
-			writes = append(writes, logentry.Write{Key: row.Key, Value: row.After, Delete: row.After == nil})
-		}
-		writes = append(writes, t.Writes...)
 	}
-	stored := logentry.WriteList{Writes: make([]logentry.Write, 0, len(writes))}
-	if decoder.Err() != nil || copyWrites(&storage.RowCompressor{Output: &stored}, logentry.SortWrites(writes)) != nil {
+	if decoder.Err() != nil {
 		return nil
 	}
-	return stored.Writes
+	return &logentry.StoredWrites{Writes: logentry.SortWrites(stored.Writes), RowFormatVersion: version}
 }
 
 // addStoredWrites adds entry.StoredWrites to the batch, without the changes of the transactions at rejectedPositions.
 func (a *applier) addStoredWrites(entry logentry.Entry, rejectedPositions []int) error {
 	if len(rejectedPositions) > 0 {
-		return copyWrites(a.batch, listStoredWrites(entry.Data, rejectedPositions))
+		if entry.StoredWrites = listStoredWrites(a.machine.generation.db, entry.Data, rejectedPositions); entry.StoredWrites == nil {
+			return fmt.Errorf("the rows of entry %d cannot be encoded", entry.Index)
+		}
 	}
-	return copyWrites(a.batch, entry.StoredWrites)
+	return copyWrites(a.batch, entry.StoredWrites.Writes)
+}
+
+// writeRows passes the Rows and Writes of t to output.
+func writeRows(output *storage.RowWriter, t *logentry.Transaction) (err error) {
+	for i := range t.Rows {
+		if row := &t.Rows[i]; t.HasExactBeforeImages {
+			err = output.Replace(row.Key, row.Before, row.After)
+		} else {
+			err = writeKey(output, row.Key, row.After)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return copyWrites(output, t.Writes)
 }
 
 func copyWrites(output storage.Writer, writes []logentry.Write) (err error) {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ type DB struct {
 	stopCacheLimiter func()
 	compactions      *compactionScheduler
 	pacer            *pacer
+	separation       separationRegistry
 	// unreclaimedBytes is the size of the largest key range that the last ReclaimSpace lacked the space to compact.
 	unreclaimedBytes atomic.Uint64
 	// rows is nil without Options.CachesRows, and after ReleaseRowCache.
@@ -71,7 +73,12 @@ func Open(directory string, options Options) (*DB, error) {
 		return nil, fmt.Errorf("open storage in %s: %w", directory, classifyError(directory, err))
 	}
 	opened := &DB{pebbleReader: pebbleReader{reader: db}, db: db, emptyRanges: newEmptyRangeCache(db), filesystem: options.FS, directory: directory, failure: failure, blockCache: pebbleOptions.Cache}
-	opened.compactions = compactions
+	opened.compactions, opened.separation.db = compactions, db
+	if !options.readOnly && !options.disableBackgroundWork {
+		if err := opened.separation.reload(); err != nil {
+			return nil, errors.Join(fmt.Errorf("open storage in %s: %w", directory, err), db.Close())
+		}
+	}
 	boundaries.db.Store(db)
 	if opened.pacer = pacer; options.PacesWrites {
 		pacer.db.Store(db)
@@ -183,6 +190,9 @@ func (d *DB) FlushConcurrently() error {
 
 // Ingest atomically and durably adds sstables that do not overlap each other, and removes paths.
 func (d *DB) Ingest(paths []string) error {
+	if err := d.raiseInlineLimit(paths); err != nil {
+		return err
+	}
 	// Without the flush, a crash could keep the files and lose an earlier batch.
 	if err := d.Flush(); err != nil {
 		return err
@@ -190,7 +200,10 @@ func (d *DB) Ingest(paths []string) error {
 	d.rows.Load().recordUnknownKeys(d.emptyRanges.getNextVersion())
 	d.emptyRanges.beginIngestion()
 	defer d.emptyRanges.endWrite()
-	return d.db.Ingest(context.Background(), paths)
+	if err := d.db.Ingest(context.Background(), paths); err != nil {
+		return err
+	}
+	return d.separation.reload()
 }
 
 // Checkpoint creates directory with hard links to the durable state. It omits unflushed batches.
@@ -214,9 +227,14 @@ func (d *DB) GetDurable(key []byte) ([]byte, error) {
 	return value, errors.Join(err, iterator.Close())
 }
 
-// EstimateSize returns the approximate bytes on disk of the flushed keys of [start, end].
+// EstimateSize returns the approximate bytes on disk of the flushed rows of [start, end], with their large cells.
 func (d *DB) EstimateSize(start, end []byte) (uint64, error) {
-	return d.db.EstimateDiskUsage(start, end)
+	size, err := d.db.EstimateDiskUsage(start, end)
+	if err != nil || !d.IsSeparating() || bytes.Compare(end, []byte{LargeCellByte}) > 0 {
+		return size, err
+	}
+	largeSize, err := d.db.EstimateDiskUsage(GetLargeCellBound(start), GetLargeCellBound(end))
+	return size + largeSize, err
 }
 
 // Statistics describe the work of a DB since it was opened, and its size.
@@ -273,12 +291,15 @@ type Snapshot struct {
 // NewSnapshot returns a Snapshot of the batches committed so far.
 func (d *DB) NewSnapshot() Snapshot {
 	version := d.emptyRanges.getVisibleVersion()
-	return Snapshot{pebbleReader{d.db.NewSnapshot(), d.emptyRanges, version}, &d.rows}
+	return Snapshot{pebbleReader{d.db.NewSnapshot(), d.emptyRanges, version, d.IsSeparating()}, &d.rows}
 }
 
 // Get implements Reader.
-func (s Snapshot) Get(dst, key []byte) ([]byte, bool, error) {
-	return s.rows.Load().readKey(s.pebbleReader, s.pebbleReader.Get, dst, key)
+func (s Snapshot) Get(dst, key []byte) ([]byte, bool, error) { return readRow(s.GetUnjoined, dst, key) }
+
+// GetUnjoined implements UnjoinedReader.
+func (s Snapshot) GetUnjoined(dst, key []byte) ([]byte, bool, error) {
+	return s.rows.Load().readKey(s.pebbleReader, s.pebbleReader.GetUnjoined, dst, key)
 }
 
 // IsCached reports whether the row cache has a version of key. It may be called after Close.

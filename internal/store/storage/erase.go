@@ -43,13 +43,13 @@ func RewriteMetadata(filesystem vfs.FS, directory string, convert func(key, valu
 }
 
 // copySpan writes the current values of span to a new sstable at path. Those of metadata pass through convert.
-func copySpan(reader Reader, span pebble.KeyRange, filesystem vfs.FS, path string, convert func(key, value []byte) ([]byte, error)) error {
+func copySpan(reader *DB, span pebble.KeyRange, filesystem vfs.FS, path string, convert func(key, value []byte) ([]byte, error)) error {
 	writer, err := NewTableWriterOn(filesystem, path)
 	if err != nil {
 		return err
 	}
 	defer writer.Abort()
-	iterator, err := reader.NewIterator(span.Start, span.End)
+	iterator, err := reader.NewUnjoinedIterator(span.Start, span.End)
 	if err != nil {
 		return err
 	}

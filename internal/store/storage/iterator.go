@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -23,8 +24,10 @@ type pebbleIterator struct {
 	reverse, started bool
 	// err keeps an error that a later seek would clear in iterator.
 	err error
-	// decompressedRow is empty after each move.
-	decompressedRow []byte
+	// restoredRow is the decompressed or joined value. It is empty after each move.
+	restoredRow []byte
+	isUnjoined  bool
+	largeCells  largeCellCursor
 
 	// cache is nil if the fields below are unused. version is that of the snapshot.
 	cache   *emptyRangeCache
@@ -50,7 +53,7 @@ type pebbleIterator struct {
 
 // reset prepares a scan of [lower, upper) in reader.
 func (i *pebbleIterator) reset(reader pebbleReader, lower, upper []byte, reverse bool) {
-	i.reverse, i.started, i.cache, i.recordedCount = reverse, false, nil, 0
+	i.reverse, i.started, i.cache, i.recordedCount, i.largeCells.scannedCount = reverse, false, nil, 0, 0
 	if reader.cache != nil && upper != nil {
 		if i.snapshot = reader.reader; i.lower == nil {
 			i.lower, i.upper, i.position = i.keyBuffers[0][:], i.keyBuffers[1][:], i.keyBuffers[2][:]
@@ -79,12 +82,15 @@ func (i *pebbleIterator) renewIfOld() bool {
 	if err != nil {
 		return false // The old iterator stays usable.
 	}
-	_ = i.iterator.Close() // Each move has reported its own error.
+	_, _ = i.iterator.Close(), i.largeCells.close() // Each move has reported its own error.
 	i.iterator, i.stepCount, i.readDuration, i.renewalTime = replacement, 0, 0, time.Now().Add(maxIteratorAge)
 	return true
 }
 
 func (i *pebbleIterator) Next() bool {
+	if !i.reverse {
+		i.largeCells.scannedCount++
+	}
 	switch {
 	case i.err != nil:
 		return false
@@ -104,7 +110,7 @@ func (i *pebbleIterator) Next() bool {
 }
 
 func (i *pebbleIterator) Seek(key []byte) bool {
-	switch i.started = true; {
+	switch i.started, i.largeCells.scannedCount = true, 0; {
 	case i.err != nil:
 		return false
 	case i.cache == nil:
@@ -219,7 +225,7 @@ func (i *pebbleIterator) recordPassedRange(isValid bool, stepCount int) {
 }
 
 func (i *pebbleIterator) checkMove(valid bool) bool {
-	i.decompressedRow = i.decompressedRow[:0]
+	i.restoredRow = i.restoredRow[:0]
 	if !valid {
 		i.err = i.iterator.Error()
 	}
@@ -230,13 +236,16 @@ func (i *pebbleIterator) Key() []byte { return i.iterator.Key() }
 
 func (i *pebbleIterator) Value() []byte {
 	stored := i.StoredValue()
-	if !isCompressedRow(i.Key(), stored) {
+	switch key := i.Key(); {
+	case len(i.restoredRow) > 0:
+	case isCompressedRow(key, stored):
+		i.restoredRow, i.err = rowcodec.AppendDecompressedRow(i.restoredRow, stored)
+	case isSeparatedRow(key, stored) && !i.isUnjoined:
+		i.restoredRow, i.err = i.largeCells.joinRow(i.statement, i.iterator, i.restoredRow, stored)
+	default:
 		return stored
 	}
-	if len(i.decompressedRow) == 0 {
-		i.decompressedRow, i.err = rowcodec.AppendDecompressedRow(i.decompressedRow, stored)
-	}
-	return i.decompressedRow
+	return i.restoredRow
 }
 
 func (i *pebbleIterator) StoredValue() []byte {
@@ -252,7 +261,7 @@ func (i *pebbleIterator) Err() error { return i.err }
 
 func (i *pebbleIterator) Close() error {
 	if i.iterator != nil {
-		if err := i.iterator.Close(); i.err == nil {
+		if err := cmp.Or(i.iterator.Close(), i.largeCells.close()); i.err == nil {
 			i.err = err
 		}
 		i.iterator = nil

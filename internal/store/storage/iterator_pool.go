@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/transload/transload/internal/base/generic"
 )
 
 const (
@@ -30,8 +32,8 @@ type IteratorPool struct {
 	snapshot  *Snapshot
 	idle      []*pooledIterator
 	readCount int
-	// searchedPrefixHash is the hash of the last key that the row cache lacked, without its last byte.
-	searchedPrefixHash uint64
+	// searchedPrefixHashes has the hash of the last row key and large cell key that the row cache lacked, without the last byte.
+	searchedPrefixHashes [2]uint64
 }
 
 // NewIteratorPool returns an empty pool.
@@ -73,9 +75,14 @@ func (i *pooledIterator) Close() error {
 
 // Get implements Reader.
 func (p *IteratorPool) Get(dst, key []byte) ([]byte, bool, error) {
+	return readRow(p.GetUnjoined, dst, key)
+}
+
+// GetUnjoined implements UnjoinedReader.
+func (p *IteratorPool) GetUnjoined(dst, key []byte) ([]byte, bool, error) {
 	switch p.readCount++; {
 	case p.snapshot == nil:
-		return p.reader.Get(dst, key)
+		return GetUnjoined(p.reader, dst, key)
 	case p.readCount > maxCachedReadCount:
 		return p.seekKey(dst, key)
 	}
@@ -85,14 +92,15 @@ func (p *IteratorPool) Get(dst, key []byte) ([]byte, bool, error) {
 // searchKey uses an iterator only for a key near the previous one, whose blocks it then has in place. An iterator reads every
 // sorted run, whereas Pebble's Get ends at the first one that has the key.
 func (p *IteratorPool) searchKey(dst, key []byte) ([]byte, bool, error) {
-	previousHash := p.searchedPrefixHash
-	if p.searchedPrefixHash = xxhash.Sum64(key[:max(len(key)-1, 0)]); p.searchedPrefixHash == previousHash {
+	hash := &p.searchedPrefixHashes[generic.IfElse(isLargeCellKey(key), 1, 0)]
+	previousHash := *hash
+	if *hash = xxhash.Sum64(key[:max(len(key)-1, 0)]); *hash == previousHash {
 		return p.seekKey(dst, key)
 	}
 	if isDiskActive() {
 		defer func(startTime time.Time) { excludeDiskWait(p.Statement, time.Since(startTime)) }(time.Now())
 	}
-	return p.snapshot.pebbleReader.Get(dst, key)
+	return p.snapshot.pebbleReader.GetUnjoined(dst, key)
 }
 
 func (p *IteratorPool) seekKey(dst, key []byte) (_ []byte, found bool, err error) {
@@ -102,7 +110,9 @@ func (p *IteratorPool) seekKey(dst, key []byte) (_ []byte, found bool, err error
 	}
 	// A key is its own prefix, so this finds exactly key or nothing.
 	if found = i.checkMove(i.iterator.SeekPrefixGE(key)); found {
-		dst = append(dst, i.Value()...)
+		if stored := i.StoredValue(); i.err == nil {
+			dst, i.err = appendDecompressed(dst, key, stored)
+		}
 	}
 	if isDiskActive() {
 		i.updateStatistics()

@@ -1,7 +1,7 @@
 package storage
 
 import (
-	"errors"
+	"cmp"
 	"iter"
 )
 
@@ -20,18 +20,14 @@ func VisitKeys(reader Reader, keys iter.Seq2[int, []byte], visit func(index int,
 		if openError != nil {
 			return openError
 		}
-		defer func() { err = errors.Join(err, iterator.Close()) }()
-		get = func(key []byte) ([]byte, bool, error) {
+		rows := &pebbleIterator{iterator: iterator}
+		defer func() { err = cmp.Or(err, rows.Close()) }()
+		get = func(key []byte) (value []byte, found bool, _ error) {
 			// A key is its own prefix, so this finds exactly key or nothing.
-			if !iterator.SeekPrefixGE(key) {
-				return nil, false, iterator.Error()
+			if found = rows.checkMove(iterator.SeekPrefixGE(key)); found {
+				value = rows.Value()
 			}
-			value, err := iterator.ValueAndErr()
-			if err == nil && isCompressedRow(key, value) {
-				buffer, err = appendValue(buffer[:0], key, value)
-				value = buffer
-			}
-			return value, true, err
+			return value, found, rows.err
 		}
 	}
 	for index, key := range keys {

@@ -22,6 +22,12 @@ type Reader interface {
 	NewReverseIterator(lower, upper []byte) (Iterator, error)
 }
 
+// UnjoinedReader is implemented by the Readers that can skip the large cells of a separated row.
+type UnjoinedReader interface {
+	// GetUnjoined is Get, except that it does not join a row; see rowcodec.IsSeparatedRow and AppendRow.
+	GetUnjoined(dst, key []byte) (value []byte, found bool, err error)
+}
+
 // Iterator moves through keys in one direction. It starts before its first key. Key and Value are
 // valid until the next move, and must not be modified.
 type Iterator interface {
@@ -33,7 +39,7 @@ type Iterator interface {
 	Key() []byte
 	// Value returns nil if the read fails, and Err then returns the cause.
 	Value() []byte
-	// StoredValue is Value, except that it does not decompress a row; see rowcodec.IsCompressedRow.
+	// StoredValue is Value, except that it does not decompress or join a row; see rowcodec.HasOutline and AppendRow.
 	StoredValue() []byte
 	Err() error
 	// Close releases the iterator and returns Err.
@@ -46,9 +52,15 @@ type pebbleReader struct {
 	// cache is nil unless reader is a snapshot, which includes the writes up to version.
 	cache   *emptyRangeCache
 	version uint64
+	// hidesLargeCells makes an iterator without an upper bound end before the keys of large cells.
+	hidesLargeCells bool
 }
 
 func (r pebbleReader) Get(dst, key []byte) ([]byte, bool, error) {
+	return readRow(r.GetUnjoined, dst, key)
+}
+
+func (r pebbleReader) GetUnjoined(dst, key []byte) ([]byte, bool, error) {
 	value, closer, err := r.reader.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return dst, false, nil
@@ -56,7 +68,7 @@ func (r pebbleReader) Get(dst, key []byte) ([]byte, bool, error) {
 	if err != nil {
 		return dst, false, err
 	}
-	value, err = appendValue(dst, key, value)
+	value, err = appendDecompressed(dst, key, value)
 	return value, err == nil, errors.Join(err, closer.Close())
 }
 
@@ -68,11 +80,24 @@ func (r pebbleReader) NewReverseIterator(lower, upper []byte) (Iterator, error) 
 	return r.openIterator(lower, upper, true)
 }
 
+// NewUnjoinedIterator is NewIterator, except that it joins no row. A copy of all its keys and values is a copy of the database.
+func (d *DB) NewUnjoinedIterator(lower, upper []byte) (Iterator, error) {
+	iterator, err := d.NewIterator(lower, upper)
+	if err == nil {
+		iterator.(*pebbleIterator).isUnjoined = true
+	}
+	return iterator, err
+}
+
 func (r pebbleReader) openIterator(lower, upper []byte, reverse bool) (Iterator, error) {
 	if upper != nil && bytes.Compare(lower, upper) > 0 {
 		lower = upper
 	}
-	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	options := pebble.IterOptions{LowerBound: lower, UpperBound: upper}
+	if upper == nil && r.hidesLargeCells && bytes.Compare(lower, inlineLimitKey) < 0 {
+		options.UpperBound = inlineLimitKey
+	}
+	iterator, err := r.reader.NewIter(&options)
 	if err != nil {
 		return nil, err
 	}

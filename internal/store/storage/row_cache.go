@@ -24,7 +24,7 @@ const (
 // Invariant: before a write becomes visible, its version is in the slot of each of its keys, or in clearedVersion, and cached rows
 // that it changes are replaced. So a key has had one value from getStableVersion through every existing snapshot.
 type rowCache struct {
-	// records has the value of a row, which may be compressed, with the version from which it is valid.
+	// records has the unjoined value of a key, which may be compressed, with the version from which it is valid.
 	records ringCache
 	// writeSlots holds, by the hash of a key, the version of the last write and mayBeCachedFlag.
 	writeSlots []atomic.Uint64
@@ -51,10 +51,7 @@ func (c *rowCache) getStableVersion(slotValue uint64) uint64 {
 	return max(slotValue&^mayBeCachedFlag, c.clearedVersion.Load())
 }
 
-// searchFunction is Reader.Get without the row cache.
-type searchFunction func(dst, key []byte) (value []byte, found bool, err error)
-
-// readKey is Reader.Get on snapshot, which search reads. c may be nil.
+// readKey is GetUnjoined on snapshot, which search reads without the cache. c may be nil.
 func (c *rowCache) readKey(snapshot pebbleReader, search searchFunction, dst, key []byte) (value []byte, found bool, err error) {
 	if c == nil {
 		return search(dst, key)
@@ -103,7 +100,7 @@ func (c *rowCache) readCachedRow(snapshotVersion uint64, dst []byte, key cacheKe
 	defer shard.Unlock()
 	record := shard.findRecord(key)
 	if found = record != nil && record.version() <= snapshotVersion && record.version() >= c.clearedVersion.Load(); found {
-		value, err = appendValue(dst, key.bytes, record.value())
+		value, err = appendDecompressed(dst, key.bytes, record.value())
 	}
 	return value, found, err
 }

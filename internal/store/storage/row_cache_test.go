@@ -46,7 +46,7 @@ func writeNearKey(t *testing.T, db *DB, random *rand.Rand, lastNumber int) {
 			require.NoError(t, batch.Set(encodeNumberedKey(number), make([]byte, random.IntN(2*maxCachedValueSize))))
 		case percentile < 45:
 			row := rowcodec.AppendRow(nil, &catalog.Table{Columns: make([]catalog.Column, 1)}, rowcodec.Row{bytes.Repeat(value, 100)})
-			require.NoError(t, (&RowCompressor{Output: batch}).Set(encodeNumberedKey(number), row))
+			require.NoError(t, (&RowWriter{Output: batch, Compresses: true}).Set(encodeNumberedKey(number), row))
 		default:
 			require.NoError(t, batch.Set(encodeNumberedKey(number), value[:random.IntN(len(value))]))
 		}

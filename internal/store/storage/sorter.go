@@ -182,14 +182,14 @@ func visitRuns(runs []sorterRun, lower, upper []byte, visit func(key, value []by
 }
 
 // VisitTables calls visit with the keys of [lower, upper) in the sstables at paths, in ascending order. Of equal keys
-// it passes that of the last file. A nil bound is unlimited. Key and value are valid only during the call.
+// it passes that of the last file. A nil bound is unlimited. Key and value are valid only during the call. It joins no row.
 func VisitTables(fs vfs.FS, paths []string, lower, upper []byte, visit func(key, value []byte) error) error {
 	var row []byte
 	return visitStoredValues(fs, paths, lower, upper, func(key, stored []byte) (err error) {
 		if !isCompressedRow(key, stored) {
 			return visit(key, stored)
 		}
-		if row, err = appendValue(row[:0], key, stored); err != nil {
+		if row, err = appendDecompressed(row[:0], key, stored); err != nil {
 			return err
 		}
 		return visit(key, row)

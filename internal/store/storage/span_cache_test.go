@@ -44,7 +44,7 @@ func writeNestedKey(t *testing.T, db *DB, random *rand.Rand) {
 		require.NoError(t, batch.Set(key, make([]byte, random.IntN(2*maxSpanSize))))
 	case permille < 50:
 		row := rowcodec.AppendRow(nil, &catalog.Table{Columns: make([]catalog.Column, 1)}, rowcodec.Row{bytes.Repeat(value, 100)})
-		require.NoError(t, (&RowCompressor{Output: batch}).Set(key, row))
+		require.NoError(t, (&RowWriter{Output: batch, Compresses: true}).Set(key, row))
 	case permille < 300:
 		require.NoError(t, batch.Delete(key))
 	default:

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // A record of a span has at most these entries and bytes.
@@ -172,7 +174,7 @@ func (i *spanIterator) recordMove(isValid bool) bool {
 	case !isValid:
 		i.encoded[0] |= extentIsComplete
 		i.isComplete, i.hasGrown, i.isRecording = true, true, false
-	case len(i.offsets) == maxSpanEntryCount || len(i.encoded)+len(suffix)+len(value) > maxSpanSize || isCompressedRow(i.lower, value):
+	case len(i.offsets) == maxSpanEntryCount || len(i.encoded)+len(suffix)+len(value) > maxSpanSize || rowcodec.HasOutline(value):
 		// The next scan of this length would need the seek anyway.
 		i.hasGrown, i.isRecording = false, false
 	default:

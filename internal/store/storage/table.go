@@ -15,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/transload/transload/internal/base/diskfile"
-	"github.com/transload/transload/internal/base/scale"
 )
 
 var getFormatOptions = sync.OnceValue(func() *pebble.Options {
@@ -30,8 +29,9 @@ type TableWriter struct {
 	fs   vfs.FS
 	path string
 	// writer is nil after Close or Abort.
-	writer   *sstable.Writer
-	keyCount int64
+	writer      *sstable.Writer
+	keyCount    int64
+	inlineLimit inlineLimitCollector
 	// scratch is nil after NewTableWriterOn.
 	scratch *scratchWritable
 	// err is the first refused change. Pebble would complete the file without it.
@@ -74,12 +74,16 @@ func NewTableWriterOn(fs vfs.FS, path string) (*TableWriter, error) {
 }
 
 func newTableWriter(fs vfs.FS, path string, output objstorage.Writable, options sstable.WriterOptions) *TableWriter {
-	return &TableWriter{fs: fs, path: path, writer: sstable.NewWriter(output, options)}
+	w := &TableWriter{fs: fs, path: path}
+	options.BlockPropertyCollectors = []func() sstable.BlockPropertyCollector{func() sstable.BlockPropertyCollector { return &w.inlineLimit }}
+	w.writer = sstable.NewWriter(output, options)
+	return w
 }
 
 // Set implements Writer.
 func (w *TableWriter) Set(key, value []byte) error {
 	w.keyCount++
+	w.inlineLimit.addValue(key, value)
 	return w.recordError(w.writer.Set(key, value))
 }
 
@@ -161,90 +165,4 @@ func ReadTableBounds(path string) (start, end []byte, err error) {
 		}
 	}
 	return start, end, err
-}
-
-const (
-	// indexPrefixLength is the length of the key prefix that identifies an index.
-	indexPrefixLength = 5
-	targetTableSize   = 64 << 20
-	// maximumSplitCount is the number of files after which indexes share one, since a log entry lists at most 15,000.
-	maximumSplitCount = 12000
-)
-
-// SplitWriter is a Writer of strictly ascending keys into sstables of about 64 MiB. It starts a new
-// file for each index, up to maximumSplitCount.
-type SplitWriter struct {
-	// OmitsFilters saves the Bloom filters of keys that are found by prefix, as the entries of secondary indexes are.
-	OmitsFilters bool
-
-	newPath func() (string, error)
-	current *TableWriter
-	prefix  []byte
-	files   []diskfile.WrittenFile
-}
-
-// NewSplitWriter returns a SplitWriter that calls newPath for the path of each file.
-func NewSplitWriter(newPath func() (string, error)) *SplitWriter {
-	return &SplitWriter{newPath: newPath}
-}
-
-// Set implements Writer.
-func (w *SplitWriter) Set(key, value []byte) error {
-	if err := w.selectFile(key); err != nil {
-		return err
-	}
-	return w.current.Set(key, value)
-}
-
-// Delete implements Writer.
-func (w *SplitWriter) Delete(key []byte) error {
-	if err := w.selectFile(key); err != nil {
-		return err
-	}
-	return w.current.Delete(key)
-}
-
-func (w *SplitWriter) selectFile(key []byte) error {
-	prefix := key[:min(len(key), indexPrefixLength)]
-	if w.current != nil && (bytes.Equal(prefix, w.prefix) || len(w.files) >= maximumSplitCount) &&
-		(w.current.keyCount%16 != 0 || w.current.EstimateSize() < scale.Divide[int64](targetTableSize)) {
-		return nil
-	}
-	if _, err := w.Finish(); err != nil {
-		return err
-	}
-	path, err := w.newPath()
-	if err != nil {
-		return err
-	}
-	w.prefix = append(w.prefix[:0], prefix...)
-	options := newWriterOptions()
-	if w.OmitsFilters {
-		options.FilterPolicy = pebble.NoFilterPolicy
-	}
-	w.current, err = newScratchTableWriter(path, options)
-	return err
-}
-
-// Finish completes the last file and returns all files, in key order.
-func (w *SplitWriter) Finish() ([]diskfile.WrittenFile, error) {
-	if current := w.current; current != nil {
-		w.current = nil
-		if err := current.Close(); err != nil {
-			return nil, err
-		}
-		w.files = append(w.files, current.DescribeFile())
-	}
-	return w.files, nil
-}
-
-// Abort removes every file, those that Finish returned too.
-func (w *SplitWriter) Abort() {
-	if w.current != nil {
-		w.current.Abort()
-	}
-	for _, file := range w.files {
-		_ = vfs.Default.Remove(file.Path)
-	}
-	w.current, w.files = nil, nil
 }

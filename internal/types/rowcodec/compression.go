@@ -9,8 +9,8 @@ import (
 	"github.com/golang/snappy"
 )
 
-// A compressed row is compressedRowPrefix, the size of its outline u32, the outline, and its large cells. The outline is the encoded
-// row with NULL for each large cell. A large cell is the offset of that NULL u32, a size u32, and the Snappy block of the encoded cell.
+// A compressed row is compressedRowPrefix, the size of its outline u32, the outline, and its large cells.
+// A large cell is the offset of its NULL in the outline u32, a size u32, and the Snappy block of the encoded cell.
 // The prefix differs from every encoded row in its first byte, and is longer than any value of an index entry that begins with it.
 const (
 	compressedRowPrefix = "\x02\xc5\x9d"
@@ -18,50 +18,27 @@ const (
 	largeCellHeaderSize = 8
 )
 
-const (
-	// MinLargeCellSize is the size from which the outline of a compressed row omits a value.
-	MinLargeCellSize = 1024
-	// maxCompressedRowSize bounds the buffers of a writer and of each reader.
-	maxCompressedRowSize = 1 << 20
-)
+// maxCompressedRowSize bounds the buffers of a writer and of each reader.
+const maxCompressedRowSize = 1 << 20
 
 var errCorruptCompressedRow = fmt.Errorf("%w: invalid compressed form", ErrCorruptRow)
 
 // CompressRow overwrites buffer with the compressed form of an encoded row. It reports false unless that saves a quarter of the
 // bytes; the compression of a whole block then does better. It also reports false if encoded is no row.
 func CompressRow(buffer, encoded []byte) (_ []byte, isCompressed bool) {
-	if len(encoded) < MinLargeCellSize || len(encoded) > maxCompressedRowSize || encoded[0] != rowFormatVersion {
+	if len(encoded) > maxCompressedRowSize {
 		return buffer, false
 	}
-	type largeCell struct {
-		offset  int
-		encoded []byte
-	}
-	cells := make([]largeCell, 0, 8)
-	buffer = append(buffer[:0], compressedRowPrefix+"\x00\x00\x00\x00"...)
-	_, countSize := binary.Uvarint(encoded[1:])
-	copiedSize := 0
-	for start := 1 + max(countSize, 0); start < len(encoded); {
-		length, size := binary.Uvarint(encoded[start:])
-		if length = max(length, 1) - 1; size <= 0 || length > uint64(len(encoded)-start-size) {
-			return buffer, false
-		}
-		end := start + size + int(length)
-		if length >= MinLargeCellSize {
-			buffer, copiedSize = append(append(buffer, encoded[copiedSize:start]...), 0), end
-			cells = append(cells, largeCell{len(buffer) - outlineOffset - 1, encoded[start:end]})
-		}
-		start = end
-	}
+	cells := findLargeCells(make([]largeCell, 0, 8), encoded)
 	if len(cells) == 0 {
 		return buffer, false
 	}
-	buffer = append(buffer, encoded[copiedSize:]...)
+	buffer = appendOutline(append(buffer[:0], compressedRowPrefix+"\x00\x00\x00\x00"...), encoded, cells)
 	binary.LittleEndian.PutUint32(buffer[len(compressedRowPrefix):], uint32(len(buffer)-outlineOffset))
 	for _, cell := range cells {
-		buffer = slices.Grow(buffer, largeCellHeaderSize+snappy.MaxEncodedLen(len(cell.encoded)))
-		size := len(snappy.Encode(buffer[len(buffer)+largeCellHeaderSize:cap(buffer)], cell.encoded))
-		buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(cell.offset)), uint32(size))
+		buffer = slices.Grow(buffer, largeCellHeaderSize+snappy.MaxEncodedLen(cell.end-cell.start))
+		size := len(snappy.Encode(buffer[len(buffer)+largeCellHeaderSize:cap(buffer)], encoded[cell.start:cell.end]))
+		buffer = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(buffer, uint32(cell.outlineOffset)), uint32(size))
 		buffer = buffer[:len(buffer)+size]
 	}
 	return buffer, len(buffer) <= len(encoded)-len(encoded)/4
@@ -72,8 +49,7 @@ func IsCompressedRow(stored []byte) bool {
 	return len(stored) >= outlineOffset && bytes.HasPrefix(stored, []byte(compressedRowPrefix))
 }
 
-// GetOutline returns the encoded row that has NULL for each value of at least MinLargeCellSize bytes. It aliases compressed.
-func GetOutline(compressed []byte) ([]byte, error) {
+func getCompressedOutline(compressed []byte) ([]byte, error) {
 	size := int(binary.LittleEndian.Uint32(compressed[len(compressedRowPrefix):]))
 	if size > len(compressed)-outlineOffset {
 		return nil, errCorruptCompressedRow
@@ -83,7 +59,7 @@ func GetOutline(compressed []byte) ([]byte, error) {
 
 // AppendDecompressedRow appends the bytes that CompressRow was given.
 func AppendDecompressedRow(dst, compressed []byte) ([]byte, error) {
-	outline, err := GetOutline(compressed)
+	outline, err := getCompressedOutline(compressed)
 	if err != nil {
 		return nil, err
 	}
@@ -107,4 +83,15 @@ func AppendDecompressedRow(dst, compressed []byte) ([]byte, error) {
 		dst, copiedSize, cells = dst[:len(dst)+length], offset+1, cells[size:]
 	}
 	return append(dst, outline[copiedSize:]...), nil
+}
+
+// measureCompressedRow returns the size of the outline and of the decompressed large cells, which is 0 for a corrupt row.
+func measureCompressedRow(compressed []byte) (outlineSize, largeSize int) {
+	outline, err := getCompressedOutline(compressed)
+	for cells := compressed[outlineOffset+len(outline):]; err == nil && len(cells) >= largeCellHeaderSize; {
+		end, length := min(largeCellHeaderSize+int(binary.LittleEndian.Uint32(cells[4:])), len(cells)), 0
+		length, err = snappy.DecodedLen(cells[largeCellHeaderSize:end])
+		largeSize, cells = largeSize+length, cells[end:]
+	}
+	return len(outline), largeSize
 }

@@ -17,7 +17,7 @@ func TestVisitTablesDecompressesRows(t *testing.T) {
 	expected := rowcodec.AppendRow(nil, &catalog.Table{Columns: make([]catalog.Column, 1)}, rowcodec.Row{make([]byte, 4000)})
 	writer, err := storage.NewTableWriter(path)
 	require.NoError(t, err)
-	require.NoError(t, (&storage.RowCompressor{Output: writer}).Set(rowcodec.IndexPrefix(1), expected))
+	require.NoError(t, (&storage.RowWriter{Output: writer, Compresses: true}).Set(rowcodec.IndexPrefix(1), expected))
 	require.NoError(t, writer.Close())
 	var actual []byte
 	require.NoError(t, storage.VisitTables(vfs.Default, []string{path}, nil, nil, func(_, value []byte) error {
