@@ -132,7 +132,8 @@ func (r *rowReader) completeRow(ctx *expression.Context, encoded []byte, deferre
 
 // fetchRow makes r.entry that of r.primaryKey.
 func (r *rowReader) fetchRow() (err error) {
-	entry, isFound := &r.entry, false
+	entry := &r.entry
+	var isFound bool
 	if entry.fetchedRow, isFound, err = storage.GetUnjoined(entry.rows, entry.fetchedRow[:0], r.primaryKey); err == nil && !isFound {
 		err = fmt.Errorf("index %s of table %s has an entry for the missing row %x", r.pass.Index.Name, r.Source.Table.QualifiedName(), r.primaryKey)
 	}

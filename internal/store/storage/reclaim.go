@@ -79,7 +79,7 @@ func (d *DB) ReclaimSpace(ctx context.Context) error {
 			err = d.db.Compact(ctx, table.Smallest.UserKey, slices.Concat(table.Largest.UserKey, []byte{0}), false)
 			if errors.Is(err, errCompactionAbandoned) {
 				var size uint64
-				size, err = d.EstimateSize(table.Smallest.UserKey, table.Largest.UserKey)
+				size, err = d.db.EstimateDiskUsage(table.Smallest.UserKey, table.Largest.UserKey)
 				unreclaimedBytes = max(unreclaimedBytes, size)
 			}
 			if err != nil {

@@ -58,7 +58,9 @@ func (fs unsyncedFiles) Create(name string, category vfs.DiskWriteCategory) (vfs
 	return disableSyncs(fs.FS.Create(name, category))
 }
 
-func (fs unsyncedFiles) OpenDir(name string) (vfs.File, error) { return disableSyncs(fs.FS.OpenDir(name)) }
+func (fs unsyncedFiles) OpenDir(name string) (vfs.File, error) {
+	return disableSyncs(fs.FS.OpenDir(name))
+}
 
 func (m *separationModel) drawKey() []byte {
 	return encodeRowKey(m.lastIndexID-uint32(m.random.IntN(3)), uint64(m.random.IntN(2)), uint64(m.random.IntN(15)))

@@ -89,7 +89,8 @@ func AppendDecompressedRow(dst, compressed []byte) ([]byte, error) {
 func measureCompressedRow(compressed []byte) (outlineSize, largeSize int) {
 	outline, err := getCompressedOutline(compressed)
 	for cells := compressed[outlineOffset+len(outline):]; err == nil && len(cells) >= largeCellHeaderSize; {
-		end, length := min(largeCellHeaderSize+int(binary.LittleEndian.Uint32(cells[4:])), len(cells)), 0
+		end := min(largeCellHeaderSize+int(binary.LittleEndian.Uint32(cells[4:])), len(cells))
+		var length int
 		length, err = snappy.DecodedLen(cells[largeCellHeaderSize:end])
 		largeSize, cells = largeSize+length, cells[end:]
 	}
