@@ -129,3 +129,21 @@ func TestCorruptRangesOfFramesAreRepairedAcrossPowerLosses(t *testing.T) {
 		require.True(t, slices.EqualFunc(expected, n.requireEvents(binlog.DumpRequest{}).events, slices.Equal), "seed %d", seed)
 	}
 }
+
+func TestRecoveryRemovesTheUnsyncedEndOfTheActiveFile(t *testing.T) {
+	for _, isCompressed := range []bool{false, true} {
+		const name = "/binlog.000001"
+		disk, copyDirectory := vfs.NewMem(), t.TempDir()
+		n := openNodeInFormat(t, isCompressed, binlogserver.Options{FS: disk}, 0)
+		n.applyWideRowsUpTo(10)
+		require.NoError(t, n.log.Sync())
+		expected := readPlainFile(t, disk, directory+name)
+		n.applyWideRowsUpTo(500)
+		_, err := vfs.Clone(disk, vfs.Default, directory, copyDirectory)
+		require.NoError(t, err)
+		recovered, err := binlogserver.Open(copyDirectory, binlogserver.Options{})
+		require.NoError(t, err)
+		require.NoError(t, recovered.Close())
+		require.True(t, slices.Equal(expected, readPlainFile(t, vfs.Default, copyDirectory+name)), "isCompressed: %t", isCompressed)
+	}
+}

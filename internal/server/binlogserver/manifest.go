@@ -135,9 +135,17 @@ func (l *Log) recoverFiles() error {
 		return nil
 	}
 	l.encoder = binlog.NewEncoder(GetServerID(l.serverUUID))
-	var err error
-	l.writer, err = l.openHandle(l.getActiveFile())
-	return err
+	active := l.getActiveFile()
+	opened, err := fileSystem.OpenReadWrite(l.getPath(active.getName()), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// The replay may write fewer bytes than a crash has left, and a reader without the manifest would take the rest for corruption.
+	if err := diskfile.Truncate(opened, active.getDiskSize()); err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	l.writer = active.attachContent(opened)
+	return nil
 }
 
 func (l *Log) loadManifest() error {

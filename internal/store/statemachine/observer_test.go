@@ -3,9 +3,11 @@ package statemachine_test
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -69,6 +71,41 @@ func TestBlockedObserverDelaysNoApplyAndCatchesUpFromTheLog(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, m.State().ClientTransactionCount, m.observer.syncedCount.Load())
+}
+
+func TestApplyWaitsWhileTheObserversBacklogExceedsItsLimit(t *testing.T) {
+	s, random := &script{fs: vfs.NewCrashableMem()}, rand.New(rand.NewPCG(1, 1))
+	// The backlog counts the declared sizes. The first transaction is being observed, and the next two exceed 8 GiB together.
+	for _, size := range []int64{20 << 30, 5 << 30, 5 << 30} {
+		file := s.writeFile(t, 2, random)
+		file.Size = size
+		s.entries = append(s.entries, newEntry(t, uint64(len(s.entries)+1), &logentry.Transaction{Origin: logentry.OriginClient, Files: []logentry.FileReference{file}}))
+	}
+	observer := &gatedObserver{countingObserver: &countingObserver{script: s}, permits: make(chan struct{})}
+	machine := openMachine(t, s.fs, statemachine.Options{Observer: observer, ReadLog: s.newLogReader(0)})
+	defer machine.Close()
+	defer close(observer.permits)
+	require.NoError(t, machine.Apply(s.entries[:2]))
+
+	applied := make(chan error, 1)
+	go func() { applied <- machine.Apply(s.entries) }()
+	_, err := machine.WaitForChange(t.Context(), 2)
+	require.NoError(t, err)
+	require.Never(t, func() bool { return len(applied) > 0 }, 100*time.Millisecond, 10*time.Millisecond)
+	observer.permits <- struct{}{}
+	require.NoError(t, <-applied)
+	require.EqualValues(t, 1, machine.GetObservedState().AppliedIndex)
+}
+
+// gatedObserver takes a permit for each transaction.
+type gatedObserver struct {
+	*countingObserver
+	permits chan struct{}
+}
+
+func (o *gatedObserver) Observe(*logentry.Transaction, *statemachine.State, *statemachine.State) error {
+	<-o.permits
+	return nil
 }
 
 func TestObserverResumesWithEarlierCatalogsAfterAPowerLoss(t *testing.T) {
