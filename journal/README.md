@@ -110,6 +110,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Compressed logs](compressed-logs.md)
 - [The binlog as a consumer of the log](binlog-consumer.md)
 - [Pacing flushes and compactions](write-pacing.md)
+- [Large cells under keys of their own](large-cell-keys.md)
 - [Compressed rows and the row cache](row-compression.md)
 - [A full disk](full-disk.md)
 - [Serving a binlog](binlog-files.md)
