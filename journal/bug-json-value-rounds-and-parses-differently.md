@@ -30,6 +30,11 @@ An independent model's test then found that `TIMEDIFF` of two dates had become `
 Of 825 statements, 74 differed and 13 do (`json_value_arithmetic_in_stores.txt`): `TIMEDIFF` of a `DATE`, and a `TIME` in a date column or the reverse, which MySQL rejects.
 Windows were not compared.
 
-**Refusals.** Where the fields cannot be restored, a value that has them gets error 1235 (`binder/truncated_temporal.go`): arithmetic that `INSERT ... SELECT` stores through `LIMIT`, `DISTINCT`, `GROUP BY`, `UNION` or a derived table, such a group key, an operand from a merged view, and `TIMEDIFF` or `UNIX_TIMESTAMP` of a `DATE`.
+**Refusals.** Where the fields cannot be restored, a value that has them gets error 1235 (`binder/truncated_temporal.go`): arithmetic that `INSERT ... SELECT` stores through `LIMIT`, `DISTINCT`, `GROUP BY`, `UNION` or a derived table, such a group key, and `TIMEDIFF` or `UNIX_TIMESTAMP` of a `DATE`.
 
-**Remaining.** `MAX`, rows, `ROLLUP`, and a table's own expressions. A refusal there would make stored rows unreadable, and stop the stream.
+**The fourth attempt.** Refusing an operand from a merged view hit every timestamp with milliseconds: of 1,120 statements, 261 that 89daf07a got right. That table now gets a second column with all fields (`binder/merged_temporal.go`), and an ungrouped `MIN` or `MAX` a second aggregate.
+Views that a statement writes through, `WHERE` under `ROLLUP`, and `STORED` columns read the fields too. The other refusals apply only if rounding keeps a hidden field. Of 1,312 statements, none that was right is refused, 19 wrong ones are, and about 85 differ.
+The refusal of a group key had also given error 1055 if the select list repeated it. Test: `json_value_through_merged_tables.txt`.
+
+**Remaining.** Rows, a grouped `MAX`, the select list of `ROLLUP`, a view's column in a correlated subquery, and the rounding by MySQL's temporary tables under `DISTINCT` or a window.
+Virtual columns and functional indexes need a new functions version, since their keys are stored. A refusal there would make stored rows unreadable, and stop the stream.

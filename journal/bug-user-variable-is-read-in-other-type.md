@@ -32,3 +32,7 @@ Each such function would have to read `Unconverted`.
 
 **Refusals in writes.** Refusing every former NULL would break each routine that reads a variable before its first assignment. So a write gets error 1235 only for a number beside text in a comparison, for a fraction that MySQL would round to its integer peers, and for a former `DECIMAL` that is ordered as text.
 Of 756 updates (36 uses, 21 pairs of values), 152 differed from 8.4, and 101 do. Most of those have a former unset variable that became text, or arithmetic that is a `DOUBLE` on one side only. 141 are refused, instead of 17.
+
+**Conversions replace those refusals,** which also hit `IF(@v = '' ...)`. Only the functions that were refused read the variable in MySQL's type: an unset one in that of its first peer, a former NULL as a binary string, and a former `DECIMAL` as a number.
+That avoids the failure of the undone attempt, which changed the type for all functions. Of 768 updates, 85 that 89daf07a got right were refused. Of 888 (the same and five more uses), one is, and it fails in MySQL too.
+109 still differ; nearly all fail on one side or with another number, for a text that is no number or beside a date. Test: `retyped_variable_operands.txt`.

@@ -166,6 +166,8 @@ type binder struct {
 	writes, buffersResult bool
 	// isTableDefinition says that the values may be stored in an index, so the version of MySQL must not change them.
 	isTableDefinition bool
+	// storedColumn is the STORED generated column whose expression is bound, or nil.
+	storedColumn *catalog.Column
 	// callsStoredFunction is mayCallStoredFunction for the statement. It is nil for a single expression.
 	callsStoredFunction func() bool
 	// selectedTruncations are the truncated results of date arithmetic in the queries of a write, unless it stores their hidden fields.

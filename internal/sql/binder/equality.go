@@ -12,7 +12,7 @@ import (
 
 // isSameExpression reports whether a and b always have the same value. As in MySQL, a subquery or a volatile call equals only itself.
 func isSameExpression(a, b plan.Expression) bool {
-	return a == b || isSameOperation(a, b) && slices.EqualFunc(a.Operands(), b.Operands(), isSameExpression)
+	return a == b || isSameOperation(a, b) && slices.EqualFunc(listComparedOperands(a), listComparedOperands(b), isSameExpression)
 }
 
 // matchesKey is isSameExpression for the checks of ONLY_FULL_GROUP_BY, in which MySQL ignores the letter case of strings.
@@ -21,7 +21,7 @@ func matchesKey(a, b plan.Expression) bool {
 	if second, isConstant := b.(*expression.Constant); isConstant && isFirstConstant {
 		return strings.EqualFold(first.Text, second.Text)
 	}
-	return a == b || isSameOperation(a, b) && slices.EqualFunc(a.Operands(), b.Operands(), matchesKey)
+	return a == b || isSameOperation(a, b) && slices.EqualFunc(listComparedOperands(a), listComparedOperands(b), matchesKey)
 }
 
 // isSameOperation compares a and b without their operands.
@@ -39,7 +39,7 @@ func isSameOperation(a, b plan.Expression) bool {
 		return ok && a.Index == b.Index
 	case *expression.Call:
 		b, ok := b.(*expression.Call)
-		return ok && a.Name == b.Name && !a.Function.IsVolatile
+		return ok && (a.Name == b.Name || isTruncation(a) && isTruncation(b)) && !a.Function.IsVolatile
 	case *expression.Function:
 		b, ok := b.(*expression.Function)
 		return ok && a.Definition.Name == b.Definition.Name

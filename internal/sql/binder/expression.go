@@ -216,7 +216,7 @@ func (s *scope) bindCall(call *ast.Call) plan.Expression {
 		return s.bindGrouping(call)
 	case call.Name == "if" && len(call.Arguments) == 3:
 		operands := []plan.Expression{s.bindTruthTest(call.Arguments[0]), s.bindExpression(call.Arguments[1]), s.bindExpression(call.Arguments[2])}
-		s.validateRetypedVariables(call.Name, operands[1:])
+		copy(operands[1:], expression.ConvertRetypedVariables(call.Name, operands[1:]))
 		return s.readHiddenFields(call.Arguments, s.newCall(call.Name, operands...))
 	case builtin.IsFunction(call.Name):
 		return s.readHiddenFields(call.Arguments, s.newVersionedCall(call.Name, s.bindOperands(call.Name, call.Arguments)))

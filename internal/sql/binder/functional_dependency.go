@@ -54,6 +54,11 @@ func (d *dependencies) addTables(b *block) {
 		}
 		d.merged[t.node] = t.block
 		d.addTables(t.block)
+		for _, c := range t.columns {
+			if c.untruncated != nil { // A group has the hidden fields of any of its rows.
+				d.computed = append(d.computed, &item{value: c.value, output: c.untruncated.output})
+			}
+		}
 		for _, selected := range t.block.items {
 			if !isSameExpression(selected.value, selected.output) {
 				d.computed = append(d.computed, selected)

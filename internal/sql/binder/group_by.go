@@ -33,7 +33,7 @@ func (s scope) bindGroupBy(keys []ast.Expression, use queryUse) {
 
 func (s *scope) defineGroupKey(selected *item, use queryUse) plan.Definition {
 	if isCallOf(selected.value, "truncated temporal") && !expression.ReturnsOperand(selected.value.Operands()[0]) { // MySQL rounds such a key.
-		s.requireExactValue(selected.value)
+		s.requireExactValue(selected.value, selected.value.Type().Scale)
 	}
 	if selected.computed != nil && selected.stage != asGroupKey && expression.IsVolatile(selected.value) {
 		return plan.Definition{Column: s.computeEarly(selected, beforeGrouping), Value: selected.computed}

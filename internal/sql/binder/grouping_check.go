@@ -93,7 +93,7 @@ func (s *scope) checkDistinctOrder(keys []ast.Order) {
 	}
 	isDetermined := func(e plan.Expression) bool {
 		subquery, isSubquery := e.(*expression.Subquery)
-		return b.isSelected(e) || isSubquery && !slices.ContainsFunc(b.rows.Columns(), func(c *plan.Column) bool {
+		return b.isSelected(e) || b.isUntruncatedItem(e) || isSubquery && !slices.ContainsFunc(b.rows.Columns(), func(c *plan.Column) bool {
 			return subquery.Outer.Contains(c.ID) && !b.isSelected(c)
 		})
 	}

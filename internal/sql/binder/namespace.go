@@ -59,6 +59,8 @@ type column struct {
 	definition *catalog.Column
 	// source is the select item that defines the column of a view or derived table, or nil.
 	source *item
+	// untruncated is nil, or the result of addUntruncatedColumn.
+	untruncated *item
 	// base is the column that a column of a writable view shows unchanged, or nil.
 	base *column
 	// aliased is the stored column behind a column of an upsert's row alias, or nil. Reading either needs the same privilege.

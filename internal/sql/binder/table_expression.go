@@ -31,7 +31,25 @@ func BindDefinition(ctx *expression.Context, environment Environment, table *cat
 	if err != nil {
 		return plan.RowExpression{}, err
 	}
-	return (&binder{ctx: ctx, environment: environment, isTableDefinition: true, literalCollation: catalog.CollationDefault}).bindRowExpression(table, tree)
+	b := &binder{ctx: ctx, environment: environment, isTableDefinition: true, storedColumn: findStoredColumn(table, text), literalCollation: catalog.CollationDefault}
+	bound, err := b.bindRowExpression(table, tree)
+	if err == nil && b.storedColumn != nil {
+		bound.Value = restoreStoredFields(bound.Value, b.storedColumn)
+	}
+	return bound, err
+}
+
+// findStoredColumn returns a generated column of table with the expression text, if all those are STORED and get the same value from it.
+func findStoredColumn(table *catalog.Table, text string) (found *catalog.Column) {
+	for index := range table.Columns {
+		if column := &table.Columns[index]; column.Generated != nil && column.Generated.Expression == text {
+			if column.IsVirtual() || found != nil && found.Type.Kind.IsTemporal() != column.Type.Kind.IsTemporal() {
+				return nil
+			}
+			found = column
+		}
+	}
+	return found
 }
 
 // BindStoredDefinition is BindDefinition in the collation of table, in which MySQL evaluates its expressions. Releases up to 96ea947

@@ -13,7 +13,7 @@ import (
 
 // A few temporal functions of MySQL give an enclosing function another value than they send or store. JSON_VALUE keeps the time and the
 // fraction that its type lacks, and GREATEST and LEAST fail for a date that sql_mode rejects. This file replaces such a call where it is
-// written as an operand. An alias or a column of a derived table keeps the stored value, so that grouping is not affected.
+// written as an operand. An alias keeps the stored value, so that grouping is not affected. A merged table gets a second column; see merged_temporal.go.
 
 // temporalRead says how a function reads a temporal operand.
 type temporalRead uint8
@@ -55,11 +55,9 @@ func getTemporalRead(name string, operandIndex int) temporalRead {
 
 // bindOperands binds the operands of the named operation or built-in function.
 func (s *scope) bindOperands(name string, trees []ast.Expression) []plan.Expression {
-	operands := s.bindExpressions(trees)
-	s.validateRetypedVariables(name, operands)
+	operands := expression.ConvertRetypedVariables(name, s.bindExpressions(trees))
 	s.rejectHiddenFieldReads(name, operands)
-	// The keys of existing index entries must not change. ROLLUP finds its keys within other expressions.
-	if s.ctx.IsIndexKey || s.block != nil && s.block.hasRollup {
+	if s.keepsTruncatedOperands() {
 		return operands
 	}
 	for i, tree := range trees {
@@ -77,6 +75,12 @@ func (s *scope) bindOperands(name string, trees []ast.Expression) []plan.Express
 		}
 	}
 	return operands
+}
+
+// keepsTruncatedOperands is true for the key of a functional index, whose existing entries must not change, and where ROLLUP finds its keys
+// within other expressions.
+func (s *scope) keepsTruncatedOperands() bool {
+	return s.ctx.IsIndexKey || s.block != nil && s.block.hasRollup && !s.isInAggregate && s.clause != clauseWhere && s.clause != clauseOn
 }
 
 // getComparedRead returns how the named comparison reads operand: as a date or time, as a number, or as its text.
@@ -101,9 +105,20 @@ func (s *scope) getComparedRead(name string, operands []plan.Expression, operand
 
 // convertTemporalOperand returns the value that a function gets from operand, which was bound from tree.
 func (s *scope) convertTemporalOperand(tree ast.Expression, operand plan.Expression, read temporalRead) plan.Expression {
+	if untruncated := s.findUntruncatedValue(operand, read); untruncated != nil {
+		return s.restoreHiddenFields(operand, untruncated, read)
+	}
+	if untruncated := s.findUntruncatedExtreme(tree, operand); untruncated != nil {
+		return s.restoreHiddenFields(operand, untruncated, read)
+	}
 	call, isCall := operand.(*expression.Call)
 	if !isCall || !call.Type().Kind.IsTemporal() {
 		return operand
+	}
+	if view := s.findWritableView(operand); view != nil && call.Name == "json_value" {
+		return s.enterDefinition(view).restoreJSONValueFields(call, read)
+	} else if view != nil && call.Name == "truncated temporal" {
+		return s.restoreHiddenFields(call, call.Operands()[0], read)
 	}
 	if call.Name == "truncated temporal" && listWrittenOperands(tree) != nil {
 		return s.restoreHiddenFields(call, call.Operands()[0], read)
@@ -132,10 +147,11 @@ func (s *scope) convertTemporalOperand(tree ast.Expression, operand plan.Express
 }
 
 // readHiddenFields returns bound, a call whose operands are written as trees. If MySQL passes the hidden fields of a JSON_VALUE among them
-// on to the result, only that result is truncated. Table definitions are exempt, because existing index entries may hold their values.
+// on to the result, only that result is truncated. Table definitions other than STORED columns are exempt, because existing index entries
+// may hold their values.
 func (s *scope) readHiddenFields(trees []ast.Expression, bound plan.Expression) plan.Expression {
 	call, isCall := bound.(*expression.Call)
-	if !isCall || len(trees) != len(call.Operands()) || s.isTableDefinition || s.ctx.IsIndexKey || s.block != nil && s.block.hasRollup {
+	if !isCall || len(trees) != len(call.Operands()) || s.isTableDefinition && s.storedColumn == nil || s.keepsTruncatedOperands() {
 		return bound
 	}
 	readOperands := listOperandsWithHiddenFields(call)
@@ -246,4 +262,23 @@ func (s *scope) mayBeReadFromIndex(call *expression.Call) bool {
 			})
 		})
 	})
+}
+
+// findUntruncatedExtreme returns nil unless operand is the result of tree, a MIN or MAX of a JSON_VALUE. It then adds the same aggregate
+// of all fields. With GROUP BY, MySQL usually keeps the result in a temporary table, which has no hidden fields.
+func (s *scope) findUntruncatedExtreme(tree ast.Expression, operand plan.Expression) plan.Expression {
+	call, isCall := tree.(*ast.Call)
+	if !isCall || call.Name != "min" && call.Name != "max" || s.block == nil || s.block.hasGroupBy || !operand.Type().Kind.IsTemporal() {
+		return nil
+	}
+	index := slices.IndexFunc(s.block.aggregates, func(aggregation plan.Aggregation) bool { return aggregation.Column == operand })
+	if index < 0 {
+		return nil
+	}
+	truncated := s.block.aggregates[index].Function.ListOperands()[0]
+	untruncated := s.convertTemporalOperand(call.Arguments[0], truncated, readDateAndTime)
+	if untruncated == truncated || expression.IsVolatile(untruncated) || expression.HasSubquery(untruncated) {
+		return nil
+	}
+	return s.block.addAggregate(s.binder, must(expression.NewAggregate(s.ctx, call.Name, []plan.Expression{untruncated}, false, nil)))
 }

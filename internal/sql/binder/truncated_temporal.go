@@ -12,8 +12,8 @@ import (
 // temporal_operand.go cannot restore the hidden fields of a JSON_VALUE everywhere that MySQL reads them. In those positions, a value
 // that has such fields gets error 1235. A value without them has the same result either way.
 
-// requireExactValue makes value fail instead of dropping a field, if it is a call that can drop one.
-func (b *binder) requireExactValue(value plan.Expression) {
+// requireExactValue makes value fail instead of dropping a field, if it is a call that can drop one. MySQL reads the fraction rounded to scale.
+func (b *binder) requireExactValue(value plan.Expression, scale int) {
 	if !isCallOf(value, "json_value", "truncated temporal") || !value.Type().Kind.IsTemporal() || value.Type().Scale == sqlvalue.MaxTemporalScale ||
 		b.isTableDefinition || b.ctx.IsIndexKey {
 		return
@@ -24,7 +24,7 @@ func (b *binder) requireExactValue(value plan.Expression) {
 		untruncated = b.newCall("untruncated json_value", call.Operands()...)
 	}
 	// The plan of a view or derived table already has this pointer.
-	*call = *b.newCall("exact temporal", untruncated, &expression.Constant{Value: sqlvalue.Value{Type: call.Type()}}).(*expression.Call)
+	*call = *b.newCall("exact temporal", untruncated, &expression.Constant{Value: sqlvalue.Value{Type: call.Type()}}, newInteger(int64(scale))).(*expression.Call)
 }
 
 // dateArithmeticNames are the functions that pass the hidden fields of an operand on to their result.
@@ -38,7 +38,7 @@ func (s *scope) rejectHiddenFieldReads(name string, operands []plan.Expression) 
 		}
 		isDate := operand.Type().Kind == catalog.KindDate
 		if isDate && (name == "timediff" || name == "unix_timestamp") {
-			s.requireExactValue(operand)
+			s.requireExactValue(operand, sqlvalue.MaxTemporalScale)
 		}
 		if read := getTemporalRead(name, index); read != readStored && (!isDate || read < readFraction) || slices.Contains(dateArithmeticNames, name) {
 			s.requireExactMergedColumn(operand)
@@ -46,34 +46,38 @@ func (s *scope) rejectHiddenFieldReads(name string, operands []plan.Expression) 
 	}
 }
 
-// requireExactMergedColumn applies requireExactValue to the definition of value, if that is a column of a merged view or derived table.
+// requireExactMergedColumn applies requireExactValue to the definition of value, if that is a column of a merged view or derived table
+// that cannot supply the hidden fields.
 func (s *scope) requireExactMergedColumn(value plan.Expression) {
-	for _, t := range s.visible.tables {
-		if !t.isMerged {
-			continue
-		}
-		for _, c := range t.columns {
-			if c.value != value {
-				continue
-			}
-			for c.source != nil && c.source.column != nil && c.source.column.table.isMerged {
-				c = c.source.column
-			}
-			if c.source != nil {
-				s.requireExactValue(c.source.value)
-			}
+	if c := s.findMergedColumn(value); c != nil && s.findUntruncatedValue(value, readDateAndTime) == nil {
+		if source := c.findMergedSource(); source != nil {
+			s.requireExactValue(source.value, sqlvalue.MaxTemporalScale)
 		}
 	}
 }
 
 // rejectStoredTruncations applies requireExactValue to the date arithmetic in source, if it may reach a temporal column without its hidden fields.
 func (b *binder) rejectStoredTruncations(source relation, targets []*column) {
+	scale := -1
 	for index, target := range targets {
-		if target.definition.Type.Kind.IsTemporal() && source.columns[index].Origin.Table == nil {
-			for _, truncated := range b.selectedTruncations {
-				b.requireExactValue(truncated)
-			}
-			return
+		if t := &target.definition.Type; t.Kind.IsTemporal() && source.columns[index].Origin.Table == nil {
+			scale = max(scale, t.Scale)
 		}
 	}
+	for _, truncated := range b.selectedTruncations {
+		if scale >= 0 {
+			b.requireExactValue(truncated, max(scale, truncated.Type().Scale))
+		}
+	}
+}
+
+// isTruncation is also true after requireExactValue, which must not keep a group key from matching its repetitions.
+func isTruncation(e plan.Expression) bool { return isCallOf(e, "truncated temporal", "exact temporal") }
+
+// listComparedOperands omits the scale that requireExactValue adds.
+func listComparedOperands(e plan.Expression) []plan.Expression {
+	if isTruncation(e) {
+		return e.Operands()[:2]
+	}
+	return e.Operands()
 }

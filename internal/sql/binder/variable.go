@@ -55,12 +55,6 @@ func (s *scope) bindVariable(variable *ast.Variable) plan.Expression {
 		s.assignedTypes[variable.Name])
 }
 
-func (s *scope) validateRetypedVariables(name string, operands []plan.Expression) {
-	if s.writes {
-		failOnError(expression.ValidateRetypedVariables(name, operands))
-	}
-}
-
 // convertComparedVariable takes the two operands of a comparison. Before 8.0.22, MySQL treats a user variable that the statement
 // does not assign as a constant, and so compares all digits of its text with a BIGINT column. An unset variable takes the collation of a column.
 func (s *scope) convertComparedVariable(operands []plan.Expression) {

@@ -19,7 +19,7 @@ var typeJSONResultText = sqlvalue.NewString(catalog.CollationUTF8MB4Binary, sqlv
 
 var jsonQueryDefinitions = map[string]definition{
 	"json_extract":           {2, anyCount, markPartialRead(bindJSONExtract)},
-	"exact temporal":         {2, 2, bindExactTemporal},
+	"exact temporal":         {3, 3, bindExactTemporal},
 	"truncated temporal":     {2, 2, bindTruncatedTemporal},
 	"untruncated json_value": {onErrorIndex + 2, onErrorIndex + 2, bindUntruncatedJSONValue},
 	"json_value":             {2, onErrorIndex + 2, markPartialRead(bindJSONValue)},

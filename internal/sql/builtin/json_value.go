@@ -53,17 +53,24 @@ func bindTruncatedTemporal(b *binder) *Function {
 	})
 }
 
-// bindExactTemporal is bindTruncatedTemporal that fails instead of dropping a field.
+// bindExactTemporal is bindTruncatedTemporal that fails if the value, rounded to the scale in the third argument, is another one.
 func bindExactTemporal(b *binder) *Function {
 	resultType := b.types[1]
-	return newLazy(resultType, func(c *Call) datum { return c.truncateExactly(c.get(0), resultType) })
+	return newLazy(resultType, func(c *Call) datum { return c.truncateExactly(c.get(0), resultType, int(c.ToInteger(c.get(2)).Bits)) })
 }
 
-func (c *Call) truncateExactly(v value, t *sqlvalue.Type) datum {
+func (c *Call) truncateExactly(v value, t *sqlvalue.Type, scale int) datum {
 	if v.IsNull() {
 		return nil
 	}
-	whole, _ := convertJSONTemporal(&c.Context, v, t.Kind, v.Type)
+	var whole datum
+	if v.Type.Kind == catalog.KindTime {
+		whole = c.RoundTime(v.Datum.(sqlvalue.Time), scale)
+	} else {
+		parsed, _ := c.ToDateTime(v, sqlvalue.DateRules{})
+		rounded, _ := c.RoundDateTime(parsed.Fields, scale)
+		whole = sqlvalue.NewDateTime(rounded)
+	}
 	truncated, _ := convertJSONTemporal(&c.Context, v, t.Kind, t)
 	if truncated != whole {
 		return c.Reject("JSON_VALUE of '%s' in this position, because RETURNING %s drops a part of it; use RETURNING DATETIME(6) or TIME(6), or CAST the extracted text", c.ToUTF8(v), strings.ToUpper(t.Kind.String()))

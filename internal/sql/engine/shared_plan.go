@@ -64,10 +64,14 @@ func (s *Session) getPlan(ctx *expression.Context, f *frame, query *ast.Query) (
 		defer func() { s.values.KeepsPlaceholdersAsText = false }()
 		planned, err = s.getPlanForParameters(ctx, f, query, parameters)
 	}
-	if err != nil || f.history.IsUnchanged(parameters) {
-		return planned, err
+	if err != nil {
+		return nil, err
 	}
-	if parameters, err = f.history.Convert(&s.values, &planned.properties, parameters); err != nil {
+	repreparation := f.history.Resolve(&s.values, &planned.properties, parameters)
+	if f.history.IsUnchanged(parameters, repreparation) {
+		return planned, nil
+	}
+	if parameters, err = f.history.Convert(&s.values, &planned.properties, parameters, repreparation); err != nil {
 		return nil, err
 	}
 	return s.getPlanForParameters(ctx, f, query, parameters)

@@ -15,7 +15,7 @@ func TestStatementsThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 		dateTime = "JSON_VALUE(j, '$' RETURNING DATETIME)"
 		dueTime  = dateTime + " + INTERVAL 1 DAY"
 	)
-	fraction, whole := []string{`UPDATE t SET j = '"2024-03-01 23:59:59.700"'`}, []string{`UPDATE t SET j = '"2024-03-01 23:59:59"'`}
+	roundedUp, roundedDown := []string{`UPDATE t SET j = '"2024-03-01 23:59:59.700"'`}, []string{`UPDATE t SET j = '"2024-03-01 23:59:59.300"'`}
 	executeAfter := func(assignment, first, second string) []string {
 		return []string{"SET sql_mode = ''", "PREPARE p FROM 'UPDATE t SET " + assignment + " WHERE code = ?'", "SET @a = " + first + ", @b = 1", "EXECUTE p USING @a, @b", "SET @a = " + second + ", @b = 'abc'"}
 	}
@@ -31,24 +31,15 @@ func TestStatementsThatWouldDifferFromMySQLAreRefused(t *testing.T) {
 		setup, control []string
 		statement      string
 	}{
-		"number after a text that is none":  {executeAfter("n = ?", "'x'", "1"), executeAfter("n = ?", "2", "1"), "EXECUTE p USING @a, @b"},
-		"number after a text for a date":    {executeAfter("due = ?", "'7'", "1"), executeAfter("due = ?", "2", "1"), "EXECUTE p USING @a, @b"},
-		"fraction after an integer in CAST": {executeAfter("n = CAST(? AS SIGNED)", "'7'", "'2.5'"), executeAfter("n = CAST(? AS SIGNED)", "'7'", "'2'"), "EXECUTE p USING @a, @b"},
-		"former NULL beside text": {
-			prepareBetween("SET @v = NULL", "DELETE FROM t WHERE @v = '1.50'", "1.5"), prepareBetween("SET @v = NULL", "DELETE FROM t WHERE @v = n", "1.5"), "EXECUTE p",
+		"text of an unknown conversion": {executeAfter("n = ?", "2", "'1e100'"), executeAfter("n = ?", "2", "'10'"), "EXECUTE p USING @a, @b"},
+		"former DECIMAL that is no number": {
+			prepareBetween("SET @v = 1.5", "UPDATE t SET code = GREATEST(@v, 10)", "'abc'"), prepareBetween("SET @v = 1.5", "UPDATE t SET code = GREATEST(@v, 10)", "'2.75'"), "EXECUTE p",
 		},
-		"former unset variable beside an integer": {
-			prepareBetween("DO 0", "UPDATE t SET code = @v + 1", "1.5"), prepareBetween("DO 0", "UPDATE t SET code = @v + 1", "2"), "EXECUTE p",
-		},
-		"former DECIMAL in GREATEST": {
-			prepareBetween("SET @v = 1.5", "UPDATE t SET code = GREATEST(@v, 10)", "'2.75'"), prepareBetween("SET @v = 1.5", "UPDATE t SET code = GREATEST(@v, 10)", "2.75"), "EXECUTE p",
-		},
-		"stored under LIMIT":      {fraction, whole, "INSERT INTO t (due) SELECT " + dueTime + " FROM t LIMIT 1"},
-		"stored from a union":     {fraction, whole, "INSERT INTO t (due) SELECT " + dueTime + " FROM t UNION ALL SELECT NULL"},
-		"stored from a derived":   {fraction, whole, "INSERT INTO t (due) SELECT * FROM (SELECT " + dueTime + " FROM t) AS d"},
-		"group key":               {fraction, whole, "SELECT " + dueTime + " AS day, COUNT(*) FROM t GROUP BY day"},
-		"operand through a view":  {fraction, whole, "SELECT at + INTERVAL 1 MICROSECOND FROM (SELECT at FROM v) AS d"},
-		"time of a DATE":          {whole, []string{`UPDATE t SET j = '"2024-03-01"'`}, "SELECT TIMEDIFF(JSON_VALUE(j, '$' RETURNING DATE), TIMESTAMP '2020-12-31 01:00:00') FROM t"},
+		"stored under LIMIT":      {roundedUp, roundedDown, "INSERT INTO t (due) SELECT " + dueTime + " FROM t LIMIT 1"},
+		"stored from a union":     {roundedUp, roundedDown, "INSERT INTO t (due) SELECT " + dueTime + " FROM t UNION ALL SELECT NULL"},
+		"stored from a derived":   {roundedUp, roundedDown, "INSERT INTO t (due) SELECT * FROM (SELECT " + dueTime + " FROM t) AS d"},
+		"group key":               {roundedUp, roundedDown, "SELECT " + dueTime + " AS day, COUNT(*) FROM t GROUP BY day"},
+		"time of a DATE":          {roundedDown, []string{`UPDATE t SET j = '"2024-03-01"'`}, "SELECT TIMEDIFF(JSON_VALUE(j, '$' RETURNING DATE), TIMESTAMP '2020-12-31 01:00:00') FROM t"},
 		"partly padded child row": {insertChild("aa "), insertChild("aa"), "DELETE FROM parent"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -49,7 +49,7 @@ func (f *Properties) recordDerivedNumbers(c *Call) {
 
 // RecordUpdatedValue notes the type that value, if it is a placeholder, takes from a column of type t in a SET clause.
 func (f *Properties) RecordUpdatedValue(value Expression, t *catalog.Type) {
-	switch {
+	switch f.setPreparedType(value, resolvedTypesByColumn[t.Kind]); {
 	case t.Kind.IsText() && isPlaceholder(value):
 		f.recordUse([]Expression{value}, useText)
 	case t.Kind.IsInteger():

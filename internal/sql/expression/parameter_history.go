@@ -3,10 +3,8 @@ package expression
 import (
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 
-	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/builtin"
@@ -119,42 +117,18 @@ type ParameterHistory struct {
 	types []*sqlvalue.Type
 	// isPreparedAgain is the last result of LosesJSONTypes. It is not encoded, because classes and types imply it unless a parameter has changed its sign.
 	isPreparedAgain bool
-	// texts is not encoded, so it is nil after a move of the session.
-	texts []earlierTexts
-}
-
-// earlierTexts describes the strings that a placeholder has had.
-type earlierTexts uint8
-
-const (
-	noTexts earlierTexts = iota
-	numericTexts
-	anyTexts
-)
-
-func (h *ParameterHistory) getEarlierTexts(index int) earlierTexts {
-	if h.texts == nil {
-		return anyTexts
-	}
-	return h.texts[index]
-}
-
-func (h *ParameterHistory) recordText(index int, parameter sqlvalue.Value) {
-	if text, isText := parameter.Datum.(string); isText && h.getEarlierTexts(index) != anyTexts {
-		_, err := strconv.ParseFloat(text, 64)
-		h.texts[index] = generic.IfElse(err == nil, numericTexts, anyTexts)
-	}
+	// resolved is not encoded, so Resolve estimates it after a move of the session.
+	resolved []resolvedTypes
 }
 
 // AssignNullTypes gives each NULL in parameters the type that its placeholder had before.
 func (h *ParameterHistory) AssignNullTypes(parameters []sqlvalue.Value) {
 	if h.types == nil {
-		h.types, h.texts = make([]*sqlvalue.Type, len(parameters)), make([]earlierTexts, len(parameters))
+		h.types = make([]*sqlvalue.Type, len(parameters))
 	}
 	for i, parameter := range parameters {
 		if !parameter.IsNull() {
 			h.types[i] = parameter.Type
-			h.recordText(i, parameter)
 		} else if h.types[i] != nil {
 			parameters[i].Type = h.types[i]
 		}
@@ -169,9 +143,11 @@ func getNumericClass(parameter sqlvalue.Value) sqlvalue.Class {
 }
 
 // IsUnchanged reports whether each parameter is NULL or has its earlier class, in which case Convert would do nothing.
-func (h *ParameterHistory) IsUnchanged(parameters []sqlvalue.Value) bool {
+func (h *ParameterHistory) IsUnchanged(parameters []sqlvalue.Value, repreparation Repreparation) bool {
 	if h.classes == nil {
 		h.reset(parameters)
+	} else if repreparation.IsCertain() {
+		return false
 	}
 	for i, parameter := range parameters {
 		if parameter.Datum != nil && getNumericClass(parameter) != h.classes[i] {
@@ -189,7 +165,8 @@ func (h *ParameterHistory) reset(parameters []sqlvalue.Value) {
 }
 
 // widenClasses gives each placeholder the class of its value, if any parameter makes MySQL resolve the statement again.
-func (h *ParameterHistory) widenClasses(state *State, properties *Properties, parameters []sqlvalue.Value) {
+// If repreparation is uncertain, the classes decide.
+func (h *ParameterHistory) widenClasses(state *State, properties *Properties, parameters []sqlvalue.Value, repreparation Repreparation) {
 	classes, isWider := make([]sqlvalue.Class, len(parameters)), false
 	for index, parameter := range parameters {
 		previous, derived := h.classes[index], properties.derivedNumbers[index].class
@@ -200,16 +177,18 @@ func (h *ParameterHistory) widenClasses(state *State, properties *Properties, pa
 				classes[index], isWider = class, true
 			}
 			continue
-		case (!isUsed || use == useCastText && h.getEarlierTexts(index) == noTexts) && previous == sqlvalue.ClassNull: // It has the type of its column or cast, which takes any value.
+		case (!isUsed || use == useCastText) && previous == sqlvalue.ClassNull: // It has the type of its column or cast, which takes any value.
 			continue
 		case use == useAnyType, use == useBitOperand, use == useYearBitOperand: // Convert refuses a text for the first, and a YEAR truncates one.
 			classes[index] = getNumericClass(parameter)
+		case isUsed && use == useCompared && !parameter.IsNull() && parameter.Type.Kind.IsText() && staysText(state, parameter):
+			classes[index] = sqlvalue.ClassNull
 		case isUsed && use.isBesideNumber(): // It has a numeric class from the start, and every one holds an integer.
 			previous = max(previous, sqlvalue.ClassInteger)
 		}
 		isWider = isWider || classes[index] > previous
 	}
-	if isWider {
+	if repreparation.IsCertain() || isWider && (repreparation.mayHappen || h.resolved == nil) {
 		h.classes = classes
 	}
 }
@@ -227,23 +206,23 @@ func getConvertedClass(state *State, parameter sqlvalue.Value, previous sqlvalue
 }
 
 // Convert returns parameters in the classes that MySQL gives them in a plan with facts. It does not modify parameters.
-func (h *ParameterHistory) Convert(state *State, properties *Properties, parameters []sqlvalue.Value) ([]sqlvalue.Value, error) {
-	earlierClasses := h.classes
-	h.widenClasses(state, properties, parameters)
+func (h *ParameterHistory) Convert(state *State, properties *Properties, parameters []sqlvalue.Value, repreparation Repreparation) ([]sqlvalue.Value, error) {
+	h.widenClasses(state, properties, parameters, repreparation)
 	converted := slices.Clone(parameters)
 	for index, use := range properties.parameterUses {
 		v, class := parameters[index], h.classes[index]
 		switch {
+		case use == useCompared && !state.IsStrict && h.resolved[index]&resolvedText != 0 && h.resolved[index]&resolvedNumbers != 0 &&
+			!v.IsNull() && v.Type.Kind.IsText() && staysText(state, v):
+			// As the number 0, the text would match every row that is no number.
+			return nil, sqlerror.NewUnsupported("a string for parameter %d, which was a number in an earlier execution, while another parameter changes its type; "+
+				"prepare the statement again", index+1)
 		case use == useText || use == useCastText || v.IsNull() || class <= getNumericClass(parameters[index]):
 		case use == useListedInteger && v.Type.IsNumber() && math.Abs(state.ToDouble(v)) >= 1<<53:
 		case use.isBesideNumber() && (class == sqlvalue.ClassDouble || class == sqlvalue.ClassDecimal && properties.Contexts[index].isInteger()) &&
 			v.Type.Kind.IsText() && isInvalidNumber(state, v):
 			number, _ := ParameterContexts{0: numericContexts[class]}.Convert(state, []sqlvalue.Value{v})
 			converted[index] = number[0]
-		case use == useCompared && !state.IsStrict && v.Type.Kind.IsText() && isInvalidNumber(state, v) && h.mayResolveAgain(state, properties, parameters, earlierClasses, index):
-			// As the number 0, the text would match every row that is no number.
-			return nil, sqlerror.NewUnsupported("a string for parameter %d, which was a number in an earlier execution, while another parameter changes its type; "+
-				"prepare the statement again", index+1)
 		case class == sqlvalue.ClassDouble && (use != useAnyType || v.Type.IsNumber()), use == useCompared && !v.Type.IsNumber():
 			converted[index] = sqlvalue.Value{Datum: state.ToDouble(v), Type: sqlvalue.TypeDouble}
 		case class == sqlvalue.ClassDecimal && v.Type.IsNumber():
@@ -255,25 +234,6 @@ func (h *ParameterHistory) Convert(state *State, properties *Properties, paramet
 		}
 	}
 	return converted, state.TakeError()
-}
-
-// mayResolveAgain reports whether MySQL may forget its types because of a parameter other than comparedIndex, although widenClasses
-// has kept them. That depends on the types that it has derived, or taken from an earlier text.
-func (h *ParameterHistory) mayResolveAgain(state *State, properties *Properties, parameters []sqlvalue.Value, earlierClasses []sqlvalue.Class, comparedIndex int) bool {
-	for index, parameter := range parameters {
-		if index == comparedIndex || parameter.IsNull() {
-			continue
-		}
-		use, isUsed := properties.parameterUses[index]
-		class, earlierClass := getNumericClass(parameter), earlierClasses[index]
-		hasKnownType := isUsed && use != useAnyType || properties.derivedNumbers[index].class != sqlvalue.ClassNull
-		isFirstNumber := class != sqlvalue.ClassNull && earlierClass == sqlvalue.ClassNull
-		isFractionText := class == sqlvalue.ClassNull && getConvertedClass(state, parameter, sqlvalue.ClassInteger) == sqlvalue.ClassDecimal
-		if isFirstNumber && h.getEarlierTexts(index) == anyTexts || !hasKnownType && (class != earlierClass || isFractionText) {
-			return true
-		}
-	}
-	return false
 }
 
 func isInvalidNumber(state *State, text sqlvalue.Value) bool {

@@ -19,6 +19,8 @@ type Properties struct {
 	// derivedNumbers maps the index of a placeholder to its numeric type, where that is known.
 	derivedNumbers        map[int]derivedNumber
 	parsesJSONPlaceholder bool
+	// preparedTypes has the types of the placeholders that neither derivedNumbers nor Contexts describes.
+	preparedTypes map[int]resolvedTypes
 	// parameterUses maps the index of a placeholder to its use. It omits those that are stored, except as text by a SET clause, cast or
 	// compared with a date, which are not converted to their earlier types.
 	parameterUses   map[int]parameterUse
@@ -95,6 +97,7 @@ func (f *Properties) recordNodes(root Expression, isCondition bool) {
 			}
 			f.recordParameterUses(e)
 			f.recordDerivedNumbers(e)
+			f.recordPreparedTypes(e)
 			f.recordParameterContexts(e)
 		case *Quantified:
 			for i, element := range ListElements(e.Value) {

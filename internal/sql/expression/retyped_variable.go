@@ -3,12 +3,14 @@ package expression
 import (
 	"slices"
 
-	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/base/generic"
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // MySQL keeps the type that a user variable had at PREPARE, or at a routine's first call, but each function decides whether it
-// converts the present value to that type. For the changes of type below, a read here has the present type instead.
+// converts the present value to that type. For the changes of type below, a read here has the present type instead,
+// except in the functions that ConvertRetypedVariables knows.
 
 type retyping uint8
 
@@ -43,35 +45,56 @@ var (
 	integerContextFunctions = slices.Concat(orderingFunctions, []string{"+", "-", "*", "div", "%", "mod", "coalesce", "ifnull", "if"})
 )
 
-// ValidateRetypedVariables fails if the named function of a write could have another value in MySQL, because one of operands is such a variable.
-func ValidateRetypedVariables(name string, operands []Expression) error {
-	for _, operand := range operands {
+// ConvertRetypedVariables returns the operands of the named function, with each such variable in the type in which MySQL reads it there.
+func ConvertRetypedVariables(name string, operands []Expression) []Expression {
+	converted := operands
+	for index, operand := range operands {
 		variable, isVariable := operand.(*UserVariable)
 		if !isVariable || variable.retyping == notRetyped || variable.IsAssigned || slices.ContainsFunc(operands, IsRow) {
 			continue
 		}
-		hasPeer := func(isExpected func(*sqlvalue.Type) bool) bool {
-			return slices.ContainsFunc(operands, func(peer Expression) bool {
-				other, isOtherVariable := peer.(*UserVariable)
-				return (!isOtherVariable || other.retyping == notRetyped) && peer.Type().Kind != sqlvalue.KindNull && isExpected(peer.Type())
-			})
+		reader, peers := name, operands
+		if results := ListPeerOperands(name, operands); (name == "case" || name == "case of") && slices.Contains(results, operand) {
+			reader, peers = "if", results
+		} else if name == "case of" {
+			peers = slices.DeleteFunc(slices.Clone(operands), func(peer Expression) bool { return slices.Contains(results, peer) })
 		}
-		isText := func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassString }
-		isInteger := func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassInteger }
-		isOrdered, t := slices.Contains(orderingFunctions, name), variable.Type()
-		var mayDiffer bool
-		switch {
-		case variable.retyping == retypedFromDecimal:
-			mayDiffer = isOrdered && (hasPeer(isText) || name == "greatest" || name == "least")
-		case t.IsNumber() && isOrdered && hasPeer(isText):
-			mayDiffer = true
-		case variable.retyping == retypedFromUnset && t.IsNumber() && !isInteger(t): // MySQL rounds it.
-			mayDiffer = slices.Contains(integerContextFunctions, name) && hasPeer(isInteger) && !hasPeer(func(t *sqlvalue.Type) bool { return !isInteger(t) })
+		if t := variable.selectReadType(reader, listPeerTypes(peers)); t != nil {
+			adopted := *variable
+			adopted.valueType, converted = t, slices.Clone(converted)
+			converted[index] = &adopted
 		}
-		if mayDiffer {
-			return sqlerror.NewUnsupported("@%s as an operand of %s in a write, after its type has changed since PREPARE or the routine's first call; "+
-				"give it a value of its final type before that", variable.Name, name)
+	}
+	return converted
+}
+
+// listPeerTypes omits NULL and the retyped variables.
+func listPeerTypes(peers []Expression) (types []*sqlvalue.Type) {
+	for _, peer := range peers {
+		if variable, isVariable := peer.(*UserVariable); (!isVariable || variable.retyping == notRetyped) && peer.Type().Kind != sqlvalue.KindNull {
+			types = append(types, peer.Type())
 		}
+	}
+	return types
+}
+
+// selectReadType returns nil if the named function, whose other operands have peerTypes, reads v in its present type.
+func (v *UserVariable) selectReadType(name string, peerTypes []*sqlvalue.Type) *sqlvalue.Type {
+	if len(peerTypes) == 0 {
+		return nil
+	}
+	isText := func(t *sqlvalue.Type) bool { return t.Class() == sqlvalue.ClassString }
+	isNoInteger := func(t *sqlvalue.Type) bool { return t.Class() != sqlvalue.ClassInteger }
+	isOrdered, isExtreme, hasText := slices.Contains(orderingFunctions, name), name == "greatest" || name == "least", slices.ContainsFunc(peerTypes, isText)
+	switch {
+	case v.retyping == retypedFromDecimal:
+		return generic.IfElse(isOrdered && hasText != isExtreme, generic.IfElse(isExtreme, decimalVariableType, sqlvalue.TypeDouble), nil)
+	case v.retyping == retypedFromNull:
+		return generic.IfElse(isOrdered && (hasText || isExtreme), GetTextType(catalog.CollationBinary, sqlvalue.CoercibilityImplicit), nil)
+	case isOrdered && isText(peerTypes[0]):
+		return GetTextType(peerTypes[0].Collation, sqlvalue.CoercibilityImplicit)
+	case isNoInteger(v.Type()) && slices.Contains(integerContextFunctions, name) && !slices.ContainsFunc(peerTypes, isNoInteger):
+		return generic.IfElse(peerTypes[0].Unsigned, sqlvalue.TypeUnsigned, sqlvalue.TypeSigned)
 	}
 	return nil
 }

@@ -219,10 +219,15 @@ func (v *UserVariable) convertValue(state *State, value sqlvalue.Value) (datum s
 		value.Datum = math.Trunc(state.ToDouble(value))
 	case class == sqlvalue.ClassInteger && value.Type.Class() == class: // Another signedness reinterprets the 64 bits.
 		return sqlvalue.Integer{Bits: state.ToInteger(value).Bits, IsUnsigned: v.valueType.Unsigned}.Datum()
+	case class == sqlvalue.ClassInteger && value.Type.Class() == sqlvalue.ClassString && v.retyping == retypedFromUnset: // It ends at its decimal point.
+		state.Try(func(dryRun *sqlvalue.Context) {
+			datum = sqlvalue.Integer{Bits: dryRun.ToInteger(value).Bits, IsUnsigned: v.valueType.Unsigned}.Datum()
+		})
+		return datum
 	case value.Type.Class() == sqlvalue.ClassString: // Text that is no number gives no warning.
 		isNumber := state.Try(func(dryRun *sqlvalue.Context) { datum = dryRun.Coerce(value, v.valueType) })
-		if !isNumber && state.IsStrict && class == sqlvalue.ClassDouble && !v.IsAssigned { // MySQL fails or uses the text, depending on the function.
-			state.Reject("text in @%s, which was a DOUBLE when this strict write was prepared; prepare it again", v.Name)
+		if !isNumber && state.IsStrict && (class == sqlvalue.ClassDouble || v.retyping == retypedFromDecimal) && !v.IsAssigned { // MySQL fails or uses the text, depending on the function.
+			state.Reject("text in @%s, which was a number when this strict write was prepared; prepare it again", v.Name)
 		}
 		return datum
 	}
