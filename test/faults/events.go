@@ -17,9 +17,12 @@ const (
 	// eventsDatabase is always migrated.
 	eventsDatabase = "jobs"
 	eventCount     = 10
-	// At any moment, one run is before its commit and another is after it. The row has the time at which the body started.
+	// At any moment, one run is before its commit and another is after it. The row has the time at which the body started,
+	// and the time in the name of any late run with the same body.
 	createEventFormat = `CREATE EVENT jobs.event%[1]d ON SCHEDULE EVERY %d SECOND STARTS FROM_UNIXTIME(%d) DO
-		BEGIN DO SLEEP(1); INSERT INTO runs VALUES (UNIX_TIMESTAMP(NOW(6)) - 1, %[1]d, @@server_uuid = '%[4]s'); DO SLEEP(1); END`
+		BEGIN DO SLEEP(1); INSERT INTO runs VALUES (UNIX_TIMESTAMP(NOW(6)) - 1, %[1]d, @@server_uuid = '%[4]s',
+		IF(@@server_uuid = '%[4]s', (SELECT MAX(SUBSTRING_INDEX(SUBSTRING_INDEX(EVENT_NAME, '_', -2), '_', 1)) FROM information_schema.EVENTS
+		WHERE LEFT(EVENT_NAME, 15) = 'transload_late_' AND LOCATE('body of event%[1]d.', EVENT_DEFINITION)), NULL)); DO SLEEP(1); END`
 )
 
 // createEvents makes one event of the source due in each second.
@@ -33,7 +36,7 @@ func (r *run) createEvents(ctx context.Context) error {
 	r.eventSchedule = history.EventSchedule{Start: time.Now().Unix(), EventCount: eventCount}
 	statements := []string{
 		"SET time_zone = '+00:00'", "CREATE DATABASE jobs",
-		"CREATE TABLE jobs.runs (run_time DECIMAL(20, 6), event_index INT, is_on_source BOOL NOT NULL, PRIMARY KEY (run_time, event_index))",
+		"CREATE TABLE jobs.runs (run_time DECIMAL(20, 6), event_index INT, is_on_source BOOL NOT NULL, late_time BIGINT, PRIMARY KEY (run_time, event_index))",
 	}
 	for index := range r.eventSchedule.EventCount {
 		statements = append(statements, fmt.Sprintf(createEventFormat, index, eventCount, r.eventSchedule.Start+index, sourceUUID[0]))
@@ -44,12 +47,13 @@ func (r *run) createEvents(ctx context.Context) error {
 func (r *run) readEventRuns(ctx context.Context, node sqlclient.Endpoint) (runs []history.EventRun, err error) {
 	pool := node.Open(eventsDatabase)
 	defer pool.Close()
-	err = sqlclient.VisitRows(ctx, pool, "SELECT event_index, FLOOR(run_time), is_on_source FROM runs ORDER BY run_time", func(values []sql.RawBytes) error {
+	err = sqlclient.VisitRows(ctx, pool, "SELECT event_index, FLOOR(run_time), is_on_source, IFNULL(late_time, 0) FROM runs ORDER BY run_time", func(values []sql.RawBytes) error {
 		index, indexError := strconv.ParseInt(string(values[0]), 10, 64)
 		runTime, timeError := strconv.ParseInt(string(values[1]), 10, 64)
+		lateTime, lateTimeError := strconv.ParseInt(string(values[3]), 10, 64)
 		isOnSource := string(values[2]) == "1"
-		runs = append(runs, history.EventRun{EventIndex: index, Time: runTime, IsOnSource: isOnSource, SkipsMissedTimes: isOnSource && r.RollBack})
-		return errors.Join(indexError, timeError)
+		runs = append(runs, history.EventRun{EventIndex: index, Time: runTime, IsOnSource: isOnSource, SkipsMissedTimes: isOnSource && r.RollBack, LateTime: lateTime})
+		return errors.Join(indexError, timeError, lateTimeError)
 	})
 	return runs, err
 }

@@ -17,6 +17,8 @@ type EventRun struct {
 	IsOnSource bool
 	// SkipsMissedTimes is true on MySQL, where a run belongs to the latest scheduled time. Elsewhere it belongs to the earliest one without a run.
 	SkipsMissedTimes bool
+	// LateTime is the scheduled time for which the source had a one-time copy of the event during this run, or zero. One run belongs to it.
+	LateTime int64
 }
 
 // CheckNoRepeatedRun requires a different scheduled time for each of runs, which are ordered by time, and no more than
@@ -29,7 +31,9 @@ func (s EventSchedule) CheckNoRepeatedRun(runs []EventRun, handoverCount int) er
 			ownRuns := slices.DeleteFunc(slices.Clone(runs), func(other EventRun) bool { return other.EventIndex != run.EventIndex })
 			return fmt.Errorf("event %d repeated a run: %+v precedes its next time, %d; its runs since %d are %v", run.EventIndex, run, scheduledTime, s.Start, ownRuns)
 		}
-		if run.SkipsMissedTimes {
+		if run.SkipsMissedTimes && scheduledTime <= run.LateTime && run.LateTime <= run.Time {
+			scheduledTime = run.LateTime
+		} else if run.SkipsMissedTimes {
 			scheduledTime = run.Time - (run.Time-scheduledTime)%s.EventCount
 		}
 		nextTimes[run.EventIndex] = scheduledTime + s.EventCount
