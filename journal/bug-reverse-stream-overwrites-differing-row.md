@@ -22,4 +22,6 @@ The leader reads both binlogs, matches the images of each transaction by key, an
 Doing so always would send every transaction over the leader's link once more, and decode it twice: by calculation about 80 MB/s at 6,000 tx/s, on the node whose CPU limits the traffic.
 So it begins at the first sign of a row that only the source has: an assignment to `sql_log_bin`, a direct write, a difference or a restart. It then goes back to the last poll without one, so the delay loses nothing.
 
-**Still open.** A source without `log_replica_updates` or full row images, a table whose columns change before the check, a row above a quarter of `max_allowed_packet`, and an [assignment that no digest shows](unstreamed-writes.md).
+`finish` ended the stream without waiting for that check. While the check is active, it now stops the applier, completes the check, and only then commits (`TestFinishSavesEveryRowThatWasOverwrittenUnderLoad`). An unreachable source gives a warning.
+
+**Still open.** The value leaves its table, which `reverse_stream_overwrites_differing_row.py` shows. A managed source's applier keeps running during `finish`. Nothing is saved for a source without `log_replica_updates` or full row images, a table whose columns change before the check, a row above a quarter of `max_allowed_packet`, and an [assignment that no digest shows](unstreamed-writes.md).

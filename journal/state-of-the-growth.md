@@ -9,9 +9,9 @@ Two were silent losses: a replay from a truncated compressed binlog file, and a 
 
 | Still open | |
 |---|---|
-| Placeholders and variables that change their type | 16 of 1,078 generated sequences change other rows than MySQL; 111 did |
-| New errors 1235 | They also hit some statements that were right. Narrow `JSON_VALUE` with milliseconds through a derived table first, and then `IF(@v = '' ...)` in a routine's write. |
-| `sql_log_bin = 0` | Missed inside a procedure or prepared statement whose session has ended, and always on MariaDB. `migrate verify` finds it. |
+| Placeholders, variables and `JSON_VALUE` | A non-strict `date > ?` with a value that is no date selects other rows. `JSON_VALUE` drops a fraction in virtual columns and [a few other positions](bug-json-value-rounds-and-parses-differently.md). A rollback can retype a variable of a driver's statement. |
+| New errors 1235 | They hit 16 of 18,000 generated executions that were right, each with a placeholder as a whole select item |
+| `sql_log_bin = 0` | Missed in a prepared statement whose session has ended, and on MariaDB. [No default can detect that](unstreamed-writes.md#what-no-default-can-detect); `migrate verify` finds it. |
 | MariaDB | Renaming a temporary table that hides a migrated one is applied to the latter; the comparison refuses the cutover. Nested `SET STATEMENT` and `TRUNCATE ... REUSE STORAGE` stop the stream. |
 | A rebuild that outlasts the pin's budget | It no longer throttles the majority, so under peak load it may never finish |
 | Unexplained: P10 | In one fault run, two writes on the source waited 3.2 and 4.5 s |
@@ -103,10 +103,10 @@ Not started: a receiver that stores the log during its transfer, and redoing onl
 ## Safety
 
 The four scripts pass. Landed: [writes that the stream cannot see](unstreamed-writes.md), [the digest table](digest-table.md), saved before images, the refusal of an incomplete fence, and a definer's roles.
-Seed 202 was a late run beside the next regular one; the checker can still report that falsely.
+All eleven safe defaults of the design review exist. `s3://` needs a key, a source on loopback gets TLS, and `finish` waits for the saved before images. The event checker knows each late run.
+Placeholders follow MySQL's rule for preparing a statement again, and most refusals of variables and `JSON_VALUE` became MySQL's values.
 
-Not done: encryption for `s3://` and TLS on loopback by default, `JSON_VALUE` in generated columns, and variable types after a rollback.
-The test of overwritten rows is weaker than the script that it replaced, and that of the fence is narrower. `reverse/overwritten_rows.go` is untested under load, and `finish` does not wait for it.
+Not done: `JSON_VALUE` in virtual columns, which needs a new functions version, and variable types after a rollback.
 
 The recorded histories had 235 faults and 471,137 transactions on the cluster, and four takeovers with 33 leader kills, without a violation. They precede the last changes to the throttle and to SQL.
 `make demo` passes. Of the shared scripts and cases for earlier bugs, 440 passed before a time limit ended the run, and one needs an old binary. `make test-faults` and an upgrade during a migration were not run.

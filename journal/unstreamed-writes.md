@@ -26,4 +26,20 @@ This was recorded as having no fix. But the digest table counts the assignment, 
 - The leader polls the count every 10 s, because a restart empties that table. The freeze reads it once more, which took 50 to 150 ms for a full table of 10,000 digests on a busy host. The sessions are read only outside the freeze, since MySQL builds every variable of every session for that.
 - A comparison in the background after each assignment would never end beside a tool that makes one each minute. So only `cutover` and `verify` request it, and `--accept-unlogged-writes` serves for such a tool.
 - The migration's own sessions set the variable too. A digest keeps the case of an identifier on 5.7, 8.0 and 8.4, so they spell it `SQL_Log_bin`.
-- An assignment in a procedure, or in a prepared statement, has no digest on those versions. It shows only while its session lasts.
+- An assignment in a procedure or event has no digest. But `events_statements_summary_by_program` counts the program's statements, so the leader adds that count for each program whose body names the variable.
+  A program that is dropped within the 10 s between two polls loses its count, but the digest of its `CREATE` has the first kilobyte of its body.
+
+### What no default can detect
+
+A prepared assignment shows only while its session lasts, and MariaDB has `performance_schema` off by default and no `variables_by_thread`. Its digests are not read even where it is on.
+
+| Option | Why it fails |
+|---|---|
+| The digest of `PREPARE` or `EXECUTE` | Measured on 8.4: the digest is `PREPARE s FROM ?`, and the sample is rewritten to `PREPARE s FROM ...`. The binary protocol leaves no row at all. |
+| Suspect every prepared statement of a privileged account | An application that connects as an administrator would fail every freeze. |
+| Compare `Com_set_option` with the direct `SET` statements | Each `SET @v` in a trigger or routine counts too, and the two counters cannot be read at one instant. Not built. |
+| Compare InnoDB's row or commit counters with the binlog | A rolled-back write also counts without an event, so a busy source always differs. Not built. |
+| Compare all tables at each cutover | It takes as long as the load, and a write to a table that it has passed is missed all the same. `migrate verify` is that option. |
+| Compare all tables within the freeze | It is the only complete one, and stops writes for the 20 minutes or more that 1.5 TB take to read. |
+
+The row stays on the fenced source. After a cutover from MySQL, `migrate verify` finds it there.

@@ -182,7 +182,7 @@ func (r recoveryRun) startTraffic(ctx context.Context, transactionsPerSecond int
 
 // measureReplay archives unlimited traffic. The replay takes the time by which its restore exceeds that of the backup alone.
 func (r recoveryRun) measureReplay(ctx context.Context, location string) error {
-	if _, err := r.runCommand(ctx, "archive", "enable", "--cluster", r.target.Endpoints[0].Address, "--to", location); err != nil {
+	if _, err := r.runCommand(ctx, "archive", "enable", "--cluster", r.target.Endpoints[0].Address, "--to", location, "--no-encryption"); err != nil {
 		return err
 	}
 	if _, err := r.waitForArchive(ctx, time.Now()); err != nil {
@@ -213,7 +213,7 @@ func (r recoveryRun) measureBackup(ctx context.Context, storeName, location stri
 	baselineTime, traffic := time.Now(), r.startTraffic(ctx, min(int(peakRate/2), 6000))
 	defer traffic.Stop()
 	sleepErr, startTime := poll.Sleep(ctx, r.Duration), time.Now()
-	saving, err := r.runCommand(ctx, "backup", "--cluster", r.target.Endpoints[0].Address, "--output", location)
+	saving, err := r.runCommand(ctx, "backup", "--cluster", r.target.Endpoints[0].Address, "--output", location, "--no-encryption")
 	traffic.Stop()
 	store, openErr := objectstore.Open(location, nil)
 	if err := errors.Join(sleepErr, err, openErr); err != nil {

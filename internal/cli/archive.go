@@ -47,9 +47,10 @@ func newArchiveEnableCommand() *cobra.Command {
 	flags.DurationVar(&setting.BackupInterval, "backup-interval", 24*time.Hour, "time between backups")
 	flags.DurationVar(&setting.Retention, "archive-retention", 7*24*time.Hour, "age of the oldest state that stays restorable")
 	flags.Var((*byteSize)(&setting.BackupBytesPerSecond), "backup-rate", backupRateUsage)
+	isUnencrypted := addNoEncryptionFlag(command)
 	requireFlags(command, "to")
 	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
-		claim, err := admin.ClaimArchive.Call(ctx, session.client, setting)
+		claim, err := admin.ClaimArchive.Call(ctx, session.client, archive.ClaimRequest{Setting: setting, AllowsNoEncryption: *isUnencrypted})
 		if err != nil {
 			return err
 		}

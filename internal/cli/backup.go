@@ -41,11 +41,16 @@ func newBackupCommand() *cobra.Command {
 	command.Flags().Var(&bytesPerSecond, "backup-rate", backupRateUsage)
 	var keyPath string
 	addEncryptionKeyFlag(command, &keyPath)
+	isUnencrypted := addNoEncryptionFlag(command)
+	command.MarkFlagsMutuallyExclusive("encryption-key-file", "no-encryption")
 	requireFlags(command, "output")
 	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
 		key, err := objectstore.ReadKey(keyPath)
 		if err != nil {
 			return err
+		}
+		if err := objectstore.RequireKey(*location, key); err != nil && !*isUnencrypted {
+			return fmt.Errorf("--output: %w; pass --encryption-key-file or --no-encryption", err)
 		}
 		destination, err := backup.OpenOutput(ctx, *location, key)
 		if err != nil {

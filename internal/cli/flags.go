@@ -122,6 +122,10 @@ func readPassword(path, variable string) (string, error) {
 	return secret.Read(path)
 }
 
+func addNoEncryptionFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("no-encryption", false, "write to s3:// without a key, so that whoever can read the bucket gets all rows and account hashes")
+}
+
 func addEncryptionKeyFlag(command *cobra.Command, path *string) {
 	command.Flags().StringVar(path, "encryption-key-file", "", "`file` with the key of backups and of the archive, as 64 hexadecimal digits")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/secret"
 	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/s3test"
 )
 
 func crashCLI(t *testing.T, failpointName string, arguments ...string) {
@@ -60,7 +61,20 @@ func TestBackupAndRestoreSurviveStoreErrors(t *testing.T) {
 	traffic := startApplication(t, cluster.Endpoints()...)
 	traffic.waitForCommits(t)
 	startTime := time.Now()
-	cluster.RunCLI("backup", "--output", location)
+	require.Contains(t, runFailingCLI(t, "backup", "--cluster", cluster.FormatAddresses(), "--output", location), "--no-encryption")
+	cluster.RunCLI("backup", "--output", location, "--no-encryption")
 	restored, _ := restoreCluster(t, location)
 	traffic.requirePrefix(t, restored.Nodes[0], startTime)
+}
+
+func TestOnlyANewArchiveInABucketNeedsAKey(t *testing.T) {
+	t.Parallel()
+	location, cluster := s3test.NewLocation(getS3Address(t)), clustertest.Start(t, 1)
+	enable := []string{"archive", "enable", "--cluster", cluster.FormatAddresses(), "--to"}
+	require.Contains(t, runFailingCLI(t, append(enable, location)...), "--no-encryption")
+	require.Contains(t, cluster.RunCLI("archive", "status"), "disabled")
+	enableArchive(cluster, location)
+	require.Contains(t, clustertest.RunCLI(t, append(enable, location, "--ship-interval=300ms")...), "binlog every 300ms")
+	waitUntilArchived(t, cluster)
+	require.Contains(t, runFailingCLI(t, append(enable, s3test.NewLocation(getS3Address(t)))...), "--no-encryption")
 }

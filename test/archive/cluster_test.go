@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,6 +71,10 @@ func waitUntilTrue(t *testing.T, description string, condition func() bool) {
 }
 
 func enableArchive(cluster *clustertest.Cluster, location string, flags ...string) {
+	hasKey := slices.ContainsFunc(cluster.Nodes[0].Arguments, func(argument string) bool { return strings.HasPrefix(argument, "--encryption-key-file") })
+	if !hasKey && strings.HasPrefix(location, "s3://") {
+		flags = append(flags, "--no-encryption")
+	}
 	cluster.RunCLI(append([]string{"archive", "enable", "--to", location, "--ship-interval=200ms"}, flags...)...)
 }
 

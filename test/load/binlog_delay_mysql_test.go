@@ -20,6 +20,7 @@ import (
 // interposeBinlogGate puts a proxy into config, and returns a function that blocks and unblocks only its binlog connections.
 func (f *fixture) interposeBinlogGate(config *source.Config) (link *proxy.Proxy, setBlocked func(bool)) {
 	link = proxy.Interpose(f.t, &config.Address)
+	config.PrefersTLS = false // TLS would hide the marker.
 	link.SetMarker("@master_binlog_checksum")
 	return link, func(isBlocked bool) { link.SetCondition(proxy.FromTarget, proxy.Condition{BlocksMarked: isBlocked}) }
 }

@@ -337,14 +337,27 @@ func TestCutoverRefusesAnAccountThatCannotStoreTheFence(t *testing.T) {
 	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
 		cutover := []string{"migrate", "cutover", "--no-reverse-stream", "--source-restarts-read-only"}
 		k.createLedger()
-		k.execute("CREATE USER mover IDENTIFIED BY 'mover-password'", "GRANT ALL ON *.* TO mover", "REVOKE RELOAD ON *.* FROM mover")
+		k.execute("CREATE USER mover IDENTIFIED BY 'mover-password'", "GRANT ALL ON *.* TO mover")
 		k.sourceEndpoint.User, k.sourceEndpoint.Password = "mover", "mover-password"
 		k.follow()
-		require.Contains(t, k.requireRejection("--external-fence", cutover...), "RELOAD")
-		require.Empty(t, k.Status().Migration.CutoverFailure, "the refusal precedes the freeze")
-		k.requireOnlySourceWritable()
-		k.execute("GRANT RELOAD ON *.* TO mover")
+		namesByRevocation := map[string]string{"RELOAD": "RELOAD"}
+		if !strings.HasPrefix(queryValue(t, k.source, "SELECT VERSION()"), "5.7") {
+			namesByRevocation["SUPER, REPLICATION_SLAVE_ADMIN"] = "REPLICATION_SLAVE_ADMIN"
+			namesByRevocation["SUPER, REPLICATION_SLAVE_ADMIN, SYSTEM_USER"] = "REPLICATION_SLAVE_ADMIN"
+		}
+		for privileges, expectedName := range namesByRevocation {
+			k.execute("REVOKE " + privileges + " ON *.* FROM mover")
+			require.Contains(t, k.requireRejection("--external-fence", cutover...), expectedName)
+			require.Empty(t, k.Status().Migration.CutoverFailure, "the refusal precedes the freeze")
+			k.requireOnlySourceWritable()
+			k.execute("GRANT " + privileges + " ON *.* TO mover")
+		}
 		k.RunCLI(cutover...)
 		k.requireOnlyClusterWritable()
+
+		// The fence in the data remains without the variables, which a restart with other options resets.
+		k.RunCLI("migrate", "finish", "--keep-source-readable")
+		k.execute("SET GLOBAL read_only = OFF")
+		require.NotZero(t, tryWrite(t, k.source))
 	})
 }

@@ -3,6 +3,10 @@
 package migration_test
 
 import (
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,13 +31,12 @@ func TestOverwrittenRowsAreSavedFromTheirBeforeImages(t *testing.T) {
 			var actual []string
 			for _, saved := range k.Status().Migration.SavedTables {
 				if saved.HasOnlyOverwrittenRows {
-					rows, err := sqlclient.QueryColumn(t.Context(), k.source, "SELECT DISTINCT "+values+" FROM "+saved.SavedName)
+					rows, err := sqlclient.QueryColumn(t.Context(), k.source, "SELECT "+values+" FROM "+saved.SavedName)
 					require.NoError(t, err)
 					actual = append(actual, rows...)
 				}
 			}
-			require.Subset(t, actual, expected)
-			require.Subset(t, expected, actual)
+			require.ElementsMatch(t, expected, actual)
 		}
 		readSourceRow := func(id string) string { return queryValue(t, k.source, "SELECT "+values+" FROM items WHERE id = "+id) }
 
@@ -55,5 +58,38 @@ func TestOverwrittenRowsAreSavedFromTheirBeforeImages(t *testing.T) {
 		require.Contains(t, k.RunCLI("migrate", "rollback"), "that the reverse stream has overwritten")
 		requireSavedRows(updatedRow, deletedRow)
 		k.requireSameData()
+	})
+}
+
+func TestFinishSavesEveryRowThatWasOverwrittenUnderLoad(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		const rowCount, writerCount = 20_000, 4
+		var rows []string
+		for id := range rowCount {
+			rows = append(rows, fmt.Sprintf("(%d)", id))
+		}
+		k.execute("CREATE TABLE items (id INT PRIMARY KEY, amount INT NOT NULL DEFAULT 0, note VARCHAR(20))",
+			"INSERT INTO items (id) VALUES "+strings.Join(rows, ", "))
+		k.follow()
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		k.executeUnlogged("UPDATE items SET note = CONCAT('own ', id)")
+		pool := k.connect(k.Leader())
+		var lastID atomic.Int64
+		for range writerCount {
+			defer repeatInBackground(t, func() error {
+				_, err := pool.ExecContext(t.Context(), fmt.Sprint("UPDATE items SET amount = amount + 1 WHERE id = ", lastID.Add(1)%rowCount))
+				return err
+			})()
+		}
+		k.waitForCondition(k.source, "COUNT(*) > 300 FROM items WHERE note IS NULL")
+		k.RunCLI("migrate", "finish", "--keep-source-readable")
+
+		notes := []string{"SELECT note FROM items"}
+		for _, saved := range k.Status().Migration.SavedTables {
+			if saved.HasOnlyOverwrittenRows {
+				notes = append(notes, "SELECT note FROM "+saved.SavedName)
+			}
+		}
+		require.Equal(t, strconv.Itoa(rowCount), queryValue(t, k.source, "SELECT COUNT(note) FROM ("+strings.Join(notes, " UNION ALL ")+") AS kept"))
 	})
 }

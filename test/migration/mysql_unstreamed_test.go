@@ -149,3 +149,22 @@ func TestCutoverFindsWritesWithoutBinlog(t *testing.T) {
 		require.Equal(t, requestCount, k.countComparisonRequests())
 	})
 }
+
+func TestCutoverFindsWritesWithoutBinlogInPrograms(t *testing.T) {
+	runOnBothMySQLVersions(t, func(t *testing.T, k *takeover) {
+		const body = "() BEGIN SET sql_log_bin = 0; " + unstreamedInsert + "; SET sql_log_bin = 1; END"
+		k.createLedger()
+		k.execute("CREATE DATABASE tools", "CREATE PROCEDURE tools.repair"+strings.Replace(body, "INTO ", "INTO shop.", 1))
+		k.follow("--databases", "shop")
+		k.waitUntilCompared()
+		k.execute("CALL tools.repair()")
+		k.requireRepairedEntries()
+
+		k.execute("CREATE PROCEDURE tools.once"+strings.Replace(body, "INTO ", "INTO shop.", 1), "CALL tools.once()", "DROP PROCEDURE tools.once")
+		k.requireRepairedEntries()
+
+		requestCount := k.countComparisonRequests()
+		k.RunCLI("migrate", "cutover", "--source-restarts-read-only")
+		require.Equal(t, requestCount, k.countComparisonRequests())
+	})
+}

@@ -31,6 +31,9 @@ const (
 // ErrWrongKey means that an object is not encrypted with the key of the Store, or that only one of them has a key.
 var ErrWrongKey = errors.New("--encryption-key-file does not match")
 
+// ErrNoKey is the error of RequireKey.
+var ErrNoKey = errors.New("whoever can read the bucket would get all rows and account hashes")
+
 // Key is the operator's secret.
 type Key [32]byte
 

@@ -54,6 +54,14 @@ func Open(location string, key *Key) (Store, error) {
 	}
 }
 
+// RequireKey fails if location is a bucket that would get unencrypted objects. Unlike a directory, it has no permissions that Put could restrict.
+func RequireKey(location string, key *Key) error {
+	if key == nil && FindScheme(location) == "s3://" {
+		return ErrNoKey
+	}
+	return nil
+}
+
 // Retry repeats attempt, a bounded number of times, while it fails with ErrUnavailable.
 func Retry(ctx context.Context, attempt func() error) error {
 	backoff := poll.Backoff{Minimum: 50 * time.Millisecond, Maximum: 15 * time.Second}

@@ -18,7 +18,8 @@ import (
 
 // Finish ends the reverse stream and forgets the source's password. After a cutover, the source stays fenced, and goes offline.
 func (c *Coordinator) Finish(ctx context.Context, request FinishRequest) (warnings []string, err error) {
-	if checked, _ := c.store.Read(); checked.Phase == state.PhaseCompleted && !checked.IsFinished { // The commit reports this error.
+	checked, _ := c.store.Read() // The commit reports this error.
+	if checked.Phase == state.PhaseCompleted && !checked.IsFinished {
 		if !request.KeepsSourceReadable && !request.AcceptsStaleReads && !checked.IsDetached && checked.Attempt == nil {
 			if err := fence.RejectGlobalReaders(ctx, c.store, checked); err != nil {
 				return warnings, err
@@ -27,11 +28,13 @@ func (c *Coordinator) Finish(ctx context.Context, request FinishRequest) (warnin
 		warnings = c.config.Proxies.DescribeDirectClients(ctx, checked)
 	}
 	var previous, latest state.Record
-	err = c.store.CommitRecord(nil, func(current state.Record, _ *statemachine.State, _ *logentry.Transaction) (state.Event, error) {
-		previous = current
-		return state.Finished{KeepsSourceReadable: request.KeepsSourceReadable}, nil
+	overwriteWarnings, err := c.config.Reverse.RunAfterOverwriteCheck(ctx, checked, func() error {
+		return c.store.CommitRecord(nil, func(current state.Record, _ *statemachine.State, _ *logentry.Transaction) (state.Event, error) {
+			previous = current
+			return state.Finished{KeepsSourceReadable: request.KeepsSourceReadable}, nil
+		})
 	})
-	if err != nil {
+	if warnings = append(warnings, overwriteWarnings...); err != nil {
 		return warnings, err
 	}
 	failpoint.Trigger("finish-after-commit")

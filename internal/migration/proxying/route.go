@@ -40,7 +40,7 @@ func newProxyRoute(r *state.Record) *proxy.Route {
 		route.Side = proxy.Cluster
 	}
 	route.IsSuspended = r.IsProxySuspended && route.Side == proxy.Source
-	route.SourceTLS, _ = r.Source.NewTLSConfig() // source.ParseURL has validated it.
+	route.SelectSourceTLS = r.Source.SelectTLSConfig
 	if r.Proxy != nil {
 		route.IsEnabled, route.DrainTimeout, route.Inspector = true, r.Proxy.DrainTimeout, sessionInspector{r.Source}
 		route.IsHeld = r.IsCuttingOver() || r.Phase == state.PhaseRollingBack || r.Phase == state.PhaseRestoringSource

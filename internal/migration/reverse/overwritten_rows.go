@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
@@ -335,4 +336,51 @@ func (s *Stream) completeOverwriteCheck(ctx context.Context, session fence.Sessi
 			return err
 		}
 	}
+}
+
+// RunAfterOverwriteCheck calls commit, which ends the reverse stream, once every overwritten row is saved and the applier can overwrite
+// no other. The source may be gone for good, so a check that is impossible only gives a warning.
+func (s *Stream) RunAfterOverwriteCheck(ctx context.Context, checked state.Record, commit func() error) (warnings []string, err error) {
+	if checked.Phase != state.PhaseCompleted || checked.Reverse == nil || checked.Reverse.IsUnlogged || checked.IsDetached || checked.Attempt != nil {
+		return nil, commit()
+	}
+	sessionWait, cancel := context.WithTimeout(ctx, generic.IfElse(checked.Reverse.Overwrites.IsActive, fence.StepTimeout, suspicionInterval))
+	defer cancel()
+	var checkError, commitError error
+	waitError := s.runOnReverseSession(sessionWait, func(sessionContext context.Context, session fence.Session) error {
+		stepContext, cancel := context.WithCancel(sessionContext)
+		defer cancel()
+		defer context.AfterFunc(ctx, cancel)()
+		if checkError = s.stopApplierAndCheckOverwrites(stepContext, session); checkError == nil {
+			commitError = commit()
+		}
+		return cmp.Or(checkError, commitError) // The next session starts the applier again.
+	})
+	switch cause := cmp.Or(waitError, checkError); {
+	case cause == nil:
+		return nil, commitError
+	case ctx.Err() != nil || checkError != nil && !source.IsRejection(checkError):
+		return nil, fmt.Errorf("cannot finish: the check for rows that the reverse stream has overwritten was interrupted; repeat the command: %w", cause)
+	case checked.Reverse.Overwrites.IsActive || checkError != nil:
+		warnings = []string{"warning: the reverse stream may have overwritten rows that only the old source had; they remain in its binlog, " +
+			"which cannot be read: " + state.DescribeError(cause)}
+	}
+	return warnings, commit()
+}
+
+// stopApplierAndCheckOverwrites leaves the applier running unless the source may have rows of its own.
+func (s *Stream) stopApplierAndCheckOverwrites(ctx context.Context, session fence.Session) error {
+	if err := s.saveOverwrittenRows(ctx, session, true); err != nil && !errors.Is(err, errOverwriteCheckIncomplete) {
+		return err
+	}
+	current, err := s.store.Read()
+	if err != nil || current.Reverse == nil || !current.Reverse.Overwrites.IsActive {
+		return err
+	}
+	if channel := session.GetReverseChannel(); channel.RejectManaged() == nil { // A managed source's applier keeps running.
+		if err := s.stopApplier(ctx, channel); err != nil {
+			return err
+		}
+	}
+	return s.completeOverwriteCheck(ctx, session)
 }

@@ -44,6 +44,8 @@ type Config struct {
 	User     string  `json:"user"`
 	Password string  `json:"password,omitempty"`
 	TLSMode  TLSMode `json:"tls_mode"`
+	// PrefersTLS turns TLSDisabled into TLSRequired for a server that offers TLS. It is no TLSMode, because a member of 89daf07a would reject that.
+	PrefersTLS bool `json:"prefers_tls,omitempty"`
 	// CertificateAuthorities is PEM text. If it is empty, the system's roots are used.
 	CertificateAuthorities string      `json:"certificate_authorities,omitempty"`
 	Compression            Compression `json:"compression,omitempty"`
@@ -54,7 +56,7 @@ type Config struct {
 }
 
 // ParseURL parses mysql://USER[:PASSWORD]@HOST[:PORT] with the options ssl-mode, ssl-ca (a file,
-// which is read now), ssl-ca-pem, compression, stream-connections and health-throttle. Without ssl-mode, a loopback host is reached without TLS and any
+// which is read now), ssl-ca-pem, compression, stream-connections and health-throttle. Without ssl-mode, a loopback host gets PrefersTLS and any
 // other host with verify-identity. No error contains the password.
 func ParseURL(text string) (Config, error) {
 	parsed, err := url.Parse(text)
@@ -104,7 +106,7 @@ func ParseURL(text string) (Config, error) {
 	if config.TLSMode == "" {
 		config.TLSMode = TLSVerifyIdentity
 		if isLoopback(parsed.Hostname()) && config.CertificateAuthorities == "" {
-			config.TLSMode = TLSDisabled
+			config.TLSMode, config.PrefersTLS = TLSDisabled, true
 		}
 	}
 	if _, err := config.NewTLSConfig(); err != nil {
@@ -119,7 +121,10 @@ func isLoopback(host string) bool {
 
 // URL returns the text that ParseURL turns into c on any machine. It contains the password.
 func (c Config) URL() string {
-	options := url.Values{"ssl-mode": {string(c.TLSMode)}}
+	options := url.Values{}
+	if !c.PrefersTLS {
+		options.Set("ssl-mode", string(c.TLSMode))
+	}
 	if c.CertificateAuthorities != "" {
 		options.Set("ssl-ca-pem", c.CertificateAuthorities)
 	}
@@ -144,6 +149,14 @@ func (c Config) String() string {
 
 // LogValue implements slog.LogValuer.
 func (c Config) LogValue() slog.Value { return slog.StringValue(c.String()) }
+
+// SelectTLSConfig returns the client configuration for the server that has sent the payload greeting, or nil for no TLS.
+func (c Config) SelectTLSConfig(greeting []byte) (*tls.Config, error) {
+	if c.PrefersTLS && offersUsableTLS(greeting) {
+		c.TLSMode = TLSRequired
+	}
+	return c.NewTLSConfig()
+}
 
 // NewTLSConfig returns the client configuration for c.TLSMode, which is nil for TLSDisabled.
 func (c Config) NewTLSConfig() (*tls.Config, error) {

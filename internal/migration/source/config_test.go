@@ -11,11 +11,11 @@ import (
 
 func TestParseURL(t *testing.T) {
 	for text, expected := range map[string]Config{
-		"mysql://root@127.0.0.1:3307":              {Address: "127.0.0.1:3307", User: "root", TLSMode: TLSDisabled},
-		"mysql://a%40b:p%40ss%2F@[::1]/":           {Address: "[::1]:3306", User: "a@b", Password: "p@ss/", TLSMode: TLSDisabled},
-		"mysql://u@localhost?compression=zstd":     {Address: "localhost:3306", User: "u", TLSMode: TLSDisabled, Compression: CompressionZstd},
-		"mysql://u@localhost?stream-connections=4": {Address: "localhost:3306", User: "u", TLSMode: TLSDisabled, StreamConnectionCount: 4},
-		"mysql://u@localhost?health-throttle=OFF":  {Address: "localhost:3306", User: "u", TLSMode: TLSDisabled, IgnoresHealth: true},
+		"mysql://root@127.0.0.1:3307":              {Address: "127.0.0.1:3307", User: "root", TLSMode: TLSDisabled, PrefersTLS: true},
+		"mysql://a%40b:p%40ss%2F@[::1]/":           {Address: "[::1]:3306", User: "a@b", Password: "p@ss/", TLSMode: TLSDisabled, PrefersTLS: true},
+		"mysql://u@localhost?compression=zstd":     {Address: "localhost:3306", User: "u", TLSMode: TLSDisabled, PrefersTLS: true, Compression: CompressionZstd},
+		"mysql://u@localhost?stream-connections=4": {Address: "localhost:3306", User: "u", TLSMode: TLSDisabled, PrefersTLS: true, StreamConnectionCount: 4},
+		"mysql://u@localhost?health-throttle=OFF":  {Address: "localhost:3306", User: "u", TLSMode: TLSDisabled, PrefersTLS: true, IgnoresHealth: true},
 		"mysql://u:p@db.example":                   {Address: "db.example:3306", User: "u", Password: "p", TLSMode: TLSVerifyIdentity},
 		"mysql://u@db.example?ssl-mode=REQUIRED":   {Address: "db.example:3306", User: "u", TLSMode: TLSRequired},
 	} {

@@ -50,10 +50,6 @@ var sessionSetup = "SET @login_collation = COALESCE(@login_collation, @@session.
 // dial returns an authenticated connection with the source's default session settings. ctx bounds
 // only the attempt to connect.
 func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn, err error) {
-	tlsConfig, err := config.NewTLSConfig()
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	dialer := net.Dialer{
@@ -80,6 +76,13 @@ func dial(ctx context.Context, config Config, isCompressed bool) (_ *client.Conn
 			err = fmt.Errorf("connect to source %s: malformed handshake: %v: %w", config, cause, ErrRetry)
 		}
 	}()
+	greeting, socket := peekGreeting(socket)
+	tlsConfig, err := config.SelectTLSConfig(greeting)
+	if err != nil {
+		stop()
+		socket.Close()
+		return nil, err
+	}
 	if tlsConfig == nil {
 		socket = &nonceSocket{Conn: socket}
 	}

@@ -83,7 +83,7 @@ var (
 	EndBackup = Operation[string, Empty]{"backup_end", true}
 
 	// ClaimArchive, on the leader, and ProbeArchive, on each node, precede EnableArchive.
-	ClaimArchive   = Operation[archive.Setting, archive.Claim]{"archive_claim", true}
+	ClaimArchive   = Operation[archive.ClaimRequest, archive.Claim]{"archive_claim", true}
 	ProbeArchive   = Operation[archive.Claim, Empty]{"archive_probe", true}
 	EnableArchive  = Operation[archive.Claim, *archive.Status]{"archive_enable", true}
 	DisableArchive = Operation[Empty, *archive.Status]{"archive_disable", true}

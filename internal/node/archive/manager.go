@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"strings"
@@ -94,11 +96,26 @@ type Claim struct {
 	ArchiveID string `json:"archive_id,omitempty"`
 }
 
-// Claim validates setting, and makes its location the archive of this cluster without enabling it.
-func (m *Manager) Claim(ctx context.Context, setting Setting) (Claim, error) {
+// ClaimRequest is the request of `archive enable`.
+type ClaimRequest struct {
+	Setting
+	AllowsNoEncryption bool `json:"allows_no_encryption,omitempty"`
+}
+
+// Claim validates request, and makes its location the archive of this cluster without enabling it.
+func (m *Manager) Claim(ctx context.Context, request ClaimRequest) (Claim, error) {
+	setting := request.Setting
+	if request.AllowsNoEncryption && m.config.Key != nil {
+		return Claim{}, errors.New("--no-encryption: the nodes have --encryption-key-file, which encrypts every archive")
+	}
 	epoch, store, err := m.openLocation(setting)
 	if err != nil {
 		return Claim{}, err
+	}
+	running := decodeRecord[settingRecord](epoch.State(), settingRecordName)
+	isRunning := running.isActive(epoch.State()) && running.Location == setting.Location
+	if err := objectstore.RequireKey(setting.Location, m.config.Key); err != nil && !isRunning && !request.AllowsNoEncryption {
+		return Claim{}, fmt.Errorf("%w; start every node with --encryption-key-file, or pass --no-encryption", err)
 	}
 	current, err := claimStore(ctx, store, owner{ServerUUID: epoch.State().ServerUUID, ArchiveID: rand.Text()})
 	return Claim{setting, current.ArchiveID}, err

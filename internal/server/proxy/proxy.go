@@ -55,8 +55,8 @@ type Route struct {
 	SourceAddress string
 	// SourceUUID is the server_uuid that the leader has last found at SourceAddress, or empty.
 	SourceUUID string
-	// SourceTLS is nil for an unencrypted connection.
-	SourceTLS *tls.Config
+	// SelectSourceTLS takes the payload of the source's greeting. It is nil, or returns nil, for an unencrypted connection.
+	SelectSourceTLS func(greeting []byte) (*tls.Config, error)
 	// ExemptUsers are those as which the source connects to the cluster.
 	ExemptUsers []string
 	// Inspector is nil unless IsEnabled.

@@ -71,9 +71,17 @@ func dialSource(ctx context.Context, route *Route, login *Login, nodeAddress str
 	conn := &sourceConn{socket: socket, address: route.SourceAddress, writer: wire.NewWriter(socket)}
 	conn.reader, conn.changedVariables = wire.NewReader(socket), map[string]string{}
 	defer context.AfterFunc(ctx, conn.close)()
-	nonce, err := conn.readGreeting(login.Capabilities)
+	var nonce []byte
+	var tlsConfig *tls.Config
+	greeting, err := conn.readPacket()
 	if err == nil {
-		err = conn.sendLogin(route.SourceTLS, login, nonce, nodeAddress)
+		nonce, err = conn.decodeGreeting(greeting, login.Capabilities)
+	}
+	if err == nil && route.SelectSourceTLS != nil {
+		tlsConfig, err = route.SelectSourceTLS(greeting)
+	}
+	if err == nil {
+		err = conn.sendLogin(tlsConfig, login, nonce, nodeAddress)
 	}
 	if err == nil {
 		err = conn.authenticate(login.Credential, nonce)
@@ -85,11 +93,7 @@ func dialSource(ctx context.Context, route *Route, login *Login, nodeAddress str
 	return conn, nil
 }
 
-func (c *sourceConn) readGreeting(requested wire.Capabilities) (nonce []byte, err error) {
-	payload, err := c.readPacket()
-	if err != nil {
-		return nil, err
-	}
+func (c *sourceConn) decodeGreeting(payload []byte, requested wire.Capabilities) (nonce []byte, err error) {
 	version, fields, _ := bytes.Cut(payload[1:], []byte{0})
 	decoder := wire.NewDecoder(fields)
 	c.isTransload, c.id = strings.Contains(strings.ToLower(string(version)), "transload"), uint32(decoder.ReadUint(4))

@@ -22,7 +22,7 @@ class DelayedLink(Link):
 
 def scenario() -> None:
     source, cluster = MySQL(), Cluster(1)
-    source.url = f"mysql://admin:{PASSWORD}@127.0.0.1:{DelayedLink(source.port).port}"
+    source.url = f"mysql://admin:{PASSWORD}@127.0.0.1:{DelayedLink(source.port).port}?ssl-mode=disabled"
     source.query("CREATE DATABASE d", "CREATE TABLE d.parent (id INT PRIMARY KEY)", "INSERT INTO d.parent VALUES " + ",".join(f"({number})" for number in range(40)))
     for index in range(60):
         source.query(f"CREATE TABLE d.child{index} (id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES d.parent (id) ON DELETE CASCADE)",

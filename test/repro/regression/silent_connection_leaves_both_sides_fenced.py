@@ -22,7 +22,7 @@ def run_rollback():
     source = MySQL()
     source.query("CREATE DATABASE shop", "CREATE TABLE shop.orders (id SERIAL PRIMARY KEY)", f"CREATE USER app IDENTIFIED BY '{PASSWORD}'", "GRANT ALL ON shop.* TO app")
     cluster, link = Cluster(1), DroppingLink(source.port)
-    cluster.run("migrate", "start", "--source", f"mysql://admin:{PASSWORD}@127.0.0.1:{link.port}")
+    cluster.run("migrate", "start", "--source", f"mysql://admin:{PASSWORD}@127.0.0.1:{link.port}?ssl-mode=disabled")
     cluster.run("migrate", "wait")
     cluster.run("migrate", "cutover")
     link.trigger = b"SET GLOBAL super_read_only = OFF"  # The next statement would turn read_only off.

@@ -11,7 +11,7 @@ def run_load():
     source.query("CREATE DATABASE shop", "CREATE TABLE shop.files (id INT PRIMARY KEY, content BLOB)", "SET cte_max_recursion_depth = 10000",
                  "INSERT INTO shop.files WITH RECURSIVE n AS (SELECT 1 i UNION ALL SELECT i + 1 FROM n WHERE i < 10000) SELECT i, RANDOM_BYTES(1000) FROM n")
     cluster, link = Cluster(1), DroppingLink(source.port)
-    cluster.run("migrate", "start", "--source", f"mysql://admin:{PASSWORD}@127.0.0.1:{link.port}", "--max-rate", "20KB")
+    cluster.run("migrate", "start", "--source", f"mysql://admin:{PASSWORD}@127.0.0.1:{link.port}?ssl-mode=disabled", "--max-rate", "20KB")
     wait_until(lambda: source.query("SELECT 1 FROM performance_schema.events_statements_summary_by_digest WHERE digest_text LIKE 'SELECT %`content`%`files`%'"), "a read of rows")
     link.drop_connections()
     cluster.run("migrate", "throttle", "--max-rate", "0")

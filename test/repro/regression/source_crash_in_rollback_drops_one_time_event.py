@@ -38,7 +38,7 @@ def run_rollback():
     source.query("CREATE DATABASE shop", "CREATE TABLE shop.runs (id INT PRIMARY KEY)")
     cluster, link = Cluster(1), CrashingLink(source.port)
     link.source = source
-    cluster.run("migrate", "start", "--source", f"mysql://admin:{PASSWORD}@127.0.0.1:{link.port}")
+    cluster.run("migrate", "start", "--source", f"mysql://admin:{PASSWORD}@127.0.0.1:{link.port}?ssl-mode=disabled")
     cluster.run("migrate", "wait")
     cluster.run("migrate", "cutover")
     cluster.nodes[0].query("CREATE EVENT shop.once ON SCHEDULE AT NOW() + INTERVAL 6 SECOND DO INSERT INTO shop.runs VALUES (1)")

@@ -1,4 +1,4 @@
-"""By default, the binlog stream from a source on loopback uses no TLS.
+"""The binlog stream from a source on loopback must use TLS by default.
 
 Control: the source's URL has ssl-mode=required.
 """
