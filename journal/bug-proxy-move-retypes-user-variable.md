@@ -14,6 +14,8 @@
 
 A `PREPARE` of before the cutover has no samples, and found the integer that the source's session had kept. That integer now becomes a `DECIMAL` first, if the present value is no integer.
 
-**What remains.** A driver's statement has no samples either. MySQL takes the types that it finds, as whenever it prepares a statement again (`open/answers/rollback_retypes_user_variable_of_driver_statement.py`). A `PREPARE` of before the cutover still gets an integer if the variable is one at both moves.
+A driver's statement that is prepared on the cluster keeps its variables' values of that moment, and the source has them while it prepares the statement (`rollback_retypes_user_variable_of_driver_statement.py`). That costs two internal queries for each such preparation.
+
+**What remains.** A variable that was NULL then gets the type that MySQL finds. A `PREPARE` of before the cutover still gets an integer if the variable is one at both moves.
 
 **Test.** `proxy_move_retypes_user_variable.py`; the cutover and the comparison fail on `585ffff7`. **Cost.** Two more statements in the move for each `PREPARE` with user variables.

@@ -32,7 +32,7 @@ The scripts are in `test/repro/open/loss`, and those for placeholders and variab
 | K16: the reverse stream overwrites a differing row | [Partly fixed](bug-reverse-stream-overwrites-differing-row.md): a comparison saves the table, and an overwritten row is saved from its before image, where the source logs that. |
 | K17: a leader crash discards what it has received from a lost source and not yet replicated | [Fixed](bug-leader-change-discards-received-transactions.md) once a large transaction is copied. The last 2 s are argued to have no fix. |
 | A reused placeholder that gets a number and then a text can change other rows | [Fixed](bug-placeholder-keeps-type-that-mysql-forgets.md) for all generated sequences, except for a value that is no date beside a date |
-| After a rollback, MySQL derives the type of a proxied statement's user variable again, and can round it | [Partly fixed](bug-proxy-move-retypes-user-variable.md); not attempted for a driver's statement |
+| After a rollback, MySQL derives the type of a proxied statement's user variable again, and can round it | [Partly fixed](bug-proxy-move-retypes-user-variable.md) for statements that were prepared on the cluster |
 | `two_old_disks_with_old_peers_lose_writes.py`, K12's memory image, K47's reverted setting | Argued to have no fix |
 | [K5](bug-cutover-misses-unlogged-write-during-load.md): an unlogged write after the comparison | [Detected](unstreamed-writes.md) where `performance_schema` shows the assignment |
 

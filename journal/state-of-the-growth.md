@@ -9,7 +9,7 @@ Two were silent losses: a replay from a truncated compressed binlog file, and a 
 
 | Still open | |
 |---|---|
-| Placeholders, variables and `JSON_VALUE` | A non-strict `date > ?` with a value that is no date selects other rows. `JSON_VALUE` drops a fraction in virtual columns and [a few other positions](bug-json-value-rounds-and-parses-differently.md). A rollback can retype a variable of a driver's statement. |
+| Placeholders, variables and `JSON_VALUE` | A non-strict `date > ?` with a value that is no date selects other rows. `JSON_VALUE` drops a fraction in virtual columns and [a few other positions](bug-json-value-rounds-and-parses-differently.md). A rollback can retype a variable of a `PREPARE` from before the cutover. |
 | New errors 1235 | They hit 16 of 18,000 generated executions that were right, each with a placeholder as a whole select item |
 | `sql_log_bin = 0` | Missed in a prepared statement whose session has ended, and on MariaDB. [No default can detect that](unstreamed-writes.md#what-no-default-can-detect); `migrate verify` finds it. |
 | MariaDB | Renaming a temporary table that hides a migrated one is applied to the latter; the comparison refuses the cutover. Nested `SET STATEMENT` and `TRUNCATE ... REUSE STORAGE` stop the stream. |
@@ -106,7 +106,7 @@ The four scripts pass. Landed: [writes that the stream cannot see](unstreamed-wr
 All eleven safe defaults of the design review exist. `s3://` needs a key, a source on loopback gets TLS, and `finish` waits for the saved before images. The event checker knows each late run.
 Placeholders follow MySQL's rule for preparing a statement again, and most refusals of variables and `JSON_VALUE` became MySQL's values.
 
-Not done: `JSON_VALUE` in virtual columns, which needs a new functions version, and variable types after a rollback.
+Not done: `JSON_VALUE` in virtual columns, which needs a new functions version, and the variable types of a `PREPARE` from before the cutover after a rollback.
 
 The recorded histories had 235 faults and 471,137 transactions on the cluster, and four takeovers with 33 leader kills, without a violation. They precede the last changes to the throttle and to SQL.
 `make demo` passes. Of the shared scripts and cases for earlier bugs, 440 passed before a time limit ended the run, and one needs an old binary. `make test-faults` and an upgrade during a migration were not run.

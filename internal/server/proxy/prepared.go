@@ -28,6 +28,8 @@ type preparedStatement struct {
 	effects analyzedCommand
 	// settings are the parsing settings of COM_STMT_PREPARE, or nil while those are still the session's.
 	settings snapshot
+	// userVariables are those that settings also assigns; see savePreparedVariables.
+	userVariables []string
 	// handles has the ID on each side, or zero.
 	handles        [2]uint32
 	parameterCount int
@@ -87,6 +89,9 @@ func (s *Session) prepareStatement(ctx context.Context, payload []byte) (err err
 	}
 	if err != nil {
 		return err
+	}
+	if s.side == Cluster {
+		s.savePreparedVariables(ctx, statement)
 	}
 	if s.statements.byID == nil {
 		s.statements.byID = map[uint32]*preparedStatement{}
@@ -153,7 +158,7 @@ func (s *Session) ensurePrepared(ctx context.Context, id uint32, statement *prep
 	}
 	target := s.getBackend(s.side)
 	if statement.settings != nil {
-		current, readErr := s.readParsingSettings(ctx)
+		current, readErr := s.readReplacedSettings(ctx, statement)
 		if readErr != nil {
 			return readErr
 		}

@@ -1,4 +1,4 @@
-"""After a rollback, MySQL derives other types for the user variables of a statement that a driver prepared through the proxy.
+"""After a rollback, a statement that a driver prepared through the proxy must read its user variables in the same types.
 
 Control: no rollback.
 """
