@@ -96,7 +96,7 @@ func (t resolvedTypes) getValueTypes(state *State, parameter sqlvalue.Value) res
 	const maxSafeDigitCount = 18
 	isUnsigned := t&(resolvedUnsigned|inheritedUnsigned) != 0
 	digits, isNegative := strings.CutPrefix(strings.Trim(text, " "), "-")
-	isInteger := digits != "" && len(digits) <= maxSafeDigitCount && !(isNegative && isUnsigned) &&
+	isInteger := digits != "" && len(digits) <= maxSafeDigitCount && (!isNegative || !isUnsigned) &&
 		!strings.ContainsFunc(digits, func(digit rune) bool { return digit < '0' || digit > '9' })
 	switch {
 	case !isInteger && staysText(state, parameter):
