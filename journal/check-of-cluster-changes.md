@@ -44,7 +44,9 @@ and without a source also equal binlog files after decompression. **No run had a
 | 3, on loop devices | Full and stalled disks, corruption, power loss of all and during a snapshot, backups | 43 | 118,626 |
 | 5, with TLS, after both fixes | Power loss, old and wiped disks, partitions, slow links, replacements, frequent DDL | 57 | 127,225 |
 
-In the third run, two more cutovers timed out before they began. Two writes on the source waited 3.2 and 4.5 s, one until its lock wait timeout. Their cause was not examined, so P10 is not confirmed.
+In the third run, two more cutovers timed out before they began. Two writes on the source waited 3.2 and 4.5 s, one until its lock wait timeout. P10 is not confirmed.
+One cause was reproduced later: a follower was paused within a proxied `UPDATE`'s transaction, and a direct write of that row waited until its lock wait timeout of 8 s. The run had the proxy and pauses, but its logs are gone.
+The leader could end the source's sessions of a member that it cannot reach, which their connection attribute names. Within 2 s, that would also abort transactions at each short stall; it is not built.
 One node was killed twice within a snapshot's installation. It skipped the compacted entries, and restored its binlog from its peers.
 
 ## Other runs

@@ -14,7 +14,7 @@ Two were silent losses: a replay from a truncated compressed binlog file, and a 
 | `sql_log_bin = 0` | Missed in a prepared statement whose session has ended, and on MariaDB. [No default can detect that](unstreamed-writes.md#what-no-default-can-detect); `migrate verify` finds it. |
 | MariaDB | Renaming a temporary table that hides a migrated one is applied to the latter; the comparison refuses the cutover. Nested `SET STATEMENT` and `TRUNCATE ... REUSE STORAGE` stop the stream. |
 | A rebuild that outlasts the pin's budget | It no longer throttles the majority, so under peak load it may never finish |
-| Unexplained: P10 | In one fault run, two writes on the source waited 3.2 and 4.5 s |
+| P10 | A node that is paused within a proxied transaction [keeps its row locks](check-of-cluster-changes.md#recorded-histories) on the source. That may explain two waits of 3.2 and 4.5 s in a fault run. |
 | Unexplained: a start | Three times, a single node did not answer within 60 s, and its log was lost. Concurrent test runs did not share their port locks then. 4,400 further starts did not show it; the harness now prints the log. |
 | Unexplained: a full disk | Once, inserts were still refused 12 s after a `DROP` |
 
@@ -103,7 +103,7 @@ Not started: a receiver that stores the log during its transfer, and redoing onl
 ## Safety
 
 The four scripts pass. Landed: [writes that the stream cannot see](unstreamed-writes.md), [the digest table](digest-table.md), saved before images, the refusal of an incomplete fence, and a definer's roles.
-All eleven safe defaults of the design review exist. `s3://` needs a key, a source on loopback gets TLS, and `finish` waits for the saved before images. The event checker knows each late run.
+All eleven safe defaults of the design review exist, but a functional index that depends on the time zone is refused only beside an open session in another zone. `s3://` needs a key, a source on loopback gets TLS (for a load of 250 MB, 0.79 instead of 0.60 CPU seconds on the source and 1.36 instead of 1.17 on the node; medians of three), and `finish` waits for the saved before images. The event checker knows each late run.
 Placeholders follow MySQL's rule for preparing a statement again, and most refusals of variables and `JSON_VALUE` became MySQL's values.
 
 Not done: `JSON_VALUE` in virtual columns, which needs a new functions version, and the variable types of a `PREPARE` from before the cutover after a rollback.
