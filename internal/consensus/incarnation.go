@@ -65,6 +65,7 @@ func (n *Node) loadPeerIncarnations() error {
 // at most an election timeout for the write, since a rebooted peer needs this node's answer even while this disk is full.
 func (n *Node) storeIncarnationBefore(serve transport.Handler) transport.Handler {
 	return func(ctx context.Context, hello transport.Hello, stream net.Conn) {
+		n.stopRecords.observeIncarnation(hello.From, hello.Incarnation)
 		// An empty node's response counts for the poll, and the node may be a voter later.
 		if clusterID := n.ClusterID(); (clusterID == hello.ClusterID || clusterID == "") && n.peerIncarnations.raiseIncarnation(hello.From, hello.Incarnation) {
 			writeContext, endWait := context.WithTimeout(ctx, n.config.ElectionTimeout)

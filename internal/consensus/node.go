@@ -74,6 +74,7 @@ type Node struct {
 	// incarnation is the published value of identity.Incarnation.
 	incarnation      atomic.Uint64
 	peerIncarnations incarnationTable
+	stopRecords      stopRecordTable
 	// isCatchingUp is true from a snapshot install until the log is replayed.
 	isCatchingUp atomic.Bool
 	// isApplyingFiles is true while the applier verifies or applies entries with bulk files.
@@ -143,6 +144,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	node.transport.Handle(entriesService, transport.NewCallHandler(node.serveEntries))
 	node.transport.Handle(changeService, transport.NewCallHandler(node.serveChange))
 	node.transport.Handle(obsoleteFilesService, transport.NewCallHandler(node.selectObsoleteFiles))
+	node.registerStopServices()
 	node.files.Register(node.transport)
 	node.snapshotSender.Register(node.transport, config.RequestScrub)
 	node.listenTime = time.Now()
@@ -224,6 +226,11 @@ func (n *Node) runUntilStopped() {
 	}
 	n.views.update(func(next *view) { next.role, next.leaderID, next.waitingFor = RoleStopped, 0, "" })
 	group.Wait()
+	if errors.Is(context.Cause(n.ctx), errPlannedStop) {
+		if err := n.recordStop(); err != nil {
+			n.logger.Warn("the next start needs the witness file, or every other voter", "error", err)
+		}
+	}
 	n.err = errors.Join(n.err, n.closeResources())
 	close(n.done)
 }
@@ -247,7 +254,7 @@ func (n *Node) CloseAfter(drain func()) error {
 		}
 	}
 	drain()
-	n.cancel(ErrClosed)
+	n.cancel(errPlannedStop)
 	<-n.done
 	return n.err
 }

@@ -15,7 +15,7 @@ import (
 
 // A node without a valid witness cannot tell a restart from the return of an old disk,
 // which has forgotten votes and acknowledgements. It takes no part in Raft until
-// one of two conditions gives it a term and a vote floor:
+// it has claimed a stopRecord, or one of two conditions gives it a term and a vote floor:
 //
 //   - Every other voter has answered its poll. While at most a minority of the
 //     disks is old or lost, each earlier quorum contains one that is neither.
@@ -168,6 +168,9 @@ func (n *Node) verifyDisk() (*entryID, error) {
 			return nil, errNotMember
 		}
 		n.publishIdentity()
+		if n.claimStopRecord() {
+			return nil, nil
+		}
 		waived := n.applyWaiver(result)
 		polled, err := evaluatePoll(n.identity.ID, n.identity.Configuration, waived)
 		n.verification.Store(&pendingVerification{polled.awaitedMembers, n.mayHavePermanentWatermark()})

@@ -44,6 +44,8 @@ type identity struct {
 	// HasExpiringWatermark is false if the member may last have run on another machine with a release whose witness never expires.
 	// Such a release drops the field at each start.
 	HasExpiringWatermark bool `json:"has_expiring_witness,omitempty"`
+	// Stop is nil unless other voters may hold a record of the last stop.
+	Stop *recordedStop `json:"stop,omitempty"`
 	// HasLedUnverified is true once the node has run as the only voter, with no witness and no peer to show that its directory was current.
 	HasLedUnverified bool `json:"has_led_unverified,omitempty"`
 	// HasLostEntries forbids any further use of ID.
@@ -242,7 +244,7 @@ func (s *store) adoptIdentity(id uint64, configuration *membership.Configuration
 	previous := s.watermark
 	if id != s.identity.ID {
 		s.identity.HasLostEntries, s.isCurrent = false, true // The id has acknowledged nothing.
-		s.identity.SalvagedCommitIndex, s.identity.SalvagedEnd = 0, nil
+		s.identity.SalvagedCommitIndex, s.identity.SalvagedEnd, s.identity.Stop = 0, nil, nil
 	}
 	s.identity.ID, s.identity.Configuration = id, configuration
 	s.watermark = witness.New(s.settings.WatermarkDirectory, configuration.ClusterID, id)

@@ -11,7 +11,7 @@ func (n *Node) superviseReplicas() error {
 	for n.ctx.Err() == nil {
 		voteFloor, err := n.prepareReplica()
 		if err == nil {
-			err = n.markWatermarkExpiring()
+			err = errors.Join(n.markWatermarkExpiring(), n.forgetStopRecord())
 		}
 		var ended *replica
 		if err == nil {
@@ -57,6 +57,11 @@ func (n *Node) prepareReplica() (voteFloor *entryID, err error) {
 	n.publishIdentity()
 	if n.isCurrent && !n.config.TrustDisk && n.identity.Configuration.IsOnlyVoter(n.identity.ID) {
 		if err := n.checkOnlyVoterWatermark(); err != nil {
+			return nil, err
+		}
+	}
+	if n.isCurrent && n.identity.Stop != nil && n.trustTime.IsZero() {
+		if err := n.revokeStopRecord(); err != nil {
 			return nil, err
 		}
 	}
