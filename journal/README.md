@@ -79,6 +79,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Failover time](failover.md)
 - [A new leader's caches](warm-successor.md)
 - [Old and empty disks](old-disks.md)
+- [Containers](containers.md)
 - [Snapshots and bulk files](snapshots.md)
 - [A minority never slows the majority](pins-without-throttles.md)
 - [The log during a snapshot transfer](log-during-transfer.md)

@@ -118,6 +118,9 @@ func TestWitnessOfThePreviousMachineIsInvalidAfterAClaim(t *testing.T) {
 	restoreMachine := stopped.replaceMachine()
 	cluster.startNodes(stopped)
 	cluster.writeValues(3, 0)
+	isUnclaimed, err := holders[0].node().serveStopRevocation(cluster.ctx, stopRecord{MemberID: stopped.node().Self().ID})
+	require.NoError(t, err)
+	require.False(t, isUnclaimed)
 	stopped.kill()
 	holders[0].kill()
 

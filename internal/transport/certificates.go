@@ -31,10 +31,10 @@ const (
 
 const certificateLifetime = 10 * 365 * 24 * time.Hour
 
-var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?$`)
+var hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?$`)
 
 // GenerateCertificates writes directory/HOST/{ca.crt,node.crt,node.key} for each
-// host, which is a DNS name or an IP address. It signs with the authority in
+// host, which is a DNS name, a wildcard such as *.example, or an IP address. It signs with the authority in
 // directory, and creates that first if there is none. It overwrites nothing.
 func GenerateCertificates(directory string, hosts []string) error {
 	if len(hosts) == 0 {
