@@ -90,6 +90,7 @@ func printMigrationStatus(output io.Writer, status migration.Status) {
 		printField("Saved on the source", fmt.Sprintf(format, saved.SavedName, saved.OriginalName))
 	}
 	printField("Unchecked tables", formatShortList(status.UncheckedTables, ", "))
+	printField("Reasons to check", formatShortList(status.UncheckedReasons, "; "))
 	if status.ComparedRows > 0 {
 		printField("Compared so far", humanize.Comma(status.ComparedRows)+" rows")
 	}

@@ -2,68 +2,16 @@ package txn
 
 import (
 	"bytes"
-	"crypto/rand"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
-
-// DifferingTableRecordPrefix is followed by the ID of a table that a comparison has found different from its source's.
-const DifferingTableRecordPrefix = "migration/differing/"
-
-// MarkDifferingTable returns the write that sets the result of IsDifferingTable.
-func MarkDifferingTable(table *catalog.Table, isDiffering bool) logentry.RecordWrite {
-	write := logentry.RecordWrite{Name: getDifferingTableRecordName(table)}
-	if isDiffering {
-		write.Value = []byte(rand.Text())
-	}
-	return write
-}
-
-// uncomparedMark is the record of a table whose rows come from a dump or a replica, until its first comparison.
-const uncomparedMark = "uncompared"
-
-// MarkUncomparedTable returns the write after which table counts as differing, until MarkDifferingTable.
-func MarkUncomparedTable(table *catalog.Table) logentry.RecordWrite {
-	return logentry.RecordWrite{Name: getDifferingTableRecordName(table), Value: []byte(uncomparedMark)}
-}
-
-// IsUncomparedTable reports whether MarkUncomparedTable is in effect.
-func IsUncomparedTable(state *statemachine.State, table *catalog.Table) bool {
-	return string(state.Record(getDifferingTableRecordName(table))) == uncomparedMark
-}
-
-// unconfirmedMarkPrefix starts the record of a table whose ambiguous rows only a comparison can confirm.
-const unconfirmedMarkPrefix = "unconfirmed "
-
-// MarkUnconfirmedTable is MarkDifferingTable for a table in which no difference is known.
-func MarkUnconfirmedTable(table *catalog.Table) logentry.RecordWrite {
-	return logentry.RecordWrite{Name: getDifferingTableRecordName(table), Value: []byte(unconfirmedMarkPrefix + rand.Text())}
-}
-
-// IsUnconfirmedTable reports whether MarkUnconfirmedTable is in effect.
-func IsUnconfirmedTable(state *statemachine.State, table *catalog.Table) bool {
-	return bytes.HasPrefix(state.Record(getDifferingTableRecordName(table)), []byte(unconfirmedMarkPrefix))
-}
-
-// IsDifferingTable reports whether the last comparison of table has found a difference.
-func IsDifferingTable(state *statemachine.State, table *catalog.Table) bool {
-	return state.Record(getDifferingTableRecordName(table)) != nil
-}
-
-// ReadDifferenceMark returns "", or a value that changes with each MarkDifferingTable.
-func ReadDifferenceMark(state *statemachine.State, table *catalog.Table) string {
-	return string(state.Record(getDifferingTableRecordName(table)))
-}
-
-func getDifferingTableRecordName(table *catalog.Table) string {
-	return DifferingTableRecordPrefix + strconv.FormatUint(uint64(table.ID), 10)
-}
 
 // AmbiguousRowsRecordPrefix is followed by the ID of a table, a slash and any text. Such a record exists from the commit of rows that
 // the source's binlog does not determine until the source has confirmed them.
@@ -79,15 +27,16 @@ func HasAmbiguousRows(state *statemachine.State, table *catalog.Table) bool {
 
 // rejectDifferingTable keeps clients from reading rows that are known not to be the source's, or that are a guess. s may be nil.
 func (s *Session) rejectDifferingTable(state *statemachine.State, table *catalog.Table) error {
-	switch {
-	case !state.AccessPolicy.Mode.AcceptsSource() || s == nil || s.ReadsDifferingTables:
+	if !state.AccessPolicy.Mode.AcceptsSource() || s == nil || s.ReadsDifferingTables {
 		return nil
-	case IsUncomparedTable(state, table):
+	}
+	switch access := comparisonstate.GetReadAccess(state, table); {
+	case access == comparisonstate.Uncompared:
 		return sqlerror.New(sqlerror.OptionPrevents, "Table %s was loaded from a dump or a replica, so only root can read it until it has been "+
 			"compared with its source; see `transload migrate status`", table.QualifiedName())
-	case IsDifferingTable(state, table) && !IsUnconfirmedTable(state, table):
+	case access == comparisonstate.Differing:
 		return sqlerror.New(sqlerror.OptionPrevents, "Table %s differs from its source, so only root can read it; see `transload migrate status`", table.QualifiedName())
-	case IsUnconfirmedTable(state, table) || HasAmbiguousRows(state, table):
+	case access == comparisonstate.Unconfirmed || HasAmbiguousRows(state, table):
 		return sqlerror.New(sqlerror.OptionPrevents, "Table %s has rows that its source has yet to confirm; try again", table.QualifiedName())
 	default:
 		return nil

@@ -20,7 +20,7 @@ type Session struct {
 	// CommitHook and ReplicaRules may be nil.
 	CommitHook   CommitHook
 	ReplicaRules ReplicaRules
-	// ReadsDifferingTables permits reads of a table for which IsDifferingTable is true.
+	// ReadsDifferingTables permits reads of a table that is not comparisonstate.Readable.
 	ReadsDifferingTables bool
 
 	manager *Manager

@@ -25,12 +25,12 @@ import (
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/statemachine"
-	"github.com/transload/transload/internal/txn"
 )
 
 const (
-	// checkInterval is also the time for which a table's rowsRevision must be stable before a background comparison,
+	// checkInterval is also the time without a request for a table's rows before a background comparison,
 	// so that a series of statements costs the source one scan.
 	checkInterval = 3 * time.Second
 	// maxCheckRoundCount bounds the rounds before a freeze, which continuous DDL would otherwise postpone forever.
@@ -88,28 +88,39 @@ func New(ctx context.Context, store *recordstore.Store, config Config) *Comparer
 func (c *Comparer) RunBackgroundChecks(ctx context.Context, current state.Record) error {
 	defer c.startUncertainRowChecks(ctx, current)()
 	defer c.startFirstNontransactionalCheck(ctx, current)()
-	var previousRevisions map[string]bool
-	for {
-		revisions := map[string]bool{}
-		_, err := c.runCheckRound(ctx, current, checkRound{options: c.newVerifyOptions(current), endsWhenOutdated: true, isSelected: func(check tableCheck) bool {
-			revisions[check.rowsRevision] = true
-			// A comparison with progress continues at once.
-			isStable := previousRevisions[check.rowsRevision] || previousRevisions == nil && c.store.Machine.State().Record(checkProgressRecordName) != nil
-			isStable = isStable || awaitsFirstScan(c.store.Machine.State(), check.table) || txn.IsUnconfirmedTable(c.store.Machine.State(), check.table)
-			return !check.includesRows || (isStable && !check.needsFreeze() && c.verificationCount.Load() == 0 &&
-				!failpoint.IsArmed("skip-background-scans"))
+	// previous is the position of the previous pass. The first pass waits for nothing.
+	var previous comparisonstate.Position
+	for isFirstPass := true; ; isFirstPass = false {
+		position, err := c.readPosition()
+		if err != nil {
+			return err
+		} else if isFirstPass {
+			previous = position
+		}
+		_, err = c.runCheckRound(ctx, current, checkRound{options: c.newVerifyOptions(current), endsWhenOutdated: true, isSelected: func(check tableCheck) bool {
+			applied := c.store.Machine.State()
+			isDue := check.RowsRequested <= previous.Generation || awaitsFirstScan(applied, check) || comparisonstate.GetReadAccess(applied, check.table) == comparisonstate.Unconfirmed
+			return !check.includesRows() || (isDue && !check.needsFreeze() && c.verificationCount.Load() == 0 && !failpoint.IsArmed("skip-background-scans"))
 		}})
 		if err != nil && !errors.Is(err, errRoundOutdated) {
 			return err
 		}
-		if previousRevisions != nil {
+		if !isFirstPass {
 			c.config.ReportRetry(nil)
 		}
-		previousRevisions = revisions
+		previous = position
 		if err := poll.Sleep(ctx, checkInterval); err != nil {
 			return err
 		}
 	}
+}
+
+// readPosition returns a position at which results have an effect.
+func (c *Comparer) readPosition() (position comparisonstate.Position, err error) {
+	if !comparisonstate.Read(c.store.Machine.State()).IsInitialized() {
+		err = c.store.CommitEvent(nil, state.RecordKept{}, comparisonstate.Initialize())
+	}
+	return comparisonstate.Read(c.store.Machine.State()).Position(), err
 }
 
 // CheckTablesBeforeFreeze completes the pending comparisons while writes continue, and fails if the sides differ.
@@ -155,10 +166,10 @@ func (c *Comparer) CheckTablesBeforeFreeze(ctx context.Context, current state.Re
 func needsAnotherRound(compared, pending []tableCheck, duration, remainingTime time.Duration) bool {
 	wasScanned := map[uint32]bool{}
 	for _, check := range compared {
-		wasScanned[check.table.ID] = check.includesRows
+		wasScanned[check.table.ID] = check.includesRows()
 	}
 	return slices.ContainsFunc(pending, func(check tableCheck) bool {
-		return check.includesRows && !check.needsFreeze() && (!wasScanned[check.table.ID] || remainingTime > 2*duration)
+		return check.includesRows() && !check.needsFreeze() && (!wasScanned[check.table.ID] || remainingTime > 2*duration)
 	})
 }
 
@@ -230,7 +241,7 @@ func (c *Comparer) CheckTablesForPromotion(current *state.Record) error {
 		findings = append(findings, "stored programs are missing after "+string(cause))
 	}
 	for _, check := range summary.pending {
-		if check.includesRows {
+		if check.includesRows() {
 			findings = append(findings, check.table.QualifiedName()+" is unchecked")
 		}
 	}

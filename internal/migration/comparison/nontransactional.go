@@ -12,8 +12,8 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
-	"github.com/transload/transload/internal/txn"
 )
 
 // OpenMemoryTables makes a source that has restarted log the loss of their rows, which the stream then applies.
@@ -36,13 +36,9 @@ func (c *Comparer) RequestNontransactionalChecks(ctx context.Context, conn *sour
 	return c.store.CommitWrites(&current, func(_ state.Record, transaction *logentry.Transaction) error {
 		applied := c.store.Machine.State()
 		for name := range engines {
-			table := applied.Catalog.Table(name.Database, name.Name)
-			if table == nil {
-				continue
-			}
-			request := checkRecord{Revision: readTableCheck(applied, table, &current).revision, IsNontransactional: true}
-			if applied.Record(getCheckRecordName(table)) != nil {
-				transaction.Records = append(transaction.Records, request.encode(getCheckRecordName(table)))
+			if table := applied.Catalog.Table(name.Database, name.Name); table != nil {
+				request := comparisonstate.Request{Reason: "an engine without transactions", IsNontransactional: true}
+				transaction.Records = append(transaction.Records, comparisonstate.RequestComparison(table, request))
 			}
 		}
 		if len(transaction.Records) == 0 {
@@ -82,13 +78,17 @@ func (c *Comparer) checkUncomparedNontransactionalTables(ctx context.Context, cu
 	if current.Reverse != nil || current.SourceIsCluster {
 		return nil
 	}
-	for _, table := range applied.Catalog.AllTables() {
-		if !table.HasTransactionalEngine() && table.Recopy == nil && txn.IsUncomparedTable(applied, table) {
+	for _, table := range comparisonstate.ListRestrictedTables(applied) {
+		if !table.HasTransactionalEngine() && table.Recopy == nil && comparisonstate.GetReadAccess(applied, table) == comparisonstate.Uncompared {
 			tableIDs[table.ID] = true
 		}
 	}
 	if len(tableIDs) == 0 {
 		return nil
+	}
+	position, err := c.readPosition()
+	if err != nil {
+		return err
 	}
 	options := c.newVerifyOptions(current)
 	options.TableIDs, options.LocksNontransactionalTables = tableIDs, true
@@ -99,11 +99,13 @@ func (c *Comparer) checkUncomparedNontransactionalTables(ctx context.Context, cu
 	return c.store.CommitWrites(nil, func(_ state.Record, transaction *logentry.Transaction) error {
 		applied := c.store.Machine.State()
 		for _, result := range report.Tables {
-			if table := applied.Catalog.TableByID(result.ID); table != nil && txn.IsUncomparedTable(applied, table) {
-				isDiffering := len(result.ListDifferences()) > 0
-				if transaction.Records = append(transaction.Records, txn.MarkDifferingTable(table, isDiffering)); isDiffering {
+			if table := applied.Catalog.TableByID(result.ID); table != nil && comparisonstate.GetReadAccess(applied, table) == comparisonstate.Uncompared {
+				write := comparisonstate.RecordResults(position, comparisonstate.Result{TableID: table.ID, EndsRestriction: true})
+				if len(result.ListDifferences()) > 0 {
 					c.store.Logger.Error("table differs from the source; run `transload migrate verify`", "table", table.QualifiedName())
+					write = restrictDifferingTable(table)
 				}
+				transaction.Records = append(transaction.Records, write)
 			}
 		}
 		if len(transaction.Records) == 0 {

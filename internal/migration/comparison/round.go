@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -18,9 +19,9 @@ import (
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
-	"github.com/transload/transload/internal/txn"
 )
 
 var errRoundOutdated = errors.New("DDL or a verification has superseded every comparison of rows in this round")
@@ -40,27 +41,25 @@ func (c *Comparer) runCheckRound(ctx context.Context, current state.Record, roun
 		return nil, context.Cause(ctx)
 	}
 	defer c.checkLock.Release(1)
-	initial := c.store.Machine.State()
-	summary, err := summarizeChecks(initial, &current)
+	if _, err := c.readPosition(); err != nil {
+		return nil, err
+	}
+	summary, err := summarizeChecks(c.store.Machine.State(), &current)
 	checks := slices.DeleteFunc(summary.pending, func(check tableCheck) bool { return !round.isSelected(check) })
 	if err != nil || len(checks) == 0 {
 		return nil, err
-	}
-	// A later mark may concern rows that this round has not read.
-	initialMarks := map[uint32]string{}
-	for _, check := range checks {
-		initialMarks[check.table.ID] = txn.ReadDifferenceMark(initial, check.table)
 	}
 	definitionDifferences, err := c.compareDefinitions(ctx, current, checks)
 	if err != nil {
 		return nil, err
 	}
 	// A difference from an outdated definition may only be the later DDL, which must not postpone the scan.
+	latest := comparisonstate.Read(c.store.Machine.State())
 	scanned := slices.DeleteFunc(slices.Clone(checks), func(check tableCheck) bool {
-		latest := readLatestCheck(c.store.Machine.State(), check, &current)
-		return !check.includesRows || (definitionDifferences[check.table.ID].Differences != nil && (latest.revision == check.revision || latest.rowsRevision != check.rowsRevision))
+		later := latest.GetTable(check.table)
+		return !check.includesRows() || definitionDifferences[check.table.ID].Differences != nil && (later.Requested == check.Requested || later.RowsRequested != check.RowsRequested)
 	})
-	rowDifferences, err := c.compareRows(ctx, current, round, scanned)
+	rowDifferences, err := c.compareRows(ctx, current, round, summary.position, scanned)
 	if err != nil {
 		return nil, err
 	}
@@ -76,43 +75,31 @@ func (c *Comparer) runCheckRound(ctx context.Context, current state.Record, roun
 			return state.ErrSuperseded
 		}
 		applied := c.store.Machine.State()
-		verification, err := readCheckRecord(applied, verifyRecordName)
+		verification, err := readVerification(applied)
 		if err != nil {
 			return err
 		}
-		transaction.Records = listObsoleteCheckRecords(applied)
 		if len(scanned) > 0 {
 			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: checkProgressRecordName})
 		}
-		for _, check := range checks {
-			latest := readLatestCheck(applied, check, &current)
-			if latest.table == nil {
-				continue
-			}
-			last, err := readCheckRecord(applied, getCheckRecordName(check.table))
-			if err != nil {
-				return err
-			}
+		latest, results := comparisonstate.Read(applied), make([]comparisonstate.Result, len(checks))
+		for index, check := range checks {
+			inDefinition := definitionDifferences[check.table.ID]
 			inRows, isScanned := rowDifferences[check.table.ID]
-			areRowsEqual := isScanned && len(inRows) == 0
-			result := checkRecord{
-				Revision: check.revision, Differences: slices.Concat(definitionDifferences[check.table.ID].Differences, inRows), IsCopyCompared: last.IsCopyCompared || areRowsEqual,
-				IsNontransactional: slices.Contains(nontransactionalIDs, check.table.ID),
+			differences := truncateDifferences(slices.Concat(inDefinition.Differences, inRows))
+			results[index] = comparisonstate.Result{
+				TableID: check.table.ID, HasDefinition: true, Differences: differences, IsNontransactional: slices.Contains(nontransactionalIDs, check.table.ID),
+				IncludesRows: check.includesRows(), AreRowsEqual: isScanned && len(inRows) == 0,
+				EndsRestriction: len(differences) == 0 && !verification.Tables.Contains(ddl.GetTableName(check.table)),
 			}
-			if !check.includesRows || areRowsEqual {
-				result.EqualRowsRevision = check.rowsRevision
-			}
-			if len(result.Differences) > 0 && latest.revision == check.revision {
-				c.store.Logger.Error("table differs from the source", "table", latest.table.QualifiedName())
-				if len(inRows) > 0 || definitionDifferences[check.table.ID].AffectsReads {
-					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, true))
+			if len(differences) > 0 && isValid(applied, check.table) && latest.GetTable(check.table).Requested == check.Requested {
+				c.store.Logger.Error("table differs from the source", "table", check.table.QualifiedName())
+				if len(inRows) > 0 || inDefinition.AffectsReads {
+					transaction.Records = append(transaction.Records, restrictDifferingTable(check.table))
 				}
-			} else if mark := txn.ReadDifferenceMark(applied, check.table); len(result.Differences) == 0 && mark != "" && mark == initialMarks[check.table.ID] &&
-				!verification.Tables.Contains(ddl.GetTableName(check.table)) {
-				transaction.Records = append(transaction.Records, txn.MarkDifferingTable(check.table, false))
 			}
-			transaction.Records = append(transaction.Records, result.encode(getCheckRecordName(check.table)))
 		}
+		transaction.Records = append(transaction.Records, comparisonstate.RecordResults(summary.position, results...))
 		return nil
 	})
 }
@@ -141,22 +128,23 @@ func listNontransactionalTables(ctx context.Context, current state.Record, scann
 	return ids, nil
 }
 
-// awaitsFirstScan reports whether clients wait for a scan of table, which is then useful at any revision.
-func awaitsFirstScan(applied *statemachine.State, table *catalog.Table) bool {
-	return txn.IsUncomparedTable(applied, table) && !HasResult(applied, table)
+// awaitsFirstScan reports whether clients wait for a scan of the table of check, which is then useful despite later requests.
+func awaitsFirstScan(applied *statemachine.State, check tableCheck) bool {
+	return check.Compared == 0 && comparisonstate.GetReadAccess(applied, check.table) == comparisonstate.Uncompared
 }
 
-// readLatestCheck returns the zero value if the table of check is dropped or invalid.
-func readLatestCheck(applied *statemachine.State, check tableCheck, current *state.Record) tableCheck {
-	table := applied.Catalog.TableByID(check.table.ID)
-	if table == nil || table.Recopy != nil {
-		return tableCheck{}
-	}
-	return readTableCheck(applied, table, current)
+// isValid is false if table has been dropped, or must be copied again.
+func isValid(applied *statemachine.State, table *catalog.Table) bool {
+	latest := applied.Catalog.TableByID(table.ID)
+	return latest != nil && latest.Recopy == nil
 }
 
-// compareDefinitions returns differences by table ID. It needs no snapshot: the source has all DDL of the checked
-// revisions before it is read, and any later DDL that it had then has outdated those revisions when the call returns.
+func restrictDifferingTable(table *catalog.Table) logentry.RecordWrite {
+	return comparisonstate.RequestComparison(table, comparisonstate.Request{Extent: comparisonstate.Nothing, Access: comparisonstate.Differing})
+}
+
+// compareDefinitions returns differences by table ID. It needs no snapshot: the source has all DDL of checks
+// before it is read, and any later DDL that it had then has made a later request when the call returns.
 func (c *Comparer) compareDefinitions(ctx context.Context, current state.Record, checks []tableCheck) (map[uint32]verify.DefinitionComparison, error) {
 	if err := reverse.WaitUntilSourceHasState(ctx, current, c.store.Machine.State()); err != nil {
 		return nil, err
@@ -202,13 +190,13 @@ func (c *Comparer) ApplyLatestDDL(ctx context.Context, current state.Record) err
 }
 
 // compareRows returns differences by table ID, with an entry for each table that it has scanned.
-func (c *Comparer) compareRows(ctx context.Context, current state.Record, round checkRound, checks []tableCheck) (map[uint32][]string, error) {
+func (c *Comparer) compareRows(ctx context.Context, current state.Record, round checkRound, position comparisonstate.Position, checks []tableCheck) (map[uint32][]string, error) {
 	if len(checks) == 0 {
 		return nil, nil
 	}
 	round.options.TableIDs, round.options.Revisions = map[uint32]bool{}, map[uint32]string{}
 	for _, check := range checks {
-		round.options.TableIDs[check.table.ID], round.options.Revisions[check.table.ID] = true, check.rowsRevision
+		round.options.TableIDs[check.table.ID], round.options.Revisions[check.table.ID] = true, fmt.Sprint(position.SeriesID, check.RowsRequested)
 		if check.needsFreeze() { // A restart of the source may have changed the rows that were compared earlier.
 			round.options.Revisions[check.table.ID] = rand.Text()
 		}
@@ -216,10 +204,10 @@ func (c *Comparer) compareRows(ctx context.Context, current state.Record, round 
 	round.options.Progress = c.store.Machine.State().Record(checkProgressRecordName)
 	round.options.SaveProgress = func(progress []byte) { c.saveComparisonProgress(checkProgressRecordName, json.RawMessage(progress)) }
 	ctx, cancel := poll.CancelWhen(ctx, errRoundOutdated, func() bool {
+		applied := c.store.Machine.State()
+		latest := comparisonstate.Read(applied)
 		return round.endsWhenOutdated && (c.verificationCount.Load() > 0 || !slices.ContainsFunc(checks, func(check tableCheck) bool {
-			applied := c.store.Machine.State()
-			latest := readLatestCheck(applied, check, &current)
-			return latest.rowsRevision == check.rowsRevision || latest.table != nil && awaitsFirstScan(applied, latest.table)
+			return isValid(applied, check.table) && (latest.GetTable(check.table).RowsRequested == check.RowsRequested || awaitsFirstScan(applied, check))
 		}))
 	})
 	defer cancel()

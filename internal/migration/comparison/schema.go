@@ -15,6 +15,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
@@ -87,18 +88,11 @@ func (c *Comparer) recordMismatches(report *verify.Report) error {
 	return c.store.CommitWrites(nil, func(_ state.Record, transaction *logentry.Transaction) error {
 		applied := c.store.Machine.State()
 		transaction.Records = txn.MarkDifferingObjects(applied, report.DifferingObjects)
+		snapshot := comparisonstate.Read(applied)
 		for _, name := range report.DifferingTables {
-			table := applied.Catalog.Table(name.Database, name.Name)
-			if table == nil {
-				continue
-			}
-			last, err := readCheckRecord(applied, getCheckRecordName(table))
-			if err != nil {
-				return err
-			}
-			if last.Revision != "" && len(last.Differences) == 0 {
-				last.Revision = ""
-				transaction.Records = append(transaction.Records, last.encode(getCheckRecordName(table)))
+			if table := applied.Catalog.Table(name.Database, name.Name); table != nil && !snapshot.GetTable(table).IsPending() && !snapshot.GetTable(table).Differs() {
+				request := comparisonstate.Request{Extent: comparisonstate.Definition, Reason: "a differing definition"}
+				transaction.Records = append(transaction.Records, comparisonstate.RequestComparison(table, request))
 			}
 		}
 		if len(transaction.Records) == 0 {

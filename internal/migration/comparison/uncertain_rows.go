@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/replicarules"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -67,7 +68,7 @@ func (c *Comparer) rejectDifferingUncertainRows(ctx context.Context, current sta
 		}
 		if table != nil {
 			if err := c.store.CommitWrites(nil, func(_ state.Record, transaction *logentry.Transaction) error {
-				transaction.Records = append(transaction.Records, *replicarules.NewUncertainTableRecord(table))
+				transaction.Records = append(transaction.Records, comparisonstate.RequestComparison(table, comparisonstate.Request{Reason: "generated values that the old source has computed"}))
 				return nil
 			}); err != nil {
 				return err

@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"context"
 	"strconv"
-	"strings"
 
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
@@ -31,15 +31,14 @@ func (c *Comparer) Verify(ctx context.Context, request VerifyRequest) (result *v
 			return nil, err
 		}
 	}
-	progress := readVerifyProgress(initial, request)
 	c.verificationCount.Add(1)
 	defer c.verificationCount.Add(-1)
-	revisions := listRowsRevisions(c.store.Machine.State(), &current)
-	marks := map[string]string{}
-	for name, value := range initial.ScanRecords(txn.DifferingTableRecordPrefix) {
-		marks[name] = string(value)
+	position, err := c.readPosition()
+	if err != nil {
+		return nil, err
 	}
-	if result, err = c.runResumableVerification(ctx, current, &progress, revisions); err != nil {
+	progress := readVerifyProgress(initial, request, position)
+	if result, err = c.runResumableVerification(ctx, current, &progress); err != nil {
 		return nil, err
 	}
 	c.requestSaves(current, result)
@@ -50,21 +49,25 @@ func (c *Comparer) Verify(ctx context.Context, request VerifyRequest) (result *v
 	if current.Reverse == nil {
 		result.RecopyCommand = c.config.FormatRecopyCommand(result.DifferingTables)
 	}
-	return result, c.recordVerification(progress.InitialResult, revisions, marks, result)
+	return result, c.recordVerification(progress.InitialResult, position, result)
 }
 
-// recordVerification records the report of a verification at whose start verifyRecordName was initialResult, and the tables had revisions.
-// marks has the records of txn.MarkDifferingTable at that time.
-func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32]string, marks map[string]string, report *verify.Report) error {
+// recordVerification records the report of a verification at whose start verifyRecordName was initialResult.
+func (c *Comparer) recordVerification(initialResult []byte, position comparisonstate.Position, report *verify.Report) error {
 	return c.store.CommitWrites(nil, func(current state.Record, transaction *logentry.Transaction) error {
 		applied := c.store.Machine.State()
 		if current.Phase == state.PhaseNone || current.Phase == state.PhaseLoading {
 			return state.ErrNoChange // The compared data has been discarded.
 		}
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyProgressRecordName})
-		if err := recordEqualRows(transaction, applied, &current, revisions, report); err != nil {
-			return err
+		var results []comparisonstate.Result
+		for _, result := range report.Tables {
+			// Only a freeze can compare a table without snapshots.
+			if table := applied.Catalog.TableByID(result.ID); result.DifferenceCount == 0 && table != nil && (table.HasTransactionalEngine() || current.SourceIsCluster) {
+				results = append(results, comparisonstate.Result{TableID: table.ID, AreRowsEqual: true})
+			}
 		}
+		transaction.Records = append(transaction.Records, comparisonstate.RecordResults(position, results...))
 		transaction.Records = append(transaction.Records, txn.MarkDifferingObjects(applied, report.DifferingObjects)...)
 		differences := report.ListDifferences()
 		if current.Reverse != nil { // Before a cutover, such an object gets the source's definition instead.
@@ -75,14 +78,14 @@ func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32
 		if len(differences) > 0 {
 			for _, name := range report.UnreadableTables {
 				if table := applied.Catalog.Table(name.Database, name.Name); table != nil {
-					transaction.Records = append(transaction.Records, txn.MarkDifferingTable(table, true))
+					transaction.Records = append(transaction.Records, restrictDifferingTable(table))
 				}
 			}
-			result := checkRecord{
-				Revision: strconv.FormatUint(applied.AppliedIndex, 10), Differences: differences,
+			result := verification{
+				AppliedIndex: strconv.FormatUint(applied.AppliedIndex, 10), Differences: differences,
 				Tables: report.DifferingTables, HasDifferingRoutine: report.HasDifferingRoutine,
 			}
-			latest, err := readCheckRecord(applied, verifyRecordName)
+			latest, err := readVerification(applied)
 			if err != nil {
 				return err
 			}
@@ -90,46 +93,25 @@ func (c *Comparer) recordVerification(initialResult []byte, revisions map[uint32
 			if !bytes.Equal(applied.Record(verifyRecordName), initialResult) {
 				result = result.addFindings(latest)
 			}
-			transaction.Records = append(transaction.Records, result.encode(verifyRecordName))
+			transaction.Records = append(transaction.Records, result.encode())
 			return nil
 		}
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: checkProgressRecordName})
 		// A difference that was recorded in the meantime may be newer than the report.
 		if bytes.Equal(applied.Record(verifyRecordName), initialResult) {
 			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: verifyRecordName})
-			for name, value := range applied.ScanRecords(txn.DifferingTableRecordPrefix) {
-				// The writer of a later mark has requested the comparison that removes it.
-				if marks[name] == string(value) {
-					transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: name})
-				}
+			results = nil
+			for _, table := range comparisonstate.ListRestrictedTables(applied) {
+				results = append(results, comparisonstate.Result{TableID: table.ID, EndsRestriction: true})
 			}
+			transaction.Records = append(transaction.Records, comparisonstate.RecordResults(position, results...))
 		}
 		summary, err := summarizeChecks(applied, &current)
 		for _, table := range summary.differingTables {
-			transaction.Records = append(transaction.Records, checkRecord{}.encode(getCheckRecordName(table)))
+			transaction.Records = append(transaction.Records, comparisonstate.RequestComparison(table, comparisonstate.Request{Reason: "an earlier difference"}))
 		}
 		return err
 	})
-}
-
-// recordEqualRows counts the equal tables of report as scanned at revisions. It omits those with a recorded difference,
-// which may be newer than the report, and those that only a freeze can compare.
-func recordEqualRows(transaction *logentry.Transaction, applied *statemachine.State, current *state.Record, revisions map[uint32]string, report *verify.Report) error {
-	for _, result := range report.Tables {
-		table := applied.Catalog.TableByID(result.ID)
-		if result.DifferenceCount > 0 || table == nil || !table.HasTransactionalEngine() && !current.SourceIsCluster {
-			continue
-		}
-		last, err := readCheckRecord(applied, getCheckRecordName(table))
-		if err != nil {
-			return err
-		}
-		if revision := revisions[table.ID]; revision != "" && len(last.Differences) == 0 && (!last.IsCopyCompared || !strings.HasPrefix(last.EqualRowsRevision, revision)) {
-			last.EqualRowsRevision, last.IsCopyCompared = revision, true
-			transaction.Records = append(transaction.Records, last.encode(getCheckRecordName(table)))
-		}
-	}
-	return nil
 }
 
 func (c *Comparer) newVerifyOptions(current state.Record) verify.Options {

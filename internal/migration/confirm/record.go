@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
@@ -24,9 +25,7 @@ import (
 
 const (
 	// keysRecordPrefix, or txn.AmbiguousRowsRecordPrefix, is followed by "TABLE_ID/LOG_INDEX/RANDOM". The value is a keysRecord.
-	keysRecordPrefix = "migration/unconfirmed/"
-	// tableRecordPrefix is followed by a table's ID. The value changes with each request to compare that table.
-	tableRecordPrefix = "migration/unconfirmed_table/"
+	keysRecordPrefix  = "migration/unconfirmed/"
 	keysRecordVersion = 1
 )
 
@@ -99,26 +98,23 @@ func HasRecords(state *statemachine.State, table *catalog.Table) bool {
 	return txn.HasAmbiguousRows(state, table)
 }
 
-// GetTableRecordName returns the name of a record whose every change requires a comparison of the rows of table.
-func GetTableRecordName(table *catalog.Table) string { return fmt.Sprint(tableRecordPrefix, table.ID) }
-
-// NewComparisonRequest returns the writes that have table compared. If isAmbiguous, only root can read it until then.
-func NewComparisonRequest(table *catalog.Table, isAmbiguous bool) []logentry.RecordWrite {
-	writes := []logentry.RecordWrite{{Name: GetTableRecordName(table), Value: []byte(rand.Text())}}
+// requestAllRows returns the write that has table compared instead of its keys. If isAmbiguous, only root can read it until then.
+func requestAllRows(table *catalog.Table, isAmbiguous bool) logentry.RecordWrite {
+	request := comparisonstate.Request{Reason: "rows that the source cannot confirm by their keys"}
 	if isAmbiguous {
-		writes = append(writes, txn.MarkUnconfirmedTable(table))
+		request.Access = comparisonstate.Unconfirmed
 	}
-	return writes
+	return comparisonstate.RequestComparison(table, request)
 }
 
 // CarryMarks returns the writes for a statement that exchanges the rows of tables. If only root can read one of them in state,
 // that holds for each until its comparison.
 func CarryMarks(state *statemachine.State, tables []*catalog.Table) (writes []logentry.RecordWrite) {
 	if slices.ContainsFunc(tables, func(table *catalog.Table) bool {
-		return txn.IsDifferingTable(state, table) || txn.HasAmbiguousRows(state, table)
+		return comparisonstate.GetReadAccess(state, table) != comparisonstate.Readable || txn.HasAmbiguousRows(state, table)
 	}) {
 		for _, table := range tables {
-			writes = append(writes, NewComparisonRequest(table, true)...)
+			writes = append(writes, requestAllRows(table, true))
 		}
 	}
 	return writes

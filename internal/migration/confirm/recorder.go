@@ -195,7 +195,7 @@ func (r *Recorder) TakeRecords(state *statemachine.State) (writes []logentry.Rec
 	}
 	for key, group := range r.batch {
 		if key.firstColumn == nil {
-			writes = append(writes, NewComparisonRequest(key.table, key.isAmbiguous)...)
+			writes = append(writes, requestAllRows(key.table, key.isAmbiguous))
 			continue
 		}
 		value := group.encode(key)
@@ -228,7 +228,7 @@ func replaceWithComparisons(records []storedRecord) (writes []logentry.RecordWri
 		}
 	}
 	for table := range isAmbiguous {
-		writes = append(writes, NewComparisonRequest(table, isAmbiguous[table])...)
+		writes = append(writes, requestAllRows(table, isAmbiguous[table]))
 	}
 	return writes
 }

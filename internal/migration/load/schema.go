@@ -14,9 +14,9 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
-	"github.com/transload/transload/internal/txn"
 )
 
 // SchemaPlan is a catalog with the objects of a source.
@@ -248,8 +248,6 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 			}
 			record.EstimatedRows, record.EstimatedBytes = summary.RowCount, summary.DataBytes
 			if !table.HasTransactionalEngine() && conn.Profile().HasStorageEngines && base.TableByID(table.ID) == nil {
-				// A crash of the source can change such a table without a binlog event. As after DDL, the cutover compares the rows.
-				table.Version++
 				record.NeedsLockedCopy = true
 			}
 			transaction.Records = append(transaction.Records, record.encode(table))
@@ -272,7 +270,7 @@ func (l *loader) markUncomparedTables(transaction *logentry.Transaction, tables 
 	}
 	for _, table := range tables {
 		if table.HasTransactionalEngine() || l.options.Replica != nil {
-			transaction.Records = append(transaction.Records, txn.MarkUncomparedTable(table))
+			transaction.Records = append(transaction.Records, comparisonstate.RequestComparison(table, comparisonstate.Request{Reason: "a copy from a dump or a replica", Access: comparisonstate.Uncompared}))
 		}
 	}
 	return true
@@ -283,7 +281,7 @@ func (l *loader) markUncomparedTables(transaction *logentry.Transaction, tables 
 func (l *loader) markGuessedTables(transaction *logentry.Transaction, tables []*catalog.Table) {
 	for _, table := range tables {
 		if l.computesIndexedColumns && table.HasTransactionalEngine() && scan.MayHaveGuessedValues(table) {
-			transaction.Records = append(transaction.Records, txn.MarkUnconfirmedTable(table))
+			transaction.Records = append(transaction.Records, comparisonstate.RequestComparison(table, comparisonstate.Request{Reason: "computed values of an indexed virtual column", Access: comparisonstate.Unconfirmed}))
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (s *Store) CommitRecord(expected *state.Record, build Builder) error {
 	if err != nil {
 		return ignoreNoChange(err)
 	}
-	if err := errors.Join(addEffectsToTransaction(effects, next.Selection, &transaction, applied), AddRecordToTransaction(&next, &transaction, applied)); err != nil {
+	if err := errors.Join(addEffectsToTransaction(effects, &transaction, applied), AddRecordToTransaction(&next, &transaction, applied)); err != nil {
 		return err
 	}
 	if err := s.Epoch.Commit(s.ctx, &transaction); err != nil {

@@ -2,24 +2,19 @@ package recordstore
 
 import (
 	"encoding/json"
-	"fmt"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
-	"github.com/transload/transload/internal/migration/stream"
 	"github.com/transload/transload/internal/server/binlogserver"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
 )
 
-// ComparisonRequestRecordName has "index:" and the log index of the last state.Effects.ComparisonCause.
-const ComparisonRequestRecordName = state.RecordPrefix + "relaxed_restart"
-
-func addEffectsToTransaction(effects state.Effects, selection source.Selection, transaction *logentry.Transaction, applied *statemachine.State) error {
+func addEffectsToTransaction(effects state.Effects, transaction *logentry.Transaction, applied *statemachine.State) error {
 	transaction.AccessPolicy, transaction.ResetGTIDs = effects.AccessPolicy, effects.ResetGTIDSet
 	if effects.AccessPolicy != nil && effects.AccessPolicy.Mode != applied.AccessPolicy.Mode && applied.Record(engine.FenceOwnerRecordName) != nil {
 		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: engine.FenceOwnerRecordName})
@@ -27,10 +22,7 @@ func addEffectsToTransaction(effects state.Effects, selection source.Selection, 
 	conditions := &transaction.Conditions
 	conditions.SourceGTIDs, conditions.CatalogVersion, conditions.NoTables = effects.RequiredSourceGTIDSet, effects.RequiredCatalogVersion, effects.RequiresNoTables
 	if effects.ComparisonCause != "" {
-		transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: ComparisonRequestRecordName, Value: fmt.Append(nil, "index:", applied.AppliedIndex)})
-	}
-	if effects.ReorderedGTIDSet != "" {
-		transaction.Records = append(transaction.Records, stream.NewComparisonRequests(applied.Catalog, selection, effects.ReorderedGTIDSet)...)
+		transaction.Records = append(transaction.Records, comparisonstate.RequestFullComparison(effects.ComparisonCause))
 	}
 	if effects.RefusesReverseChannel {
 		transaction.Records = append(transaction.Records, binlogserver.ReverseStreamEnd)
@@ -60,6 +52,9 @@ func AddRecordToTransaction(r *state.Record, transaction *logentry.Transaction, 
 	transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: state.RecordName, Value: encoded}, scope)
 	if r.Phase == state.PhaseCuttingOver && r.SourceIsMySQL57 { // The cutover compares the definitions with the source's.
 		transaction.Records = append(transaction.Records, MarkedDefinitionsRecord)
+	}
+	if r.IsFinished {
+		transaction.Records = append(transaction.Records, comparisonstate.Reset())
 	}
 	// The record stays through an aborted second cutover.
 	switch r.Phase {

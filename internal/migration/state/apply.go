@@ -47,8 +47,6 @@ type Effects struct {
 	RefusesReverseChannel bool
 	// ComparisonCause, unless it is empty, says why every table must be compared again.
 	ComparisonCause string
-	// ReorderedGTIDSet has transactions that the two sides may apply in different orders, which requires a comparison too.
-	ReorderedGTIDSet string
 }
 
 // Event is a request of an operator, or the outcome of a step of the leader.

@@ -92,7 +92,7 @@ func TestStreamAfterARollbackOmitsOnlyImplicitTruncations(t *testing.T) {
 	_, effects := applyEvents(t, newCompletedRecord(t), ImplicitTruncationsFound{GTIDSet: truncation}, SourceWritesDetected{truncation.Union(write)},
 		RollbackBegan{CheckedAttemptNumber: 1}, RollbackDrainEnded{}, UnfencingBegan{}, SourceRestored{}, RollbackCompleted{})
 	require.Equal(t, truncation.String(), effects.ResetGTIDSet.String())
-	require.Equal(t, write.String(), effects.ReorderedGTIDSet)
+	require.NotEmpty(t, effects.ComparisonCause)
 }
 
 func TestFenceRecognizesItsEventAfterARepetitionAndARename(t *testing.T) {

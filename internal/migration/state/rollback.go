@@ -142,6 +142,9 @@ func (t *transition) followAfterRollback() {
 		return
 	}
 	t.restrictAccess(logentry.AccessFollowing)
-	t.effects.ResetGTIDSet, t.effects.ReorderedGTIDSet = new(t.cluster.ExecutedGTIDSet.Union(t.ImplicitTruncations)), t.SourceOnlyGTIDSet
+	t.effects.ResetGTIDSet = new(t.cluster.ExecutedGTIDSet.Union(t.ImplicitTruncations))
+	if t.SourceOnlyGTIDSet != "" {
+		t.effects.ComparisonCause = "the two sides may apply the old source's own transactions in different orders"
+	}
 	t.ImplicitTruncations, t.SourceOnlyGTIDSet = gtid.Set{}, ""
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -126,8 +127,7 @@ func (f *Follower) checkBinlogEnd(ctx context.Context, server serverProcess) err
 	}
 	if cause != "" {
 		f.options.Logger.Warn("all tables must be compared before a cutover", "cause", cause, "gtid", recorded.GTID.String())
-		revision := fmt.Sprint(recorded.GTID, " index:", state.AppliedIndex)
-		transaction.Records = append(transaction.Records, NewComparisonRequests(state.Catalog, f.options.Selection, revision)...)
+		transaction.Records = append(transaction.Records, comparisonstate.RequestFullComparison(cause))
 	}
 	return f.epoch.Commit(ctx, transaction)
 }

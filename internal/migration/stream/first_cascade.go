@@ -5,35 +5,19 @@ import (
 	"fmt"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/confirm"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
 // InnoDB may skip the actions of a foreign key that every definition shows: after the DDL of blockDetachedChildren, and while sessions
 // open both tables for the first time after its start. That state is only in the source's memory, so only its effect reveals it.
-// The first action of each process of the source that changes a copied row is therefore ambiguous. It also commits a record, which
-// has the child table compared again.
+// The first action of each process of the source that changes a copied row is therefore ambiguous. It also has the child table compared again.
 
 // cascadeRecordPrefix is followed by the qualified name of a foreign key. The value identifies both tables and the source's process at that transaction.
-const cascadeRecordPrefix = "migration/cascade/"
+const cascadeRecordPrefix = "migration/first_cascade/"
 
 func getCascadeRecordName(child *catalog.Table, foreignKey *catalog.ForeignKey) string {
 	return cascadeRecordPrefix + catalog.QuoteQualifiedName(child.Database, foreignKey.Name)
-}
-
-// GetCascadeRevision returns a value that changes with the first action of each foreign key of child, and whenever single rows
-// of child cannot be confirmed. It is nil before either.
-func GetCascadeRevision(getRecord func(name string) []byte, child *catalog.Table) (revision []byte) {
-	for _, foreignKey := range child.ForeignKeys {
-		if foreignKey.ChangesChild() {
-			revision = append(revision, getRecord(getCascadeRecordName(child, foreignKey))...)
-		}
-	}
-	if revision != nil {
-		// Release 96ea947 confirms no cascade, so its comparisons do not count.
-		revision = append(revision, "(confirmed)"...)
-	}
-	return append(revision, getRecord(confirm.GetTableRecordName(child))...)
 }
 
 type recordedForeignKey struct {
@@ -56,7 +40,8 @@ func (r *rowResolver) recordFirstCascade(action referentialAction) {
 	// SET TIMESTAMP can make a later transaction of MySQL 5.7 look like an earlier one.
 	if value, recorded := formatValue(key.precedesServerStart), r.view.Record(name); !bytes.Equal(recorded, value) && !bytes.Equal(recorded, formatValue(false)) {
 		if r.unconfirmed.MarkAmbiguous(); r.getCoverage(action.Child) == CoverageComplete {
-			r.cascadeRecords = append(r.cascadeRecords, logentry.RecordWrite{Name: name, Value: value})
+			r.cascadeRecords = append(r.cascadeRecords, logentry.RecordWrite{Name: name, Value: value},
+				comparisonstate.RequestComparison(action.Child, comparisonstate.Request{Reason: "the first cascade since the source has started"}))
 		}
 	}
 }

@@ -40,9 +40,9 @@ type resolver struct {
 	// remainingCount is the number of transactions of Options.Until that are not resolved yet.
 	remainingCount uint64
 	viewRequest    *viewRequest
-	// hasStatementWrite and statementRecordNames are the results of skipStatementWrites for the parts of the current transaction.
-	hasStatementWrite    bool
-	statementRecordNames []string
+	// hasStatementWrite and statementRecords are the results of skipStatementWrites for the parts of the current transaction.
+	hasStatementWrite bool
+	statementRecords  []logentry.RecordWrite
 	// earlyWrite is the last statement for which isEarlyWrite was true.
 	earlyWrite *binlog.Statement
 	// programs caches readPrograms until the next DDL.

@@ -246,7 +246,7 @@ func (r *resolver) resolveAccountStatement(ctx context.Context, transaction *bin
 // checkDDL refuses a statement that the cluster cannot plan, and reports whether it changes a migrated object.
 func (r *resolver) checkDDL(ctx context.Context, id gtid.GTID, classified *statement.Classified) (isMigrated bool, err error) {
 	if classified.IsDDL() {
-		if err := r.requestComparisonAfterDDL(ctx, id, classified.Classification); err != nil {
+		if err := r.requestComparisonAfterDDL(ctx, classified.Classification); err != nil {
 			return false, err
 		}
 	}

@@ -11,10 +11,10 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/mysql/binlog"
-	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
 	"github.com/transload/transload/internal/sql/effects"
 	"github.com/transload/transload/internal/sql/lexer"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -25,47 +25,34 @@ import (
 // which omits dropped objects and those that the account may not see. If the statement may have used any program of another database,
 // the databases that it accessed are compared before a cutover. If it names one that is missing, all their tables are invalidated.
 
-const (
-	// SkippedStatementRecordPrefix is followed by the name of a database that needs that comparison. The value is
-	// referencePrefix and the GTID of the last such statement.
-	SkippedStatementRecordPrefix = "migration/skipped/"
-	// excludedWriteRecordName exists after a write in statement format that named an excluded table or view. It has the
-	// same value. The comparison is then due only if DDL removes or replaces such an object, or its trigger.
-	excludedWriteRecordName = "migration/excluded_write"
-)
-
-// NewComparisonRequests returns the records that have the rows of every database of selection compared, because of transactions.
-func NewComparisonRequests(schema *catalog.Catalog, selection source.Selection, transactions string) (records []logentry.RecordWrite) {
-	for _, database := range schema.Databases() {
-		if selection.IncludesDatabase(database.Name) {
-			records = append(records, logentry.RecordWrite{Name: SkippedStatementRecordPrefix + database.Name, Value: []byte(referencePrefix + transactions)})
-		}
-	}
-	return records
-}
+// excludedWriteRecordName exists after a write in statement format that named an excluded table or view.
+// The comparison is then due only if DDL removes or replaces such an object, or its trigger.
+const excludedWriteRecordName = "migration/excluded_write"
 
 // skipStatementWrites returns the records to commit with the last part of transaction, or an Invalidation.
-func (r *resolver) skipStatementWrites(ctx context.Context, transaction *binlog.Transaction) (records []logentry.RecordWrite, err error) {
+func (r *resolver) skipStatementWrites(ctx context.Context, transaction *binlog.Transaction) ([]logentry.RecordWrite, error) {
 	if !transaction.IsContinuation {
-		r.statementRecordNames, r.hasStatementWrite = nil, false
+		r.statementRecords, r.hasStatementWrite = nil, false
 	}
 	for _, statement := range transaction.StatementWrites {
 		if accessed := statement.AccessedDatabases; accessed != nil && !slices.ContainsFunc(accessed, r.options.IncludesDatabase) {
 			continue
 		}
-		names, err := r.skipStatementWrite(ctx, statement, statement == r.earlyWrite)
+		records, err := r.skipStatementWrite(ctx, statement, statement == r.earlyWrite)
 		if err != nil {
 			return nil, err
 		}
-		r.statementRecordNames, r.hasStatementWrite = slices.Compact(slices.Sorted(slices.Values(append(names, r.statementRecordNames...)))), true
+		for _, record := range records {
+			if !slices.ContainsFunc(r.statementRecords, func(other logentry.RecordWrite) bool { return other.Name == record.Name }) {
+				r.statementRecords = append(r.statementRecords, record)
+			}
+		}
+		r.hasStatementWrite = true
 	}
-	for _, name := range r.statementRecordNames {
-		records = append(records, logentry.RecordWrite{Name: name, Value: []byte(referencePrefix + transaction.GTID.String())})
-	}
-	return records, nil
+	return slices.Clip(r.statementRecords), nil
 }
 
-func (r *resolver) skipStatementWrite(ctx context.Context, logged *binlog.Statement, isEarly bool) (recordNames []string, err error) {
+func (r *resolver) skipStatementWrite(ctx context.Context, logged *binlog.Statement, isEarly bool) (records []logentry.RecordWrite, err error) {
 	schema := r.rows.catalog
 	if r.programs == nil {
 		if r.programs, err = readPrograms(ctx, r.options.Source, schema); err != nil {
@@ -99,19 +86,19 @@ func (r *resolver) skipStatementWrite(ctx context.Context, logged *binlog.Statem
 	if !hasKnownTarget || !isDecoded || !isComplete || r.mayUseUnknownProgram(logged, names) {
 		for _, database := range schema.Databases() {
 			if r.options.IncludesDatabase(database.Name) && source.IsSelected(logged.AccessedDatabases, database.Name) {
-				recordNames = append(recordNames, SkippedStatementRecordPrefix+database.Name)
+				records = append(records, comparisonstate.RequestDatabaseComparison(database.Name, "a write in statement format"))
 			}
 		}
 	}
 	if slices.ContainsFunc(names.All, r.options.ExcludedTables.Contains) {
-		recordNames = append(recordNames, excludedWriteRecordName)
+		records = append(records, logentry.RecordWrite{Name: excludedWriteRecordName, Value: []byte("true")})
 	}
 	if isEarly {
 		for _, name := range invalid.Tables {
-			recordNames = append(recordNames, getEarlyWriteRecordName(name))
+			records = append(records, newEarlyWriteRecord(name))
 		}
 	}
-	return recordNames, r.requireInvalidation(invalid)
+	return records, r.requireInvalidation(invalid)
 }
 
 // mayUseUnknownProgram reports whether statement may have run a program of another database, or one that the catalog lacks for now.
@@ -159,7 +146,7 @@ func (r *resolver) usesHiddenObject(logged *binlog.Statement, names effects.Name
 }
 
 // requestComparisonAfterDDL commits the records that DDL needs if it may remove an excluded program that an earlier statement has used.
-func (r *resolver) requestComparisonAfterDDL(ctx context.Context, id gtid.GTID, classification ddl.Classification) error {
+func (r *resolver) requestComparisonAfterDDL(ctx context.Context, classification ddl.Classification) error {
 	isExcluded := slices.ContainsFunc(classification.Targets, r.options.ExcludedTables.Contains) || statement.DropsUnknownTrigger(classification, r.rows.catalog)
 	keepsPrograms := classification.Action == ddl.ActionTruncate || (classification.Action == ddl.ActionCreate && !classification.OrReplace)
 	if keepsPrograms || !isExcluded {
@@ -168,8 +155,8 @@ func (r *resolver) requestComparisonAfterDDL(ctx context.Context, id gtid.GTID, 
 	if err := r.drain(ctx); err != nil || r.epoch.State().Record(excludedWriteRecordName) == nil {
 		return err
 	}
-	records := NewComparisonRequests(r.rows.catalog, r.options.Selection, id.String())
-	return r.epoch.Commit(ctx, &logentry.Transaction{Records: append(records, logentry.RecordWrite{Name: excludedWriteRecordName})})
+	request := comparisonstate.RequestFullComparison("DDL on an excluded object that a write in statement format has used")
+	return r.epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{request, {Name: excludedWriteRecordName}}})
 }
 
 func (r *resolver) getLexerMode(statement *binlog.Statement) lexer.Mode {

@@ -14,6 +14,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream/statement"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 )
 
@@ -114,7 +115,7 @@ func (r *resolver) recordKeyCheckPrograms(ctx context.Context, isStart bool) err
 	}
 	records := []logentry.RecordWrite{{Name: keyCheckProgramsRecordName, Value: append([]byte(nil), value...)}}
 	if isStart && len(previous) > 0 {
-		records = append(records, NewComparisonRequests(r.rows.catalog, r.options.Selection, r.submitted.String())...)
+		records = append(records, comparisonstate.RequestFullComparison("a program that sets foreign_key_checks has changed while the stream was not connected"))
 	}
 	return r.epoch.Commit(ctx, &logentry.Transaction{Records: records})
 }

@@ -4,12 +4,12 @@ package upgrade
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/migration/comparison"
 	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/verify"
@@ -62,7 +62,7 @@ func newMarkingTransaction(applied *statemachine.State, current state.Record) *l
 		}
 	}
 	for _, table := range applied.Catalog.AllTables() {
-		if !current.IncludesDatabase(table.Database) || current.Reverse == nil && !comparison.HasResult(applied, table) {
+		if !current.IncludesDatabase(table.Database) || current.Reverse == nil && applied.Record(fmt.Sprint(state.RecordPrefix, "check/", table.ID)) == nil {
 			continue
 		}
 		if marked, isChanged := ddl.MarkMySQL57Columns(table, verify.DependsOnCollation); isChanged {

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/sql/dml"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/schemachange"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
@@ -131,7 +132,7 @@ func (r *Rules) CheckRow(table *catalog.Table, before, after rowcodec.Row) (logg
 		err = ddl.NewReplayError("a zero or invalid date for which an expression of %s depends on sql_mode", table.QualifiedName())
 	}
 	if limits != nil && err == nil && (hasAmbiguousImage || after != nil && r.needsTableComparison(table, dependencies, after)) {
-		logging.Record = NewUncertainTableRecord(table)
+		logging.Record = new(comparisonstate.RequestComparison(table, comparisonstate.Request{Reason: "a row that the old source may compute or find differently"}))
 	}
 	return logging, err
 }

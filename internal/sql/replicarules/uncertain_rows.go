@@ -1,32 +1,17 @@
 package replicarules
 
 import (
-	"crypto/rand"
 	"slices"
-	"strconv"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/sql/ddl"
-	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
 // A row is uncertain if the old source may compute other values for it. The leader compares each written row with a stored generated
-// column by its key; see comparison.uncertainRows. Where that does not suffice, the writer's transaction changes a record, which
-// makes a rollback compare the whole table. See journal/source-table-cache.md.
-
-const uncertainTablePrefix = "migration/uncertain_table/"
-
-// GetUncertainTableRecordName returns the name of a record whose change makes the rows of table pending for a comparison.
-func GetUncertainTableRecordName(table *catalog.Table) string {
-	return uncertainTablePrefix + strconv.FormatUint(uint64(table.ID), 10)
-}
-
-// NewUncertainTableRecord returns a change of the record of GetUncertainTableRecordName.
-func NewUncertainTableRecord(table *catalog.Table) *logentry.RecordWrite {
-	return &logentry.RecordWrite{Name: GetUncertainTableRecordName(table), Value: []byte(rand.Text())}
-}
+// column by its key; see comparison.uncertainRows. Where that does not suffice, the writer's transaction requests a comparison
+// of the whole table. See journal/source-table-cache.md.
 
 // IsComparableByKey reports whether SQL can name each row of table. It cannot name every floating-point key.
 func IsComparableByKey(table *catalog.Table) bool {

@@ -78,7 +78,7 @@ type Pipeline struct {
 	current atomic.Pointer[epochSlot]
 	// spaceChecker is nil if disk space is unlimited.
 	spaceChecker atomic.Pointer[SpaceChecker]
-	annotator    atomic.Pointer[Annotator]
+	annotators   atomic.Pointer[[]Annotator]
 	// reservedBytes is the size of the admitted large transactions that the measurements of disk space may not include yet.
 	reservedBytes atomic.Int64
 	sortMemory    sortMemory

@@ -13,6 +13,7 @@ import (
 	"github.com/transload/transload/internal/mysql/wire"
 	"github.com/transload/transload/internal/sql/engine"
 	"github.com/transload/transload/internal/store/commit/committest"
+	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/txn"
 )
 
@@ -27,6 +28,7 @@ type Engine struct {
 // Start returns an engine that stops when the test ends. Each option may change the configuration.
 func Start(t testing.TB, options ...func(*engine.Config)) *Engine {
 	node := committest.Start(t)
+	node.Pipeline.SetAnnotators(comparisonstate.Annotate)
 	config := engine.Config{Pipeline: node.Pipeline, Transactions: txn.NewManager(node.Pipeline, 256<<20)}
 	for _, option := range options {
 		option(&config)
