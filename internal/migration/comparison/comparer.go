@@ -16,7 +16,9 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
+	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/recordstore"
+	"github.com/transload/transload/internal/migration/reverse"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/migration/stream"
@@ -76,17 +78,19 @@ type Comparer struct {
 	verificationCount atomic.Int32
 	// definitionsProof is the source's from before the last successful ValidateSchema, or nil.
 	definitionsProof atomic.Pointer[string]
-	uncertainRows    *uncertainRows
+	writtenRows      *confirm.WrittenRows
 }
 
 // New returns the Comparer of the term of store, which ends with ctx.
 func New(ctx context.Context, store *recordstore.Store, config Config) *Comparer {
-	return &Comparer{store: store, config: config, checkLock: semaphore.NewWeighted(1), uncertainRows: watchUncertainRows(ctx, store.Machine)}
+	return &Comparer{store: store, config: config, checkLock: semaphore.NewWeighted(1), writtenRows: confirm.WatchWrittenRows(ctx, store.Machine)}
 }
 
 // RunBackgroundChecks compares the pending tables until ctx ends or a comparison fails.
 func (c *Comparer) RunBackgroundChecks(ctx context.Context, current state.Record) error {
-	defer c.startUncertainRowChecks(ctx, current)()
+	if current.Reverse != nil {
+		defer confirm.Start(ctx, c.store.Epoch, c.newConfirmOptions(current))()
+	}
 	defer c.startFirstNontransactionalCheck(ctx, current)()
 	// previous is the position of the previous pass. The first pass waits for nothing.
 	var previous comparisonstate.Position
@@ -115,6 +119,20 @@ func (c *Comparer) RunBackgroundChecks(ctx context.Context, current state.Record
 	}
 }
 
+func (c *Comparer) newConfirmOptions(current state.Record) confirm.Options {
+	waitForSource := func(ctx context.Context, applied *statemachine.State) error {
+		return reverse.WaitUntilSourceHasState(ctx, current, applied)
+	}
+	return confirm.Options{Source: current.Source, Selection: current.Selection, Logger: c.store.Logger, Written: c.writtenRows, WaitForSource: waitForSource}
+}
+
+func (c *Comparer) confirmWrittenRows(ctx context.Context, current state.Record, includesKeyless bool) error {
+	if current.Reverse == nil {
+		return nil
+	}
+	return confirm.RunReverseRound(ctx, c.store.Epoch, c.newConfirmOptions(current), includesKeyless)
+}
+
 // readPosition returns a position at which results have an effect.
 func (c *Comparer) readPosition() (position comparisonstate.Position, err error) {
 	if !comparisonstate.Read(c.store.Machine.State()).IsInitialized() {
@@ -137,7 +155,7 @@ func (c *Comparer) CheckTablesBeforeFreeze(ctx context.Context, current state.Re
 			if err := c.ApplyLatestDDL(ctx, current); err != nil {
 				return err
 			}
-			if err := c.rejectDifferingUncertainRows(ctx, current, roundCount == 1); err != nil {
+			if err := c.confirmWrittenRows(ctx, current, roundCount == 1); err != nil {
 				return err
 			}
 			if compared, err = c.runCheckRound(ctx, current, round); err != nil || len(compared) == 0 {
@@ -145,7 +163,7 @@ func (c *Comparer) CheckTablesBeforeFreeze(ctx context.Context, current state.Re
 			}
 			return c.ApplyLatestDDL(ctx, current)
 		})
-		if errors.Is(err, errDifferingRow) {
+		if errors.Is(err, confirm.ErrDifferingRow) {
 			return err
 		} else if err != nil {
 			return c.describeUnfinishedChecks(current, err)
@@ -176,7 +194,7 @@ func needsAnotherRound(compared, pending []tableCheck, duration, remainingTime t
 // CheckTablesInFreeze compares what has changed since CheckTablesBeforeFreeze, which is usually nothing.
 // Both sides must have the same transactions, and accept no writes.
 func (c *Comparer) CheckTablesInFreeze(ctx context.Context, current state.Record) error {
-	if err := c.rejectDifferingUncertainRows(ctx, current, true); err != nil {
+	if err := c.confirmWrittenRows(ctx, current, true); err != nil {
 		return err
 	}
 	summary, err := summarizeChecks(c.store.Machine.State(), &current)

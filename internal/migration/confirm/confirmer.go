@@ -16,6 +16,7 @@ import (
 	"github.com/transload/transload/internal/migration/verify"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 )
 
 // A round first compares the cluster with the source's latest rows, which takes no snapshot and delays no writer. Equal rows are
@@ -48,9 +49,14 @@ type Options struct {
 	// Invalidate returns once the table with tableID, if it exists, is due to be copied again.
 	Invalidate func(ctx context.Context, tableID uint32, cause string) error
 	Logger     *slog.Logger
+	// Written is nil while the cluster follows the source. Otherwise it replaces the records, Snapshot, ViewAt and Invalidate.
+	Written *WrittenRows
+	// Written needs Selection, and WaitForSource, which returns when the source has the transactions of a state.
+	Selection     source.Selection
+	WaitForSource func(context.Context, *statemachine.State) error
 }
 
-// confirmer compares the recorded rows with the source's while the stream runs.
+// confirmer compares the recorded rows with the source's, in either direction of the stream.
 type confirmer struct {
 	epoch   *commit.Epoch
 	options Options
@@ -70,17 +76,25 @@ func Run(ctx context.Context, epoch *commit.Epoch, options Options) {
 	backoff := poll.Backoff{Minimum: urgentRoundInterval, Maximum: maxRetryDelay}
 	for endTime, lastError := (time.Time{}), ""; c.waitForRound(ctx, endTime) == nil; endTime = time.Now() {
 		err := c.runRound(ctx)
-		if err == nil {
+		if err == nil || errors.Is(err, ErrDifferingRow) { // A rollback repeats the round, and reports that row.
 			backoff.Reset()
 			continue
 		}
 		if ctx.Err() == nil && err.Error() != lastError {
-			options.Logger.Warn("the source has not confirmed the rows that the stream has computed; retrying", "error", err)
+			options.Logger.Warn("the source has not confirmed the computed rows; retrying", "error", err)
 		}
 		lastError = err.Error()
 		c.closeConnection()
 		_ = backoff.Wait(ctx) // waitForRound fails too if ctx has ended.
 	}
+}
+
+// RunReverseRound covers each write of options.Written before the call: it compares its row, or requests a comparison of its table.
+// Unless includesKeyless is set, it omits the tables that each write would make pending again.
+func RunReverseRound(ctx context.Context, epoch *commit.Epoch, options Options, includesKeyless bool) error {
+	c := &confirmer{epoch: epoch, options: options}
+	defer c.closeConnection()
+	return c.runReverseRound(ctx, includesKeyless)
 }
 
 // StartDuringRecopy confirms equal rows until stop is called. The load runs the stream meanwhile, so all other rows wait for Run.
@@ -108,6 +122,9 @@ func (c *confirmer) closeConnection() {
 
 // waitForRound returns when records are due, and the interval after the round that has ended at endTime has passed.
 func (c *confirmer) waitForRound(ctx context.Context, endTime time.Time) error {
+	if c.options.Written != nil {
+		return poll.Sleep(ctx, 2*roundInterval) // That bounds the writes that remain for the freeze.
+	}
 	for {
 		state, interval := c.epoch.Machine().State(), time.Duration(0)
 		for record := range scanRecords(state) {
@@ -135,6 +152,9 @@ func (c *confirmer) waitForRound(ctx context.Context, endTime time.Time) error {
 
 // runRound returns the error of a lookup only after it has committed the results of the others.
 func (c *confirmer) runRound(ctx context.Context) error {
+	if c.options.Written != nil {
+		return c.runReverseRound(ctx, false)
+	}
 	lookups, obsolete, err := readLookups(c.epoch.Machine().State())
 	if err != nil {
 		return err
@@ -163,6 +183,38 @@ func (c *confirmer) runRound(ctx context.Context) error {
 	return cmp.Or(err, lookupError)
 }
 
+func (c *confirmer) runReverseRound(ctx context.Context, includesKeyless bool) (err error) {
+	applied, written := c.epoch.Machine().State(), c.options.Written
+	var lookups []*lookup
+	if keys := written.listKeys(applied.AppliedIndex); len(keys) > 0 {
+		if err := c.options.WaitForSource(ctx, applied); err != nil {
+			return err
+		}
+		view := c.epoch.Machine().View()
+		defer view.Close()
+		for tableID, storageKeys := range keys {
+			compared, err := newWrittenLookup(view, c.options.Selection, tableID, storageKeys)
+			if err != nil {
+				return err
+			}
+			lookups = append(lookups, compared)
+		}
+		if err := c.removeEqualKeys(ctx, view, lookups); err != nil {
+			return err
+		}
+	}
+	// The source may follow a node that has applied more than this one.
+	if slices.ContainsFunc(lookups, func(compared *lookup) bool { return len(compared.keys) > 0 }) {
+		if err := c.epoch.Barrier(ctx); err != nil {
+			return err
+		}
+	}
+	for _, compared := range lookups {
+		err = cmp.Or(err, written.concludeLookup(compared, applied, c.epoch.Machine().State()))
+	}
+	return cmp.Or(written.requestScans(ctx, c.epoch, includesKeyless), err)
+}
+
 // concludeLookup returns the writes that end the records of compared. Those of an invalid table end with its copy.
 func (c *confirmer) concludeLookup(ctx context.Context, compared *lookup) (writes []logentry.RecordWrite, _ error) {
 	switch {
@@ -189,16 +241,8 @@ func (c *confirmer) concludeLookup(ctx context.Context, compared *lookup) (write
 func (c *confirmer) compareWithLatestRows(ctx context.Context, lookups []*lookup) error {
 	view := c.epoch.Machine().View()
 	defer view.Close()
-	for _, compared := range lookups {
-		if !compared.isPending() {
-			continue
-		}
-		if err := c.connect(ctx); err != nil {
-			return err
-		}
-		if compared.err = compared.removeEqualKeys(ctx, c.conn, view); compared.err != nil && source.GetErrorNumber(compared.err) == 0 {
-			c.closeConnection()
-		}
+	if err := c.removeEqualKeys(ctx, view, lookups); err != nil {
+		return err
 	}
 	state := view.State
 	view.Close()
@@ -210,6 +254,22 @@ func (c *confirmer) compareWithLatestRows(ctx context.Context, lookups []*lookup
 		state, err = c.epoch.Machine().WaitForChange(ctx, state.AppliedIndex)
 	}
 	return err
+}
+
+// removeEqualKeys compares view with the latest rows of the source. It fails only if it cannot connect.
+func (c *confirmer) removeEqualKeys(ctx context.Context, view *statemachine.View, lookups []*lookup) error {
+	for _, compared := range lookups {
+		if !compared.isPending() {
+			continue
+		}
+		if err := c.connect(ctx); err != nil {
+			return err
+		}
+		if compared.err = compared.removeEqualKeys(ctx, c.conn, view); compared.err != nil && source.GetErrorNumber(compared.err) == 0 {
+			c.closeConnection()
+		}
+	}
+	return nil
 }
 
 func (c *confirmer) connect(ctx context.Context) (err error) {

@@ -1,6 +1,7 @@
 package confirm
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -110,23 +111,34 @@ func (l *lookup) removeEqualKeys(ctx context.Context, conn *source.Conn, view *s
 	for keys := range slices.Chunk(l.keys, comparedKeyCount) {
 		keyRows := make([]rowcodec.Row, len(keys))
 		for rowIndex, key := range keys {
-			keyRows[rowIndex] = make(rowcodec.Row, len(table.Columns))
-			for i, columnIndex := range query.KeyColumns {
-				keyRows[rowIndex][columnIndex] = key[i]
-			}
+			keyRows[rowIndex] = newKeyRow(table, query.KeyColumns, key)
 		}
 		differing, err := verify.CompareRowsByValue(ctx, conn, view, query, keyRows)
 		if err != nil {
 			return err
 		}
 		for _, keyRow := range differing {
-			key := make([]rowcodec.Value, len(query.KeyColumns))
-			for i, columnIndex := range query.KeyColumns {
-				key[i] = keyRow[columnIndex]
-			}
-			remaining = append(remaining, key)
+			remaining = append(remaining, selectValues(keyRow, query.KeyColumns))
 		}
 	}
 	l.keys = remaining
 	return nil
+}
+
+// selectValues returns a copy of the values of row at columnIndexes.
+func selectValues(row rowcodec.Row, columnIndexes []int) []rowcodec.Value {
+	values := make([]rowcodec.Value, len(columnIndexes))
+	for i, columnIndex := range columnIndexes {
+		values[i] = bytes.Clone(row[columnIndex])
+	}
+	return values
+}
+
+// newKeyRow is the inverse of selectValues. The other columns are NULL.
+func newKeyRow(table *catalog.Table, columnIndexes []int, values []rowcodec.Value) rowcodec.Row {
+	row := make(rowcodec.Row, len(table.Columns))
+	for i, columnIndex := range columnIndexes {
+		row[columnIndex] = values[i]
+	}
+	return row
 }

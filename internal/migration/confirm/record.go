@@ -2,6 +2,7 @@
 //
 // A Recorder commits the keys of those rows with the transaction that has changed them. Run looks the keys up on both
 // sides, deletes the records of equal rows, and has a table that differs copied again. A cutover completes only without records.
+// After it, the keys come from WrittenRows, and a row that differs blocks the rollback.
 //
 // Keys that are too many, or that cannot be looked up, are replaced with a request to compare their whole table.
 package confirm
@@ -37,6 +38,14 @@ type keyFormat struct {
 	ComparesAllColumns bool `json:"compares_all_columns,omitempty"`
 	// Reason completes the sentence "the table differs from the source after".
 	Reason string `json:"reason"`
+}
+
+func newKeyFormat(table *catalog.Table, columnIndexes []int, inference Inference) keyFormat {
+	format := keyFormat{Version: keysRecordVersion, ComparesAllColumns: inference.AffectsAllColumns, Reason: inference.Reason}
+	for _, columnIndex := range columnIndexes {
+		format.Columns = append(format.Columns, keyColumn{table.Columns[columnIndex].Name, table.Columns[columnIndex].Type})
+	}
+	return format
 }
 
 type keyColumn struct {

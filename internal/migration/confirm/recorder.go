@@ -1,7 +1,6 @@
 package confirm
 
 import (
-	"bytes"
 	"encoding/json"
 	"slices"
 
@@ -103,10 +102,9 @@ func (r *Recorder) AddValues(table *catalog.Table, columnIndexes []int, row rowc
 	if r.transaction[key] == nil {
 		r.transaction[key] = &keyGroup{columnIndexes: columnIndexes}
 	}
-	values := make([]rowcodec.Value, len(valueIndexes))
-	for i, valueIndex := range valueIndexes {
-		values[i] = bytes.Clone(row[valueIndex])
-		r.transactionSize += len(values[i]) + valueOverhead
+	values := selectValues(row, valueIndexes)
+	for _, value := range values {
+		r.transactionSize += len(value) + valueOverhead
 	}
 	r.transaction[key].keys = append(r.transaction[key].keys, values)
 }
@@ -209,12 +207,8 @@ func (r *Recorder) TakeRecords(state *statemachine.State) (writes []logentry.Rec
 }
 
 func (g *keyGroup) encode(key groupKey) []byte {
-	format := keyFormat{Version: keysRecordVersion, ComparesAllColumns: key.inference.AffectsAllColumns, Reason: key.inference.Reason}
-	for _, columnIndex := range g.columnIndexes {
-		format.Columns = append(format.Columns, keyColumn{key.table.Columns[columnIndex].Name, key.table.Columns[columnIndex].Type})
-	}
 	// Strings, bytes and integers always encode.
-	encodedFormat, _ := json.Marshal(format)
+	encodedFormat, _ := json.Marshal(newKeyFormat(key.table, g.columnIndexes, key.inference))
 	encoded, _ := json.Marshal(keysRecord{encodedFormat, g.keys})
 	return encoded
 }

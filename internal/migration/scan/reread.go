@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -85,14 +84,4 @@ func (p *RangeQuery) rereadRows(ctx context.Context, conn *source.Conn, batch []
 		}
 		return nil
 	})
-}
-
-// ReadRowsByKey visits the latest rows of table that have one of keys, which is not empty, with one query.
-func ReadRowsByKey(ctx context.Context, conn *source.Conn, table *catalog.Table, keys []Bound, visit rowVisitor) error {
-	clauses, err := formatLookup(table, keys)
-	if err != nil {
-		return err
-	}
-	decoder := newRowDecoder(table, conn.Profile(), nil, formatAllJSONTypes)
-	return conn.VisitRows(ctx, "SELECT "+decoder.selectList+clauses, decoder.newCellVisitor(visit))
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A row is uncertain if the old source may compute other values for it. The leader compares each written row with a stored generated
-// column by its key; see comparison.uncertainRows. Where that does not suffice, the writer's transaction requests a comparison
+// column by its key; see confirm.WrittenRows. Where that does not suffice, the writer's transaction requests a comparison
 // of the whole table. See journal/source-table-cache.md.
 
 // IsComparableByKey reports whether SQL can name each row of table. It cannot name every floating-point key.
