@@ -51,6 +51,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Catch-up speed](catch-up.md)
 - [Copying single tables again](recopy.md)
 - [Comparing tables after DDL](comparison-after-ddl.md)
+- [One comparison state for each table](one-comparison-state.md)
 - [Fencing the source](fencing.md)
 - [One profile for each kind of source](source-profile.md)
 - [A way back to a managed source](managed-sources.md)

@@ -33,7 +33,7 @@ const (
 
 // GetSchemaTimeout returns the time that Comparer.ValidateSchema may add to a cutover.
 func GetSchemaTimeout(schema *catalog.Catalog) time.Duration {
-	return time.Duration(len(schema.AllTables())+len(schema.AllObjects())) * definitionTimeout
+	return time.Duration(schema.CountDefinitions()) * definitionTimeout
 }
 
 // ValidateSchema rejects a cutover if a definition differs. It omits events, which the freeze copies.

@@ -1,0 +1,1 @@
+# One comparison state for each table
