@@ -56,6 +56,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [One profile for each kind of source](source-profile.md)
 - [A way back to a managed source](managed-sources.md)
 - [Taking over from MariaDB](mariadb.md)
+- [The way back to MariaDB](mariadb-rollback.md)
 - [The rollback's fence, and a lost source](lost-source.md)
 - [A proxy in every node](proxy.md)
 - [Why MySQL could not follow the cluster](reverse-stream-speed.md)

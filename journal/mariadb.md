@@ -3,7 +3,7 @@
 ## Problem
 
 MariaDB had no live path: MySQL does not replicate from it, so the only way was a dump with downtime. Its GTIDs, snapshot position, printed
-definitions, grants and fence all differ. This is the one-way takeover; the rollback is designed at the end.
+definitions, grants and fence all differ. [The way back](mariadb-rollback.md) has its own entry.
 
 ## Positions
 
@@ -42,13 +42,17 @@ Virtual columns are refused because a comparison does not cover them, so another
 - A transaction that creates a temporary table and rolls back is logged with its rows and `ROLLBACK`. The reader discards them.
 - With `binlog_row_metadata`, a geometry column has an entry among the collations, which MySQL omits.
 - `GET_LOCK` does not wait with a negative timeout, and optimizer hints are comments. Every read therefore gets a guard session.
+- **`ROLLBACK TO SAVEPOINT` keeps its metadata locks while the session logs.** DDL therefore waited for the end of the whole snapshot, and the application
+  behind it. The first run of the fault suite found that as a stall of 2 s. Readers now set `sql_log_bin = 0`, which needs a privilege.
+- **`RENAME TABLE` of a temporary table is logged without any mark.** Copying after every rename would repeat the load for each online schema change.
+  The stream asks the source instead whether a name that the statement has vacated still exists. A pure swap vacates none, and is left to the comparison.
 - With `skip_name_resolve`, `mysql.global_priv` lists accounts that `SHOW GRANTS` does not know, such as the installation's `root@HOSTNAME`. They are skipped.
 
 WordPress 6.1 and MediaWiki 1.39 were taken over together with two sysbench tables, under writes of all three, with the manual's grant and two leader kills.
 A separate comparison of the 72 tables found no difference. Both then wrote to the cluster and ran their schema upgrades. That script is not in the repository.
 
 Loading 1,000,000 sysbench rows into three nodes took 1.2 and 1.5 s from MariaDB, and 1.3 and 1.9 s from MySQL 8.4. `migrate wait` returned after
-1.9 and 2.2 s, against 1.4 and 2.1 s. These runs are too short to compare the speeds. The fault suite and the planted bugs do not run on MariaDB yet.
+1.9 and 2.2 s, against 1.4 and 2.1 s. These runs are too short to compare the speeds.
 
 ## The fence
 
@@ -59,15 +63,6 @@ Loading 1,000,000 sysbench rows into three nodes took 1.2 and 1.5 s from MariaDB
 | `FLUSH TABLES WITH READ LOCK` | It ends with its session. |
 | `read_only`, and revoke `READ_ONLY ADMIN` | Chosen. One statement, stored in the grant tables. |
 
-An abort must lift the fence, which needs that privilege, so the migration's account keeps it. The triggers follow after the freeze and bind that account too.
-
-## Next: the rollback
-
-MariaDB cannot ask for a set of MySQL GTIDs, and the cluster's file offsets differ between nodes.
-
-1. The binlog server answers `@slave_connect_state` with MariaDB's events: one reserved domain, whose sequence number is the cluster's own GTID number.
-   `gtid_slave_pos` then is the old source's position on any node, and `domainFeed` maps that domain back to the cluster's UUID after a rollback.
-2. Each event needs collation IDs that MariaDB knows, no status variable above 13, and version 1 rows events. `binlog.ConvertForMySQL57` does similar work.
-3. DDL is limited as for 5.7, and a JSON column is refused, since its binary values have no form there.
-4. `reverse.applier` gets a third implementation. `managedApplier`'s replicated limit serves for comparisons. The state comes from `SHOW SLAVE 'name' STATUS`.
-5. The rollback grants `READ_ONLY ADMIN` again and drops the triggers; both steps exist.
+An abort must lift the fence, which needs that privilege. At first the migration's account kept it, so an application that shared the account could write
+until the triggers existed, and run DDL at any time. A secret account of the cluster would close that, but nobody could lift the fence after the cluster's loss.
+The privilege is now in a role that only this account has and that no session gets by default. That also ended the refusal of procedures with this definer.

@@ -30,7 +30,7 @@ const fencedStatement = "UPDATE customers SET order_count = order_count + 1 WHER
 // check compares the records with the final state. All clients and faults have ended.
 func (r *run) check(ctx context.Context) error {
 	ledger := r.ledger.History()
-	commits, err := readSourceCommits(ctx, r.Source, r.dataset.FirstTransactionID())
+	commits, err := readSourceCommits(ctx, r.Source, r.IsMariaDB, r.dataset.FirstTransactionID())
 	if err != nil {
 		return err
 	}

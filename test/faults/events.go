@@ -20,8 +20,8 @@ const (
 	// At any moment, one run is before its commit and another is after it. The row has the time at which the body started,
 	// and the time in the name of any late run with the same body.
 	createEventFormat = `CREATE EVENT jobs.event%[1]d ON SCHEDULE EVERY %d SECOND STARTS FROM_UNIXTIME(%d) DO
-		BEGIN DO SLEEP(1); INSERT INTO runs VALUES (UNIX_TIMESTAMP(NOW(6)) - 1, %[1]d, @@server_uuid = '%[4]s',
-		IF(@@server_uuid = '%[4]s', (SELECT MAX(SUBSTRING_INDEX(SUBSTRING_INDEX(EVENT_NAME, '_', -2), '_', 1)) FROM information_schema.EVENTS
+		BEGIN DO SLEEP(1); INSERT INTO runs VALUES (UNIX_TIMESTAMP(NOW(6)) - 1, %[1]d, @@server_id = %[4]s,
+		IF(@@server_id = %[4]s, (SELECT MAX(SUBSTRING_INDEX(SUBSTRING_INDEX(EVENT_NAME, '_', -2), '_', 1)) FROM information_schema.EVENTS
 		WHERE LEFT(EVENT_NAME, 15) = 'transload_late_' AND LOCATE('body of event%[1]d.', EVENT_DEFINITION)), NULL)); DO SLEEP(1); END`
 )
 
@@ -29,7 +29,7 @@ const (
 func (r *run) createEvents(ctx context.Context) error {
 	pool := r.Source.Open("")
 	defer pool.Close()
-	sourceUUID, err := sqlclient.QueryColumn(ctx, pool, "SELECT @@server_uuid")
+	sourceID, err := sqlclient.QueryColumn(ctx, pool, "SELECT @@server_id")
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (r *run) createEvents(ctx context.Context) error {
 		"CREATE TABLE jobs.runs (run_time DECIMAL(20, 6), event_index INT, is_on_source BOOL NOT NULL, late_time BIGINT, PRIMARY KEY (run_time, event_index))",
 	}
 	for index := range r.eventSchedule.EventCount {
-		statements = append(statements, fmt.Sprintf(createEventFormat, index, eventCount, r.eventSchedule.Start+index, sourceUUID[0]))
+		statements = append(statements, fmt.Sprintf(createEventFormat, index, eventCount, r.eventSchedule.Start+index, sourceID[0]))
 	}
 	return sqlclient.Execute(ctx, pool, append(statements, r.SourceStatements...)...)
 }

@@ -49,12 +49,16 @@ type Takeover struct {
 	SamplePause time.Duration
 	// LoadDuration sets the throttle that keeps the load running while its faults are injected. It is then lifted.
 	LoadDuration time.Duration
-	// RollBack makes the source follow the cluster after the cutover, and ends with a rollback and a second cutover. It needs MySQL as the source.
+	// RollBack makes the source follow the cluster after the cutover, and ends with a rollback and a second cutover. It needs MySQL or MariaDB as the source.
 	RollBack bool
 	// HasSchemaFence says that Source is MySQL without an option file, whose fence may also answer with error 3989.
 	HasSchemaFence bool
 	// IsMySQL57 adds the confirmations that a takeover from MySQL 5.7.20 needs.
 	IsMySQL57 bool
+	// IsMariaDB adds the confirmation that a cutover from MariaDB needs.
+	IsMariaDB bool
+	// HasExternalFence says that Injector fences and unfences the source.
+	HasExternalFence bool
 	// SourceStatements create further objects in the database jobs before the load.
 	SourceStatements []string
 	// HasFixedLargePauses keeps the clients with large transactions from slowing down with the cluster.
@@ -233,7 +237,7 @@ func (r *run) cutOver(ctx context.Context) error {
 	return r.Injector.DisturbAttempt(ctx, migration.PhaseCuttingOver, func() error {
 		return poll.WaitUntil(ctx, func() error {
 			_, err := admin.CutOver.Call(ctx, r.client, migration.CutoverRequest{
-				NoReverseStream: !r.RollBack, SkipsReverseVerification: true, SourceRestartsReadOnly: r.IsMySQL57,
+				NoReverseStream: !r.RollBack, SkipsReverseVerification: true, SourceRestartsReadOnly: r.IsMySQL57 || r.IsMariaDB, ExternalFence: r.HasExternalFence,
 			})
 			return err
 		})

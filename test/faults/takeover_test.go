@@ -33,15 +33,17 @@ func TestTakeoverUnderFaults(t *testing.T) {
 	}
 }
 
-// sourceServer is the built-in upstream or MySQL.
+// sourceServer is the built-in upstream, MySQL or MariaDB.
 type sourceServer struct {
 	sqlclient.Endpoint
 	canReplicate, hasSchemaFence bool
 	kill                         func(context.Context) error
 	// start returns when the server accepts statements.
 	start func(context.Context) error
-	// addOptionFileFence, if set, wraps the injector with the steps of an operator of MySQL 5.7.
-	addOptionFileFence func(Injector) Injector
+	// migrationUser, if set, replaces the user of Endpoint for the nodes.
+	migrationUser string
+	// adapt, if set, adds what a takeover from this kind of source needs, such as the steps of its operator.
+	adapt func(*Takeover)
 }
 
 func startUpstreamSource(t *testing.T) sourceServer {
@@ -70,7 +72,7 @@ func startNemesis(t *testing.T, seed uint64, faults faultSet, source sourceServe
 	}
 	nemesis.sourceLink = startProxy(t, nemesis.source.Address)
 	proxiedSource := nemesis.source.Endpoint
-	proxiedSource.Address = nemesis.sourceLink.Address()
+	proxiedSource.Address, proxiedSource.User = nemesis.sourceLink.Address(), cmp.Or(source.migrationUser, source.User)
 	return nemesis, proxiedSource
 }
 
@@ -79,15 +81,13 @@ func runTakeover(t *testing.T, seed uint64, faults faultSet, source sourceServer
 	nemesis, proxiedSource := startNemesis(t, seed, faults, source)
 	ctx, cancel := context.WithTimeout(t.Context(), takeoverTimeout)
 	defer cancel()
-	var injector Injector = nemesis
-	if source.addOptionFileFence != nil {
-		injector = source.addOptionFileFence(nemesis)
-	}
 	takeover := Takeover{
 		Source: nemesis.source.Endpoint, RollBack: source.canReplicate, HasSchemaFence: source.hasSchemaFence,
 		SourceURL: proxiedSource.FormatURL(), Nodes: nemesis.Endpoints(),
-		Seed: seed, DatabaseBytes: 24 << 20, Rate: 150, LoadDuration: 12 * time.Second, Injector: injector,
-		IsMySQL57: source.addOptionFileFence != nil,
+		Seed: seed, DatabaseBytes: 24 << 20, Rate: 150, LoadDuration: 12 * time.Second, Injector: nemesis,
+	}
+	if source.adapt != nil {
+		source.adapt(&takeover)
 	}
 	extended := newExtendedInjector(nemesis, seed)
 	if faults.isExtended {

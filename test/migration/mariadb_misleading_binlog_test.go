@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
@@ -61,4 +62,36 @@ func TestMariaDBLoggedStatementsWithAnotherEffectOnTheSource(t *testing.T) {
 	require.Equal(t, "0", queryValue(t, k.source, "SELECT COUNT(*) FROM imported"))
 	k.waitForStatus(func(status migration.Status) bool { return status.RecopyCount > recopyCount })
 	k.requireRecopied()
+}
+
+func TestMariaDBRenameOfATemporaryTableKeepsTheHiddenOne(t *testing.T) {
+	k := newMySQLTakeover(t, 1, mysqltest.MariaDB)
+	k.createLedger()
+	k.follow()
+	k.execute("CREATE TABLE shadow LIKE entries")
+	k.requireRecopied()
+	recopyCount := k.Status().Migration.RecopyCount
+	k.execute("RENAME TABLE entries TO former, shadow TO entries", "DROP TABLE former", "SET STATEMENT lock_wait_timeout = 5 FOR SET STATEMENT max_statement_time = 9 FOR TRUNCATE entries",
+		"SET sql_mode = ORACLE", "TRUNCATE TABLE entries REUSE STORAGE", "TRUNCATE entries DROP STORAGE")
+	k.requireCaughtUp()
+	require.Equal(t, recopyCount, k.Status().Migration.RecopyCount)
+
+	k.execute("CREATE TEMPORARY TABLE totals (id INT)", "RENAME TABLE totals TO renamed")
+	k.writeEntries(k.source, 2)
+	k.requireRecopied()
+	k.RunCLI(mariaDBCutover...)
+}
+
+func TestMariaDBSnapshotReleasesItsMetadataLocks(t *testing.T) {
+	k, _ := startMariaDBTakeover(t, 1)
+	k.createLedger()
+	k.execute("CREATE USER reader IDENTIFIED BY 'secret'", "GRANT SELECT, REPLICATION SLAVE, BINLOG MONITOR, SLAVE MONITOR ON *.* TO reader")
+	k.requireRejection("error: BINLOG ADMIN", "migrate", "check", "--source", sqlclient.Endpoint{Address: k.sourceEndpoint.Address, User: "reader", Password: "secret"}.FormatURL())
+	k.armFailpoint("load-after-chunk", failpoint.WaitAction)
+	k.RunCLI("migrate", "start", "--source", k.getMigrationAccount().FormatURL())
+	k.waitForFailpoint("load-after-chunk")
+	k.execute("SET lock_wait_timeout = 10", "CREATE INDEX by_note ON entries (note)", "CREATE INDEX by_count ON totals (entry_count)")
+	k.disarmFailpoint("load-after-chunk" + failpoint.WaitingSuffix)
+	k.RunCLI("migrate", "wait")
+	k.requireCaughtUp()
 }

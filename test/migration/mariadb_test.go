@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
@@ -53,7 +54,7 @@ func TestMariaDBDefinitionsRowsAndAccountsAreTakenOver(t *testing.T) {
 		"GRANT BINLOG MONITOR, DELETE HISTORY ON *.* TO application")
 	k.insertMariaDBRows(1)
 	report := k.RunCLI("migrate", "check", "--source", k.sourceEndpoint.FormatURL())
-	require.Contains(t, report, "A rollback will not be possible")
+	require.Contains(t, report, "A rollback will be possible")
 	require.Contains(t, report, "RETURNING")
 	k.follow()
 	k.requireCaughtUp()
@@ -68,7 +69,6 @@ func TestMariaDBDefinitionsRowsAndAccountsAreTakenOver(t *testing.T) {
 	k.requireNoRecopy()
 	k.RunCLI("migrate", "verify")
 
-	k.requireRejection("--no-reverse-stream", "migrate", "cutover", "--source-restarts-read-only")
 	k.requireRejection("add read_only=ON", "migrate", "cutover", "--no-reverse-stream")
 	k.RunCLI(mariaDBCutover...)
 	application := clustertest.Connect(t, sqlclient.Endpoint{Address: k.Leader().Address, User: "application", Password: "second"}, database)
@@ -313,14 +313,27 @@ func TestMariaDBSerialTrafficNeedsNoRecopy(t *testing.T) {
 	k.RunCLI("migrate", "verify")
 }
 
-func TestMariaDBCutoverRefusesAProcedureThatRunsAsTheSourceAccount(t *testing.T) {
+// An application may share the migration's account. The triggers do not exist yet at this failpoint, and would not stop DDL.
+func TestMariaDBFenceRefusesTheSourceAccountAndItsProcedures(t *testing.T) {
 	k := newMySQLTakeover(t, 1, mysqltest.MariaDB)
 	k.createLedger()
 	k.execute("CREATE PROCEDURE reset_totals() DELETE FROM totals")
-	require.Contains(t, k.RunCLI("migrate", "check", "--source", k.sourceEndpoint.FormatURL()), "definer of procedure `shop`.`reset_totals`")
 	k.follow()
-	k.requireRejection("definer of procedure `shop`.`reset_totals`", mariaDBCutover...)
-	k.execute("ALTER PROCEDURE reset_totals SQL SECURITY INVOKER")
-	k.requireRecopied()
-	k.RunCLI(mariaDBCutover...)
+	k.armFailpoint("cutover-after-enable", failpoint.WaitAction)
+	wait := k.startCLI(mariaDBCutover...)
+	k.waitForFailpoint("cutover-after-enable")
+	shared := clustertest.Connect(t, k.sourceEndpoint, database)
+	for _, statement := range []string{"DELETE FROM totals", "CALL reset_totals()", "DROP TABLE entries"} {
+		require.ErrorContains(t, sqlclient.Execute(t.Context(), shared, statement), "read-only option", statement)
+	}
+	k.disarmFailpoint("cutover-after-enable" + failpoint.WaitingSuffix)
+	output, err := wait()
+	require.NoError(t, err)
+	require.Equal(t, "0", queryValue(t, k.connect(k.Leader()), "SELECT COUNT(*) FROM mysql.user WHERE User = 'transload_fence'"))
+
+	// The printed statements let an operator lift the fence.
+	_, statements, _ := strings.Cut(output, "run this with the migration's account: ")
+	statements, _, _ = strings.Cut(statements, "\n")
+	k.execute(strings.Split(statements, "; ")...)
+	clustertest.Execute(t, clustertest.Connect(t, k.sourceEndpoint, database), "CREATE TABLE repaired (id INT)")
 }

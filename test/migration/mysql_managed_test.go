@@ -3,7 +3,6 @@
 package migration_test
 
 import (
-	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -12,49 +11,25 @@ import (
 
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/mysqltest"
 )
 
 // These tests use real MySQL, with an account that has the privileges of the master user of RDS and with procedures that have the
 // signatures which AWS documents. No managed service takes part.
 
-const managedPrivileges = "SELECT, INSERT, UPDATE, DELETE, CREATE, DROP, RELOAD, PROCESS, REFERENCES, INDEX, ALTER, SHOW DATABASES, CREATE TEMPORARY TABLES, " +
-	"LOCK TABLES, EXECUTE, REPLICATION SLAVE, REPLICATION CLIENT, CREATE VIEW, SHOW VIEW, CREATE ROUTINE, ALTER ROUTINE, CREATE USER, EVENT, TRIGGER"
-
 // followManaged migrates with an account that can neither fence the source nor run replication statements. It returns the output of the check.
 func (k *takeover) followManaged() string {
-	k.execute("CREATE USER master IDENTIFIED BY 'master-password'", "GRANT "+managedPrivileges+" ON *.* TO master")
+	k.execute(mysqltest.ListManagedAccountStatements("master")...)
 	k.createLedger()
 	k.writeEntries(k.source, 5)
 	// The source must never execute this transaction of the cluster.
 	clustertest.Execute(k.t, clustertest.Connect(k.t, k.Leader().Endpoint, ""), "CREATE USER only_on_cluster")
 	endpoint := k.sourceEndpoint
-	endpoint.User, endpoint.Password = "master", "master-password"
+	endpoint.User, endpoint.Password = "master", mysqltest.Password
 	report := k.RunCLI("migrate", "check", "--source", endpoint.FormatURL())
 	k.RunCLI("migrate", "start", "--source", endpoint.FormatURL())
 	k.RunCLI("migrate", "wait")
 	return report
-}
-
-// createReplicationProcedures defines those of RDS for MySQL 8.4. Like the originals, they return result sets.
-func (k *takeover) createReplicationProcedures() {
-	const login = "host VARCHAR(255), port INT, user TEXT, password TEXT"
-	formatChange := func(options string) string {
-		return `SET @statement = CONCAT('CHANGE REPLICATION SOURCE TO SOURCE_HOST = ', QUOTE(host), ', SOURCE_PORT = ', port, ', SOURCE_USER = ', QUOTE(user), ` +
-			`', SOURCE_PASSWORD = ', QUOTE(password), ', SOURCE_SSL = ', ssl_encryption, ` + options + `); PREPARE s FROM @statement; EXECUTE s`
-	}
-	statements := []string{"SET sql_log_bin = 0", "CREATE TABLE mysql.rds_heartbeat2 (id INT PRIMARY KEY, value BIGINT)"}
-	for signature, body := range map[string]string{
-		"rds_set_external_source_with_auto_position(" + login + ", ssl_encryption BOOL, delay INT)": formatChange("', SOURCE_AUTO_POSITION = 1, SOURCE_DELAY = ', delay"),
-		"rds_set_external_source(" + login + ", file TEXT, position BIGINT, ssl_encryption BOOL)":   formatChange("', SOURCE_LOG_FILE = ', QUOTE(file), ', SOURCE_LOG_POS = ', position"),
-		"rds_set_external_source_gtid_purged(uuid VARCHAR(36), start_pos BIGINT, end_pos BIGINT)":   "SET GLOBAL gtid_purged = CONCAT('+', uuid, ':', start_pos, '-', end_pos)",
-
-		"rds_start_replication()":     "START REPLICA; SELECT 'Replication started.' AS Message",
-		"rds_stop_replication()":      "STOP REPLICA; SELECT 'Replication is stopped.' AS Message",
-		"rds_reset_external_source()": "STOP REPLICA; RESET REPLICA ALL; SELECT 'Replica has been reset.' AS Message",
-	} {
-		statements = append(statements, fmt.Sprintf("CREATE PROCEDURE mysql.%s BEGIN %s; END", signature, body))
-	}
-	k.execute(statements...)
 }
 
 // writeHeartbeat commits what RDS does every five minutes, under its read_only too.
@@ -81,7 +56,7 @@ func (k *takeover) verifyUnderWrites() {
 
 func TestManagedSourceFollowsByProcedures(t *testing.T) {
 	k := newMySQLTakeover(t, 3, "--performance-schema=OFF")
-	k.createReplicationProcedures()
+	k.execute(mysqltest.ListManagedProcedureStatements()...)
 	k.execute("CREATE TABLE busy (id INT PRIMARY KEY AUTO_INCREMENT)")
 	require.Regexp(t, `A rollback will be possible\. .*--external-fence.*mysql\.rds_`, k.followManaged())
 	k.writeHeartbeat()

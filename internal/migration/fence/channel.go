@@ -51,6 +51,12 @@ func (c Channel) Execute(ctx context.Context, statement string) error {
 
 // control runs verb, the source's keyword for a replica, and clauses.
 func (c Channel) control(ctx context.Context, verb, clauses string) error {
+	switch {
+	case c.IsReplayed() && verb == "STOP":
+		return c.endReplaySessions(ctx)
+	case c.IsReplayed():
+		return nil
+	}
 	return c.Execute(ctx, verb+" "+c.Conn.Profile().Replication.Replica+clauses)
 }
 
@@ -186,6 +192,9 @@ const applierErrorExpression = "MAX(IF(LAST_ERROR_MESSAGE = '' AND LAST_ERROR_NU
 
 // ReadState succeeds for a channel that does not exist.
 func (c Channel) ReadState(ctx context.Context) (ChannelState, error) {
+	if c.IsReplayed() {
+		return c.readReplayState(ctx)
+	}
 	rows, err := c.Conn.Query(ctx, "SELECT r.SERVICE_STATE, r.LAST_ERROR_NUMBER, r.LAST_ERROR_MESSAGE, a.SERVICE_STATE, "+
 		"(SELECT "+applierErrorExpression+" FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+
 		"(SELECT "+applierErrorExpression+" FROM performance_schema.replication_applier_status_by_coordinator WHERE CHANNEL_NAME = r.CHANNEL_NAME), "+

@@ -82,7 +82,7 @@ func (s Session) EndClientSessions(ctx context.Context, heldLock, query string) 
 		return err
 	}
 	clients, err := newSourceServer(s.Conn).listClients(ctx, current.Source.User, nil)
-	if isInstrumented, _ := s.ReadVariable(ctx, "performance_schema"); isInstrumented != "1" {
+	if isInstrumented, _ := s.ReadVariable(ctx, "performance_schema"); isInstrumented != "1" && !s.Profile().LacksPerformanceSchema {
 		// This includes the migration's sessions, which hold no row lock.
 		clients, err = queryClients(ctx, s.Conn, "SELECT ID, USER, HOST, '', '' FROM information_schema.PROCESSLIST WHERE USER <> 'system user'", current.Source.User)
 	}

@@ -121,7 +121,8 @@ func Plan(ctx context.Context, conn *source.Conn, current state.Record, isExtern
 	if current.HasLeftoverFence {
 		method.DisabledEvents, method.DisabledCreationTimes = current.Fence.DisabledEvents, current.Fence.DisabledCreationTimes
 	}
-	method.WasSuperReadOnly = method.WasSuperReadOnly && !conn.Profile().HasReadOnlyAdminPrivilege
+	method.IsMariaDB = conn.Profile().HasReadOnlyAdminPrivilege
+	method.WasSuperReadOnly = method.WasSuperReadOnly && !method.IsMariaDB
 	if method.IsExternal = isExternal; err != nil || isExternal {
 		return method, err
 	} else if conn.Profile().HasReadOnlyAdminPrivilege {
@@ -236,7 +237,7 @@ func (s Session) Restore(ctx context.Context, current state.Record) error {
 		}
 		err = newSourceServer(s.Conn).setSuperReadOnly(ctx, current.Source)
 	}
-	if err != nil || !s.Profile().HasReplication || s.Profile().LacksPerformanceSchema {
+	if err != nil || !s.Profile().HasReplication {
 		return err
 	}
 	if err := s.stopForeignChannels(ctx); err != nil {

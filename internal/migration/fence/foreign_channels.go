@@ -88,6 +88,9 @@ func RejectReplica(ctx context.Context, conn *source.Conn) error {
 
 // stopForeignChannels stops the appliers other than that of the reverse stream.
 func (s Session) stopForeignChannels(ctx context.Context) error {
+	if s.Profile().NeedsReplay {
+		return s.Execute(ctx, "STOP ALL SLAVES")
+	}
 	channels, err := listChannels(ctx, s.Conn)
 	for _, channel := range channels {
 		if channel.isApplying && !channel.isReverse {

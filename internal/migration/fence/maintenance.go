@@ -33,7 +33,7 @@ func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) er
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), StepTimeout)
 	defer cancel()
 	if s.Profile().HasReadOnlyAdminPrivilege {
-		return s.executeUnlogged(ctx, statements)
+		return s.executeAsExemptAccount(ctx, statements)
 	}
 	original, err := s.ReadVariable(ctx, applierInitVariable)
 	if err != nil {
@@ -51,6 +51,14 @@ func (s Session) ExecuteUnderFence(ctx context.Context, statements ...string) er
 	err = s.startMaintenanceApplier(ctx)
 	failpoint.Trigger("during-maintenance")
 	return cmp.Or(err, s.endMaintenance(ctx))
+}
+
+// ExecuteScriptUnderFence is ExecuteUnderFence for statements that depend on each other's session settings, or form a transaction.
+func (s Session) ExecuteScriptUnderFence(ctx context.Context, statements []string) error {
+	if !s.Profile().HasReadOnlyAdminPrivilege {
+		statements = []string{strings.Join(statements, "; ")}
+	}
+	return s.ExecuteUnderFence(ctx, statements...)
 }
 
 // startMaintenanceApplier starts an applier without workers. A worker that starts locks the rows of all workers

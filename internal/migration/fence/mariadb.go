@@ -1,60 +1,48 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/mariadb"
 	"github.com/transload/transload/internal/migration/preflight"
+	"github.com/transload/transload/internal/migration/profile"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
 	"github.com/transload/transload/internal/server/proxy"
 )
 
-// MariaDB has no super_read_only: an account with READ_ONLY ADMIN writes despite read_only. The fence therefore revokes that privilege,
-// which lasts over a restart, and ends the sessions that still have it. Only the migration's own account keeps it, since an abort needs
-// it. The trigger fence, which follows the freeze, binds that account too. See journal/mariadb.md.
+// MariaDB has no super_read_only: an account with READ_ONLY ADMIN writes despite read_only. The fence therefore revokes that privilege
+// from all accounts, which lasts over a restart, and ends the sessions that still have it. An abort and the reverse stream need it,
+// so the migration's account gets it through mariadb.FenceRole, which a session must activate. See journal/mariadb.md.
 
 type mariaDBServer struct{ mysqlServer }
 
-// listExemptAccounts returns the quoted accounts and roles with READ_ONLY ADMIN, other than the session's own account.
+// listExemptAccounts returns the quoted accounts and roles with READ_ONLY ADMIN, other than mariadb.FenceRole.
 func listExemptAccounts(ctx context.Context, conn *source.Conn) (names []string, err error) {
-	own, err := conn.QueryRow(ctx, "SELECT CURRENT_USER()", 1)
-	if err != nil {
-		return nil, err
-	}
 	listed, err := conn.ListMariaDBAccounts(ctx)
-	isOwnExempt := false
 	for _, account := range listed {
-		if !slices.ContainsFunc(account.Grants, func(text string) bool {
+		if slices.ContainsFunc(account.Grants, func(text string) bool {
 			grant, _ := mariadb.ParseGrant(text)
 			return grant.Grantee == account.Name && grant.HasGlobal(mariadb.ReadOnlyAdmin)
 		}) {
-			continue
-		} else if account.Name.User+"@"+account.Name.Host == own[0] {
-			isOwnExempt = true
-		} else {
 			names = append(names, account.Quote())
 		}
-	}
-	if err == nil && !isOwnExempt {
-		return nil, fmt.Errorf("the fence would take %s from the role of the source account; grant it to the account itself", mariadb.ReadOnlyAdmin)
 	}
 	return names, err
 }
 
 // planMariaDBFence completes method, which has the result of Read.
 func planMariaDBFence(ctx context.Context, conn *source.Conn, current state.Record, method state.Fence) (_ state.Fence, err error) {
-	if err := preflight.ValidateMariaDBFencePrivileges(ctx, conn); err != nil {
+	if err := cmp.Or(conn.ActivateFenceRole(ctx), preflight.ValidateMariaDBFencePrivileges(ctx, conn)); err != nil {
 		return method, fmt.Errorf("%w; grant them, or stop all writes yourself and use --external-fence", err)
-	}
-	if err := preflight.RejectExemptProcedures(ctx, conn); err != nil {
-		return method, fmt.Errorf("%w; %s", err, preflight.ExemptProcedureHint)
 	}
 	method.ExemptAccounts, err = listExemptAccounts(ctx, conn)
 	if leftover := current.Fence; current.HasLeftoverFence && !leftover.IsExternal {
@@ -68,8 +56,8 @@ func formatMariaDBFenceNote(method state.Fence) []string {
 	if len(method.ExemptAccounts) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("The source's other accounts have lost %s. To undo that, run this with the migration's account and sql_log_bin = 0: GRANT %[1]s ON *.* TO %s",
-		mariadb.ReadOnlyAdmin, strings.Join(method.ExemptAccounts, ", "))}
+	return []string{fmt.Sprintf("The source's accounts have lost %s. To undo that without a rollback, run this with the migration's account: SET ROLE %s; SET sql_log_bin = 0; GRANT %[1]s ON *.* TO %[3]s",
+		mariadb.ReadOnlyAdmin, mariadb.FenceRole, strings.Join(method.ExemptAccounts, ", "))}
 }
 
 func (s mariaDBServer) completeFence(ctx context.Context, session Session, current state.Record) error {
@@ -98,7 +86,8 @@ func (s Session) revokeExemptions(ctx context.Context, current state.Record) err
 		if index := slices.IndexFunc(exempt, func(name string) bool { return !slices.Contains(current.Fence.ExemptAccounts, name) }); index >= 0 {
 			return fmt.Errorf("%s has got %s during the cutover; repeat the command", exempt[index], mariadb.ReadOnlyAdmin)
 		} else if len(exempt) > 0 {
-			err = s.executeWithSettings(ctx, disableBinlog, "REVOKE "+mariadb.ReadOnlyAdmin+" ON *.* FROM "+strings.Join(exempt, ", "))
+			err = s.executeWithSettings(ctx, disableBinlog, "CREATE ROLE IF NOT EXISTS "+mariadb.FenceRole, "GRANT "+mariadb.FenceRole+" TO CURRENT_USER WITH ADMIN OPTION",
+				"GRANT "+mariadb.ReadOnlyAdmin+" ON *.* TO "+mariadb.FenceRole+" WITH GRANT OPTION", "REVOKE "+mariadb.ReadOnlyAdmin+" ON *.* FROM "+strings.Join(exempt, ", "))
 		}
 		if err == nil {
 			err = s.endSessionsAndWait(ctx)
@@ -155,7 +144,7 @@ func (s Session) restoreExemptions(ctx context.Context, method state.Fence) erro
 	if err != nil || len(names) == 0 {
 		return err
 	}
-	return s.executeWithSettings(ctx, disableBinlog, "GRANT "+mariadb.ReadOnlyAdmin+" ON *.* TO "+strings.Join(names, ", "))
+	return s.executeWithSettings(ctx, disableBinlog, "GRANT "+mariadb.ReadOnlyAdmin+" ON *.* TO "+strings.Join(names, ", "), "DROP ROLE IF EXISTS "+mariadb.FenceRole)
 }
 
 func (mariaDBServer) listUnfenceStatements(unfenceScope, state.PersistedValue) []string { return nil }
@@ -178,12 +167,54 @@ func rejectMariaDBPrimaries(ctx context.Context, conn *source.Conn) error {
 	return err
 }
 
-// executeUnlogged is ExecuteUnderFence for an account that is exempt from read_only.
-func (s Session) executeUnlogged(ctx context.Context, statements []string) error {
-	err := s.executeWithSettings(ctx, append([]string{disableBinlog}, statements...)...)
+// ExecuteUnlogged runs statements without a binlog event. The account must be exempt from read_only.
+func (s Session) ExecuteUnlogged(ctx context.Context, statements ...string) error {
+	return s.runWithSettings(ctx, true, func() error {
+		err := s.Execute(ctx, append([]string{disableBinlog}, statements...)...)
+		if source.IsRejection(err) {
+			return cmp.Or(s.Execute(ctx, "ROLLBACK"), err)
+		}
+		return err
+	})
+}
+
+// executeAsExemptAccount is ExecuteUnderFence for an account that is exempt from read_only.
+func (s Session) executeAsExemptAccount(ctx context.Context, statements []string) error {
+	err := s.ExecuteUnlogged(ctx, statements...)
 	if source.GetErrorNumber(err) != 0 {
 		s.store.Logger.Warn("the old source has rejected a statement", "error", err)
 		return nil
 	}
 	return err
+}
+
+// IsReplayed reports whether c stands for the sessions of a leader, which hold named locks, instead of the server's own threads.
+func (c Channel) IsReplayed() bool { return c.Conn.Profile().NeedsReplay }
+
+func (c Channel) readReplayState(ctx context.Context) (ChannelState, error) {
+	row, err := c.Conn.QueryRow(ctx, "SELECT IS_USED_LOCK("+profile.ReplayLock+")", 1)
+	isRunning := err == nil && row[0] != ""
+	return ChannelState{IsConfigured: isRunning, IsReceiverStopped: !isRunning, IsReceiving: isRunning, IsApplying: isRunning}, err
+}
+
+// endReplaySessions returns once those of any leader have ended. A running statement first gets time to end, because
+// an interrupted one keeps its changes outside InnoDB.
+func (c Channel) endReplaySessions(ctx context.Context) error {
+	const statementTimeout = time.Second
+	for startTime := time.Now(); c.Name == ReverseChannel; {
+		rows, err := c.Conn.Query(ctx, fmt.Sprintf("SELECT ID, COMMAND FROM information_schema.PROCESSLIST WHERE ID IN (IS_USED_LOCK(%s), IS_USED_LOCK(%s))",
+			profile.ReplayLock, profile.DirectReplayLock))
+		if err != nil || len(rows) == 0 {
+			return err
+		}
+		for _, row := range rows {
+			if id, _ := strconv.ParseUint(row[0], 10, 64); row[1] == "Sleep" || time.Since(startTime) > statementTimeout {
+				err = cmp.Or(err, KillSession(ctx, c.Conn, id))
+			}
+		}
+		if err := cmp.Or(err, poll.Sleep(ctx, time.Millisecond)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

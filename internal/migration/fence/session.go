@@ -53,6 +53,9 @@ func StartSession(ctx context.Context, store *recordstore.Store, conn *source.Co
 		// While the fence waits for a running write statement, all other writers wait too.
 		err = conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1", source.DisableStatisticsCache)
 	}
+	if err == nil {
+		err = conn.ActivateFenceRole(ctx)
+	}
 	if err == nil && conn.Profile().IsCluster {
 		err = conn.Execute(ctx, fmt.Sprintf("SET @%s = '%s'", engine.FenceOwnerVariable, gtid.FormatUUID(store.Machine.State().ServerUUID)))
 	}

@@ -71,7 +71,7 @@ func CheckUnfencePrivileges(ctx context.Context, current state.Record) error {
 		err = Channel{Conn: conn, Name: ProbeChannel}.Remove(ctx)
 	}
 	if err == nil && !current.Fence.IsExternal {
-		err = cmp.Or(conn.Execute(ctx, "SET GLOBAL read_only = @@global.read_only"), checkSchemaFencePrivileges(ctx, conn, current))
+		err = cmp.Or(conn.ActivateFenceRole(ctx), conn.Execute(ctx, "SET GLOBAL read_only = @@global.read_only"), checkSchemaFencePrivileges(ctx, conn, current))
 	}
 	if source.IsAccessDenied(err) || errors.Is(err, errMissingPrivilege) {
 		return fmt.Errorf("the source account can no longer lift the fence; grant it its privileges again on the cluster: %w", err)

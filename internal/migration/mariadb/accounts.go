@@ -12,6 +12,9 @@ import (
 // ReadOnlyAdmin lets an account write despite read_only, and change that variable.
 const ReadOnlyAdmin = "READ_ONLY ADMIN"
 
+// FenceRole exists while the source is fenced, and is then alone in having ReadOnlyAdmin.
+const FenceRole = "transload_fence"
+
 // globalPrivilegeCount is the number of privileges in ALL on *.*.
 const globalPrivilegeCount = 38
 

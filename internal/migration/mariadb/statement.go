@@ -39,7 +39,7 @@ var accountStatements = [][]string{
 func TranslateStatement(text string, session ddl.Session, server *profile.Profile) string {
 	mode := lexer.ParseMode(session.SQLMode)
 	text = resolveComments(text, server)
-	if cursor := lexer.NewCursor(text, mode); cursor.Accept("SET", "STATEMENT") {
+	for cursor := lexer.NewCursor(text, mode); cursor.Accept("SET", "STATEMENT"); cursor = lexer.NewCursor(text, mode) {
 		for !cursor.IsAtEnd() && (cursor.ParenthesisDepth > 0 || !cursor.IsAt("FOR")) {
 			cursor.Advance()
 		}
@@ -57,6 +57,24 @@ func TranslateStatement(text string, session ddl.Session, server *profile.Profil
 
 // sequenceDropPrefix replaces DROP SEQUENCE. That is not repeatable, because MariaDB also logs it if it has left a table of that name alone.
 const sequenceDropPrefix = "DROP /* SEQUENCE */ TABLE"
+
+// doubtfulRenamePrefix precedes a RENAME TABLE that may have renamed temporary tables, which MariaDB logs like any other.
+const doubtfulRenamePrefix = "/* The source still has a renamed table. */ "
+
+// ListVacatedNames returns the names that no table has after text, if that is a RENAME TABLE which has not affected temporary tables.
+func ListVacatedNames(text string, session ddl.Session) (names []ddl.Name) {
+	classification, err := ddl.Classify(session, text)
+	if err != nil || classification.Action != ddl.ActionRename {
+		return nil
+	}
+	for pair := range slices.Chunk(classification.Targets, 2) {
+		names = slices.DeleteFunc(append(names, pair[0]), func(name ddl.Name) bool { return name == pair[len(pair)-1] })
+	}
+	return names
+}
+
+// MarkDoubtfulRename returns a statement that is not repeatable.
+func MarkDoubtfulRename(text string) string { return doubtfulRenamePrefix + text }
 
 // reduceStatement removes MariaDB's own syntax from the DDL for which statement.FindNamedObjects would find nothing.
 func reduceStatement(text string, mode lexer.Mode) string {
@@ -108,14 +126,14 @@ func acceptCondition(cursor *lexer.Cursor) bool {
 	return cursor.Accept("IF", "EXISTS") || cursor.Accept("IF", "NOT", "EXISTS")
 }
 
-// removeInertClauses returns the text from the cursor on, without lock timeouts and comments. A statement that fails without its
+// removeInertClauses returns the text from the cursor on, without lock timeouts, storage clauses and comments. A statement that fails without its
 // conditions has its tables copied again.
 func removeInertClauses(text string, cursor *lexer.Cursor, removesConditions bool) string {
 	edits := []lexer.Edit{{End: cursor.Token.Offset}}
 	for !cursor.IsAtEnd() {
 		start, followsName := cursor.Token.Offset, cursor.Previous.IsName() && !slices.ContainsFunc([]string{"TABLE", "TABLES", "TO", "EXISTS", "TRUNCATE"}, cursor.Previous.Is)
 		switch next := cursor.Peek(); {
-		case followsName && cursor.Accept("NOWAIT"), removesConditions && acceptCondition(cursor):
+		case followsName && cursor.Accept("NOWAIT"), cursor.Accept("REUSE", "STORAGE"), cursor.Accept("DROP", "STORAGE"), removesConditions && acceptCondition(cursor):
 		case cursor.IsAt("WAIT") && next.Kind == lexer.Integer, cursor.IsAt("COMMENT") && (next.Kind == lexer.String || next.Is("=")):
 			cursor.Advance()
 			cursor.Accept("=")
@@ -132,7 +150,7 @@ func removeInertClauses(text string, cursor *lexer.Cursor, removesConditions boo
 // IsRepeatable reports whether DDL that the cluster has parsed has the effect there that it had on MariaDB. Defaults, conversions and
 // the stored text of programs differ, so that holds only for DDL that defines no column and no program.
 func IsRepeatable(text string, mode lexer.Mode, classification ddl.Classification) bool {
-	if strings.HasPrefix(text, sequenceDropPrefix) {
+	if strings.HasPrefix(text, sequenceDropPrefix) || strings.HasPrefix(text, doubtfulRenamePrefix) {
 		return false
 	}
 	if classification.Object == ddl.ObjectDatabase || classification.Object == ddl.ObjectIndex ||

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/mariadb"
 	"github.com/transload/transload/internal/migration/source"
 )
@@ -16,13 +15,18 @@ import (
 var ErrMariaDBFencePrivileges = errors.New("the source account cannot fence MariaDB")
 
 // ValidateMariaDBFencePrivileges requires the privileges to set read_only, to take the exemption from it away from other accounts
-// without a binlog event, to end their sessions, and to create the fence triggers.
+// without a binlog event, to end their sessions, and to create the fence's role and triggers.
 func ValidateMariaDBFencePrivileges(ctx context.Context, conn *source.Conn) error {
+	if row, err := conn.QueryRow(ctx, "SELECT CURRENT_ROLE()", 1); err != nil {
+		return err
+	} else if row[0] != "" && row[0] != mariadb.FenceRole {
+		return fmt.Errorf("%w while it has a default role, which the fence's own role would replace; it needs its privileges directly", ErrMariaDBFencePrivileges)
+	}
 	grants, err := conn.ListOwnMariaDBGrants(ctx)
 	if err != nil {
 		return err
 	}
-	missing := slices.DeleteFunc([]string{mariadb.ReadOnlyAdmin, "SUPER", "SELECT", "TRIGGER", "RELOAD"}, func(privilege string) bool {
+	missing := slices.DeleteFunc([]string{mariadb.ReadOnlyAdmin, "SUPER", "SELECT", "TRIGGER", "RELOAD", "CREATE USER"}, func(privilege string) bool {
 		return slices.ContainsFunc(grants, func(grant mariadb.Grant) bool { return grant.HasGlobal(privilege) && grant.Option != "" })
 	})
 	if len(missing) > 0 {
@@ -31,29 +35,7 @@ func ValidateMariaDBFencePrivileges(ctx context.Context, conn *source.Conn) erro
 	return nil
 }
 
-// ErrExemptProcedure is wrapped by the result of RejectExemptProcedures.
-var ErrExemptProcedure = errors.New("any caller could write despite read_only")
-
-// ExemptProcedureHint is the remedy for ErrExemptProcedure.
-const ExemptProcedureHint = "give the migration an account of its own, or stop all writes yourself and cut over with --external-fence"
-
-// RejectExemptProcedures fails if a procedure runs as the source account, which keeps its exemption from read_only under the fence.
-// The tables of a function, trigger or view are locked with the privileges of the statement that uses it.
-func RejectExemptProcedures(ctx context.Context, conn *source.Conn) error {
-	rows, err := conn.Query(ctx, "SELECT ROUTINE_SCHEMA, ROUTINE_NAME FROM information_schema.ROUTINES "+
-		"WHERE ROUTINE_TYPE IN ('PROCEDURE', 'PACKAGE BODY') AND SECURITY_TYPE = 'DEFINER' AND BINARY DEFINER = BINARY CURRENT_USER() LIMIT 1")
-	if err != nil || len(rows) == 0 {
-		return err
-	}
-	return fmt.Errorf("the source account is the definer of procedure %s.%s, so %w", catalog.QuoteIdentifier(rows[0][0]), catalog.QuoteIdentifier(rows[0][1]), ErrExemptProcedure)
-}
-
 func (c *checker) checkMariaDBFence(ctx context.Context) error {
-	if err := RejectExemptProcedures(ctx, c.conn); errors.Is(err, ErrExemptProcedure) {
-		c.addWarning("fence", err.Error(), ExemptProcedureHint)
-	} else if err != nil {
-		return err
-	}
 	err := ValidateMariaDBFencePrivileges(ctx, c.conn)
 	if errors.Is(err, ErrMariaDBFencePrivileges) {
 		c.addWarning("fence", err.Error(), "grant them, or stop all writes yourself and cut over with --external-fence")
@@ -68,14 +50,31 @@ func CountMariaDBPrimaries(ctx context.Context, conn *source.Conn) (int, error) 
 	return len(rows), err
 }
 
-// checkMariaDBReplication refuses a replica, whose filters and parallel appliers are not checked.
+// checkMariaDBReplication refuses a replica, whose filters and parallel appliers are not checked, and an account that cannot run Profile.ReaderSetup.
 func (c *checker) checkMariaDBReplication(ctx context.Context) error {
+	if err := c.conn.Execute(ctx, "SET sql_log_bin = @@sql_log_bin"); source.IsAccessDenied(err) {
+		c.addError("BINLOG ADMIN", "without this privilege a snapshot keeps its metadata locks, and DDL would block the application during the whole load", c.formatGrant("BINLOG ADMIN", "*.*"))
+	} else if err != nil {
+		return err
+	}
 	count, err := CountMariaDBPrimaries(ctx, c.conn)
 	if source.IsAccessDenied(err) {
 		c.addError("SLAVE MONITOR", "the account needs this privilege to see replication connections", c.formatGrant("SLAVE MONITOR", "*.*"))
 		return nil
 	} else if count > 0 {
 		c.addError("replication", "the source is a replica, which is not supported for MariaDB", "migrate from its primary, or run RESET SLAVE ALL if it has become one")
+	}
+	return err
+}
+
+// validateMariaDBApplier requires the privileges with which the leader executes the reverse stream.
+func validateMariaDBApplier(ctx context.Context, conn *source.Conn) error {
+	grants, err := conn.ListOwnMariaDBGrants(ctx)
+	missing := slices.DeleteFunc([]string{mariadb.ReadOnlyAdmin, "SUPER", "ALTER", "CREATE", "DROP", "INDEX", "INSERT"}, func(privilege string) bool {
+		return slices.ContainsFunc(grants, func(grant mariadb.Grant) bool { return grant.HasGlobal(privilege) })
+	})
+	if err == nil && len(missing) > 0 {
+		return fmt.Errorf("the source account cannot apply the cluster's changes without %s ON *.*", strings.Join(missing, ", "))
 	}
 	return err
 }

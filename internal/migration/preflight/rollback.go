@@ -54,7 +54,7 @@ func (c *checker) checkRollback(ctx context.Context) error {
 		c.addWarning("binlog retention hours", "RDS and Aurora purge the binlog as soon as they can unless this is set, and a pause then forces a new load",
 			"CALL mysql.rds_set_configuration('binlog retention hours', 24)")
 	}
-	if control.IsManaged() && server.NeedsLegacyReverseStream {
+	if control.IsManaged() && (server.NeedsLegacyReverseStream || server.NeedsReplay) {
 		c.report.Rollback = &Rollback{Detail: "On " + server.Name + ", the reverse stream needs an account with SUPER and RELOAD."}
 		return nil
 	}
@@ -96,6 +96,9 @@ func ValidateApplierSettings(ctx context.Context, conn *source.Conn, control pro
 	if control == profile.ControlByProcedures { // They cannot override it for the channel.
 		requirements = append(slices.Clip(requirements), applierRequirement{"sql_require_primary_key", "=", "0", "refuse tables without a primary key"})
 	}
+	if conn.Profile().NeedsReplay { // The first concerns only a replica.
+		requirements = append(slices.Clone(requirements[1:]), applierRequirement{"slave_run_triggers_for_rbr", "=", "'NO'", "run triggers a second time"})
+	}
 	for _, required := range requirements {
 		required.variable = strings.Replace(required.variable, "replica_", conn.Profile().ReplicaVariablePrefix, 1)
 		row, err := conn.QueryRow(ctx, fmt.Sprintf("SELECT @@global.%s, @@global.%[1]s %s %s", required.variable, required.operator, required.value), 2)
@@ -108,7 +111,9 @@ func ValidateApplierSettings(ctx context.Context, conn *source.Conn, control pro
 				"run "+conn.Profile().FormatSettingHint(required.variable+" = "+required.value+" on it")))
 		}
 	}
-	if conn.Profile().NeedsLegacyReverseStream {
+	if conn.Profile().NeedsReplay {
+		return errors.Join(append(violations, validateMariaDBApplier(ctx, conn))...)
+	} else if conn.Profile().NeedsLegacyReverseStream {
 		finding, err := CheckMySQL57Replication(ctx, conn)
 		if finding != nil {
 			err = errors.New(finding.Problem)

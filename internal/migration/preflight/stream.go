@@ -47,7 +47,9 @@ func (c *checker) checkSkippedChanges(ctx context.Context) error {
 }
 
 func listFilters(ctx context.Context, conn *source.Conn, channelCondition string) ([][]string, error) {
-	if !conn.Profile().HasChannelFilters {
+	if conn.Profile().NeedsReplay { // No filter applies to a client.
+		return nil, nil
+	} else if !conn.Profile().HasChannelFilters {
 		return listMySQL57Filters(ctx, conn)
 	}
 	return conn.Query(ctx, "SELECT FILTER_NAME, FILTER_RULE FROM performance_schema.replication_applier_global_filters "+
@@ -61,10 +63,10 @@ func ListSkipRules(ctx context.Context, conn *source.Conn, channelCondition stri
 	if err != nil {
 		return nil, err
 	}
-	variables, err := conn.Query(ctx, "SHOW GLOBAL VARIABLES WHERE Variable_name REGEXP '^(replica|slave)_(skip_errors|exec_mode)$'")
+	variables, err := conn.Query(ctx, "SHOW GLOBAL VARIABLES WHERE Variable_name REGEXP '^(replica|slave)_(skip_errors|exec_mode|run_triggers_for_rbr)$'")
 	var rules []string
 	for _, row := range append(rows, variables...) {
-		if row[1] != "" && row[1] != "OFF" && row[1] != "STRICT" {
+		if row[1] != "" && row[1] != "OFF" && row[1] != "NO" && row[1] != "STRICT" {
 			rules = append(rules, row[0]+"="+row[1])
 		}
 	}

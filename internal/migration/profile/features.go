@@ -72,6 +72,8 @@ type Features struct {
 
 	// HasGTIDDomains means that the server has MariaDB's GTIDs, which source.domainFeed converts.
 	HasGTIDDomains bool
+	// NeedsReplay means that the server cannot be a replica of the cluster, so that the leader executes the reverse stream as a client.
+	NeedsReplay bool
 	// HasReplication means that the server can be a replica, and can filter its binlog.
 	HasReplication bool
 	// HasGTIDMode means that gtid_mode can turn GTIDs off.

@@ -11,17 +11,22 @@ const (
 	supportedMariaDBSeries                    = 1011
 )
 
+// The named locks of the sessions with which the leader applies the reverse stream, as SQL literals.
+const (
+	ReplayLock       = "'transload.replay'"
+	DirectReplayLock = "'transload.replay_direct'"
+)
+
 func newMariaDB(version int) *Profile {
 	p := &Profile{
 		Name: "MariaDB", SQLVersion: version, HeartbeatPeriod: 500 * time.Millisecond,
 		// The cluster's rules for 5.7 would match regular expressions by bytes. Stored programs need its default collation for utf8mb4.
 		EmulatedVersion: firstMySQL8Version, ProgramVersion: 50744,
-		ReverseStreamRejection: "MariaDB cannot read the cluster's binlog yet",
-		Differences:            mariaDBDifferences, Settings: mariaDBSettings,
+		Differences: mariaDBDifferences, Settings: mariaDBSettings,
 		Features: Features{
 			HasMetadataLocks: true, HasStorageEngines: true, HasRangeEstimates: true, HasOwnTimeZones: true, HasXA: true, HasActivityStatistics: true,
 			ShowsLatestGTIDSet: true, HasServerOptions: true, ShowsExactFloatDefaults: true, HasAutoCreateUserMode: true, HasReplication: true,
-			HasGTIDDomains: true, HasMariaDBSyntax: true, HasReadOnlyAdminPrivilege: true,
+			HasGTIDDomains: true, NeedsReplay: true, HasMariaDBSyntax: true, HasReadOnlyAdminPrivilege: true,
 		},
 		Defects: Defects{
 			HasInexactText: true, ShowsProgramHeadersInClientEncoding: true, LacksCommitTimes: true, MayLogRolledBackRows: true, HidesMetadataLocks: true,
@@ -32,10 +37,17 @@ func newMariaDB(version int) *Profile {
 			ReplicaVariablePrefix: "slave_", LogReplicaUpdatesOption: "--log-slave-updates", Replication: legacyReplicationSyntax,
 			Privileges:        PrivilegeNames{SetVariables: "READ_ONLY ADMIN", ControlReplication: "REPLICATION SLAVE ADMIN", KillSessions: "CONNECTION ADMIN", ShowRoutines: "SELECT"},
 			IsolationVariable: "tx_isolation", FenceVariable: "read_only", SessionSetup: ", max_statement_time = 0", UnlimitedLockTimeout: "31536000", ExplainRowsColumn: 8,
+			// While a session logs, ROLLBACK TO SAVEPOINT keeps its metadata locks, so DDL would block the application until the snapshot ends.
+			ReaderSetup: ", sql_log_bin = 0",
+			ThreadsTable: "(SELECT ID AS PROCESSLIST_ID, IF(ID IN (IS_USED_LOCK(" + ReplayLock + "), IS_USED_LOCK(" + DirectReplayLock + ")), 'thread/sql/slave_sql', '') AS NAME, " +
+				"USER AS CONNECTION_TYPE, COMMAND AS PROCESSLIST_COMMAND, TIME AS PROCESSLIST_TIME, STATE AS PROCESSLIST_STATE FROM information_schema.PROCESSLIST)",
+			ReservedWords: strings.Fields("CURRENT_ROLE DELETE_DOMAIN_ID DO_DOMAIN_IDS IGNORE_DOMAIN_IDS MASTER_DEMOTE_TO_REPLICA MASTER_DEMOTE_TO_SLAVE " +
+				"MASTER_SSL_VERIFY_SERVER_CERT OFFSET PAGE_CHECKSUM PARSE_VCOL_EXPR PORTION REF_SYSTEM_ID RETURNING STATS_AUTO_RECALC STATS_PERSISTENT STATS_SAMPLE_PAGES"),
 			ServerStartQuery: "SELECT UNIX_TIMESTAMP() - CAST(VARIABLE_VALUE AS SIGNED) FROM information_schema.GLOBAL_STATUS WHERE VARIABLE_NAME = 'UPTIME'",
 			VariableExpressions: map[string]string{
-				"gtid_executed": "@@global.gtid_binlog_pos", "super_read_only": "@@global.read_only",
-				"server_uuid": "CONCAT('6d617269-6164-6201-0000-0000', LOWER(LPAD(HEX(@@global.server_id), 8, '0')))",
+				"gtid_executed": "@@global.gtid_binlog_pos", "block_encryption_mode": "'aes-128-ecb'",
+				"super_read_only": "@@global.read_only",
+				"server_uuid":     "CONCAT('6d617269-6164-6201-0000-0000', LOWER(LPAD(HEX(@@global.server_id), 8, '0')))",
 			},
 		},
 	}
@@ -84,6 +96,8 @@ var mariaDBDifferences = []Note{
 	{"defaults", "concurrent bulk inserts get interleaved AUTO_INCREMENT values, new accounts use caching_sha2_password, and a role becomes a locked account",
 		"check that the application does not depend on the earlier behavior"},
 	{"DDL", "until the cutover, CREATE TABLE and any ALTER TABLE that changes more than indexes have their table copied again", "postpone such DDL on large tables"},
+	{"rollback", "until `transload migrate finish`, the cluster refuses account statements and most DDL, which the source could not follow",
+		"postpone schema changes, or give up rollback with --no-reverse-stream"},
 	{"fence", "there is no SET PERSIST, so a restart would lift read_only",
 		"just before the cutover, add read_only=ON to the source's option file, and pass --source-restarts-read-only"},
 }

@@ -11,6 +11,8 @@ type Statements struct {
 	VariableExpressions map[string]string
 	// SessionSetup continues the SET statement that each session starts with.
 	SessionSetup string
+	// ReaderSetup continues the SET statement of a session that will have a snapshot.
+	ReaderSetup string
 	// IsolationVariable is a session's isolation level, and FenceVariable the global variable that refuses the most writes.
 	IsolationVariable, FenceVariable string
 	// ServerStartQuery returns the start time of the server's process, in Unix seconds. Both of its terms refer to the start of the statement.
@@ -21,6 +23,10 @@ type Statements struct {
 	ExplainRowsColumn int
 	// DoubleCastFormat yields the exact value of a FLOAT or DOUBLE expression.
 	DoubleCastFormat string
+	// ThreadsTable replaces performance_schema.threads on a server that lacks it.
+	ThreadsTable string
+	// ReservedWords are names that only this product requires quotes for.
+	ReservedWords []string
 	// InnoDBTablePrefix precedes TABLES, INDEXES and FOREIGN in the names of InnoDB's dictionary tables.
 	InnoDBTablePrefix string
 	// PasswordHistoryQuery returns each account's newest entry first. It is empty for a server without a history.
@@ -61,6 +67,11 @@ func (s *Statements) FormatDoubleCast(expression string) string {
 // FormatVariable returns an SQL expression for the global variable that has name in MySQL.
 func (s *Statements) FormatVariable(name string) string {
 	return cmp.Or(s.VariableExpressions[name], "@@global."+name)
+}
+
+// GetThreadsTable returns a table expression with the columns of performance_schema.threads that describe a session.
+func (s *Statements) GetThreadsTable() string {
+	return cmp.Or(s.ThreadsTable, "performance_schema.threads")
 }
 
 // FormatProcessQuery returns a query whose result identifies the server's process, whose statistics begin at zero.

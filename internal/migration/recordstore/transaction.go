@@ -43,7 +43,7 @@ func AddRecordToTransaction(r *state.Record, transaction *logentry.Transaction, 
 	if r.Reverse != nil {
 		limits := schemachange.Scope{
 			Allowed: r.Databases, Denied: catalog.ListSystemDatabases(), ExcludedTables: r.ExcludedTables, DisabledEngines: r.Reverse.Restrictions.DisabledEngines,
-			IsMySQL57: r.SourceIsMySQL57, SourceLimits: r.Reverse.Restrictions.SourceLimits,
+			IsMySQL57: r.SourceIsMySQL57, IsMariaDB: r.Fence.IsMariaDB, SourceLimits: r.Reverse.Restrictions.SourceLimits,
 		}
 		if scope.Value, err = limits.Encode(); err != nil {
 			return err

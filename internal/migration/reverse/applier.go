@@ -22,6 +22,8 @@ type applier interface {
 func (s *Stream) getApplier(session fence.Session) applier {
 	if session.GetReverseChannel().Control.IsManaged() {
 		return managedApplier{s, session}
+	} else if session.Profile().NeedsReplay {
+		return mariaDBApplier{managedApplier{s, session}}
 	}
 	return directApplier{s, session}
 }

@@ -22,6 +22,8 @@ type imageReader struct {
 	// table is nil unless decoder has an event of it.
 	table   *catalog.Table
 	decoder binlog.RowsDecoder
+	// lastNumber is the GTID number up to which the images of later transactions follow those of the current one.
+	lastNumber uint64
 	// isIdle means that the last result of startTransaction was a heartbeat of a server with nothing more to send.
 	isIdle bool
 }
@@ -58,6 +60,12 @@ func (r *imageReader) readImage(schema *catalog.Catalog) (hasImage bool, err err
 			r.eventIndex = 0
 			if r.part, err = r.stream.Next(); err != nil {
 				return false, err
+			}
+		case r.part.GTID.Number < r.lastNumber:
+			for r.part = nil; r.part == nil; {
+				if _, err := r.startTransaction(); err != nil {
+					return false, err
+				}
 			}
 		default:
 			r.part = nil

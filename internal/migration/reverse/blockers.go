@@ -16,10 +16,10 @@ func (s *Stream) endApplierBlockers(ctx context.Context, session fence.Session) 
 	defer cancel()
 	waits := "performance_schema.data_lock_waits w JOIN performance_schema.threads waiter ON waiter.THREAD_ID = w.REQUESTING_THREAD_ID " +
 		"JOIN performance_schema.threads holder ON holder.THREAD_ID = w.BLOCKING_THREAD_ID"
-	if !session.Profile().ShowsRowLocks {
+	if threads := session.Profile().GetThreadsTable(); !session.Profile().ShowsRowLocks {
 		waits = "information_schema.INNODB_LOCK_WAITS w JOIN information_schema.INNODB_TRX r ON r.trx_id = w.requesting_trx_id " +
-			"JOIN information_schema.INNODB_TRX b ON b.trx_id = w.blocking_trx_id JOIN performance_schema.threads waiter ON waiter.PROCESSLIST_ID = r.trx_mysql_thread_id " +
-			"JOIN performance_schema.threads holder ON holder.PROCESSLIST_ID = b.trx_mysql_thread_id"
+			"JOIN information_schema.INNODB_TRX b ON b.trx_id = w.blocking_trx_id JOIN " + threads + " waiter ON waiter.PROCESSLIST_ID = r.trx_mysql_thread_id " +
+			"JOIN " + threads + " holder ON holder.PROCESSLIST_ID = b.trx_mysql_thread_id"
 	}
 	rows, _ := session.Query(ctx, "SELECT DISTINCT holder.PROCESSLIST_ID FROM "+waits+" WHERE waiter.NAME RLIKE '^thread/sql/(slave|replica)_' AND holder.CONNECTION_TYPE IS NOT NULL")
 	for _, row := range rows {
@@ -49,9 +49,10 @@ func (s *Stream) endMetadataLockBlockers(ctx context.Context, session fence.Sess
 		}
 		holders = "information_schema.INNODB_TRX ON trx_mysql_thread_id = holder.PROCESSLIST_ID"
 	}
-	if rows, _ := session.Query(ctx, "SELECT 1 FROM performance_schema.threads waiter WHERE "+isWaiting); len(rows) > 0 {
+	threads := session.Profile().GetThreadsTable()
+	if rows, _ := session.Query(ctx, "SELECT 1 FROM "+threads+" waiter WHERE "+isWaiting); len(rows) > 0 {
 		_ = session.EndClientSessions(ctx, "a metadata lock that blocks the reverse stream",
-			"SELECT holder.PROCESSLIST_ID FROM performance_schema.threads holder JOIN "+holders+" WHERE holder.PROCESSLIST_COMMAND = 'Sleep' AND holder.PROCESSLIST_TIME >= "+strconv.Itoa(idleSeconds))
+			"SELECT holder.PROCESSLIST_ID FROM "+threads+" holder JOIN "+holders+" WHERE holder.PROCESSLIST_COMMAND = 'Sleep' AND holder.PROCESSLIST_TIME >= "+strconv.Itoa(idleSeconds))
 	}
 }
 

@@ -23,7 +23,7 @@ import (
 func CheckSourceSyntax(ctx context.Context, applied *statemachine.State, dryRun ddl.DryRun) error {
 	const timeout = 3 * time.Second
 	current, err := state.Read(applied)
-	if err != nil || current.Reverse == nil || current.SourceIsMySQL57 || current.ServerUUID != gtid.FormatUUID(applied.ServerUUID) {
+	if err != nil || current.Reverse == nil || current.GetPortableSourceName() != "" || current.ServerUUID != gtid.FormatUUID(applied.ServerUUID) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

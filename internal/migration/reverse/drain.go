@@ -9,7 +9,6 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/base/poll"
-	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/state"
@@ -117,8 +116,8 @@ func (s *Stream) WaitForLowLag(ctx context.Context, current state.Record) {
 	defer s.needsLowerReverseLag.Store(false)
 	// A lag that is large and grows would only be larger later.
 	for lag, isGrowing, firstStart := preferenceTime, false, time.Now(); err == nil && lag > preferredReverseLag && !isGrowing; {
-		start, required := time.Now(), catalog.QuoteString(s.store.Machine.State().ExecutedGTIDSet().String())
-		err = conn.Execute(ctx, fmt.Sprintf("DO WAIT_FOR_EXECUTED_GTID_SET(%s, %.0f)", required, preferenceTime.Seconds()))
+		start := time.Now()
+		err = waitForApplier(ctx, conn, s.store.Machine.State().ExecutedGTIDSet(), preferenceTime)
 		lag, isGrowing = time.Since(start), time.Since(start) > max(lag, largeLag)
 		if lag > preferredReverseLag && time.Since(firstStart) > largeLag && current.CanAddApplierWorkers() && !current.SourceIsMySQL57 && !s.needsLowerReverseLag.Swap(true) {
 			for lag, isGrowing = preferenceTime, false; err == nil && !s.status.Load().HasExtraApplierWorkers; {

@@ -49,7 +49,7 @@ func (s *Stream) detectSourceRestart(ctx context.Context, session fence.Session)
 // readReverseChannel returns the state of the channel, and records an error of its applier. It must precede each
 // statement that starts the applier or removes the channel, which clears that error.
 func (s *Stream) readReverseChannel(ctx context.Context, channel fence.Channel) (fence.ChannelState, error) {
-	threads, err := channel.ReadState(ctx)
+	threads, err := s.readChannelState(ctx, channel)
 	if err == nil && !s.isRestartingApplier.Load() {
 		err = s.recordApplierThread(ctx, channel, false)
 	}
@@ -61,6 +61,9 @@ func (s *Stream) readReverseChannel(ctx context.Context, channel fence.Channel) 
 
 // recordApplierThread commits a change of the applier's thread. The coordinator of parallel workers starts before those.
 func (s *Stream) recordApplierThread(ctx context.Context, channel fence.Channel, isCausedByLeader bool) error {
+	if channel.IsReplayed() { // No administrator can make it skip a transaction.
+		return nil
+	}
 	rows, err := channel.Conn.Query(ctx, fmt.Sprintf("SELECT THREAD_ID FROM performance_schema.replication_applier_status_by_coordinator WHERE CHANNEL_NAME = %s AND THREAD_ID > 0 "+
 		"UNION SELECT THREAD_ID FROM performance_schema.replication_applier_status_by_worker WHERE CHANNEL_NAME = %[1]s AND THREAD_ID > 0 ORDER BY 1 LIMIT 1", catalog.QuoteString(channel.Name)))
 	if err != nil {
@@ -85,6 +88,9 @@ func (s *Stream) beginApplierRestart(ctx context.Context, channel fence.Channel)
 
 // startApplier starts threads, which include the applier.
 func (s *Stream) startApplier(ctx context.Context, channel fence.Channel, threads fence.Threads) error {
+	if channel.IsReplayed() {
+		return s.startReplayer(ctx, channel.Conn)
+	}
 	if err := channel.Start(ctx, threads); err != nil {
 		return err
 	}
@@ -108,6 +114,7 @@ func (s *Stream) stopApplier(ctx context.Context, channel fence.Channel) error {
 	if err := s.beginApplierRestart(ctx, channel); err != nil {
 		return err
 	}
+	s.stopReplayer()
 	if err := channel.Stop(ctx, fence.Applier); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 // Only the source's binlog shows it: such a commit has the source's own server_id, and is logged even without log_replica_updates.
 // So the leader reads the event headers of that binlog. Such a commit, one without a GTID, or a part that it cannot read, makes every table pending.
 // So does an assignment to gtid_purged, which adds GTIDs without a binlog event.
+// MariaDB skips nothing for such a commit, which detectSourceWrites finds by its server ID.
 
 const (
 	errorUnreadableBinlog = 1220
@@ -40,7 +41,7 @@ type binlogScan struct{ recorded, reached binlog.Position }
 // detectManualCommits returns errBinlogScanIncomplete if it has not reached the binlog's end after timeout.
 func (s *Stream) detectManualCommits(ctx context.Context, conn *source.Conn, timeout time.Duration) error {
 	current, err := s.store.Read()
-	if err != nil || current.Reverse == nil || !conn.Profile().HasReplication {
+	if err != nil || current.Reverse == nil || !conn.Profile().HasReplication || conn.Profile().HasGTIDDomains {
 		return err
 	}
 	if err := s.detectPurgedGTIDs(ctx, conn, current); err != nil {

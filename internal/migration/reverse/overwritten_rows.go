@@ -183,7 +183,7 @@ func (s *Stream) compareImages(ctx context.Context, current state.Record, positi
 		if c.currentGTID.Number == 0 {
 			if c.checked.ContainsSet(unchecked) {
 				return nil
-			} else if err := s.startImageTransaction(ctx, current, applied.ServerUUID); err != nil {
+			} else if err := s.startImageTransaction(ctx, current, applied.ServerUUID, unchecked); err != nil {
 				return err
 			}
 			continue
@@ -201,7 +201,7 @@ func (s *Stream) compareImages(ctx context.Context, current state.Record, positi
 		if err != nil {
 			return err
 		} else if !hasImage {
-			c.checked.Add(c.currentGTID)
+			c.checked.AddInterval(c.currentGTID.Source, gtid.Interval{First: c.currentGTID.Number, Last: c.inCluster.lastNumber})
 			c.currentGTID = gtid.GTID{}
 		}
 	}
@@ -222,11 +222,20 @@ func (c *overwriteCheck) scheduleClose() {
 
 // startImageTransaction reads one result of the source's stream. If that begins a transaction of the cluster, it sets currentGTID
 // and advances the cluster's stream to it.
-func (s *Stream) startImageTransaction(ctx context.Context, current state.Record, clusterUUID [16]byte) error {
+func (s *Stream) startImageTransaction(ctx context.Context, current state.Record, clusterUUID [16]byte, unchecked gtid.Set) error {
 	c := &s.overwrites
 	id, err := c.onSource.startTransaction()
 	if err != nil || id.UUID != clusterUUID {
 		return err
+	}
+	lastNumber := id.Number
+	if current.Fence.IsMariaDB { // One commit there has all transactions since the previous one, which the stream shows as empty.
+		if c.onSource.part.Size == 0 {
+			return nil
+		}
+		for _, interval := range unchecked.Subtract(c.checked).Intervals() {
+			id.Number = min(id.Number, interval.First)
+		}
 	}
 	for isReopened, startTime := false, time.Now(); ; {
 		if c.inCluster == nil {
@@ -240,7 +249,7 @@ func (s *Stream) startImageTransaction(ctx context.Context, current state.Record
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(context.Cause(ctx), err)
 		case own == id:
-			c.currentGTID = id
+			c.currentGTID, c.inCluster.lastNumber = id, lastNumber
 			return nil
 		case own.Number > id.Number && !isReopened: // Parallel appliers have committed in another order.
 			c.inCluster.stream.Close()
@@ -303,7 +312,7 @@ func (s *Stream) insertSavedRows(ctx context.Context, rebuild recreation, table 
 		script = append(script, creation+" LIMIT 0")
 	}
 	script = append(append(append(script, "BEGIN"), saved.insertions...), "COMMIT")
-	if err := rebuild.session.ExecuteUnderFence(ctx, strings.Join(script, "; ")); err != nil {
+	if err := rebuild.session.ExecuteScriptUnderFence(ctx, script); err != nil {
 		return err
 	}
 	var rowCount int

@@ -27,7 +27,7 @@ func (s *Stream) SelectControl(ctx context.Context, conn *source.Conn, requested
 	switch {
 	case err != nil || !control.IsManaged():
 		return control, err
-	case conn.Profile().NeedsLegacyReverseStream:
+	case conn.Profile().NeedsLegacyReverseStream || conn.Profile().NeedsReplay:
 		return profile.ControlByStatements, nil // The probe reports the missing privileges.
 	case !s.store.Epoch.SupportsFeature(logentry.FeatureManagedReverseStream):
 		return control, errors.New("a reverse stream to a managed source needs this release on every member; upgrade them, or give up rollback with --no-reverse-stream")
@@ -40,7 +40,7 @@ func (s *Stream) SelectControl(ctx context.Context, conn *source.Conn, requested
 // SelectAuthority returns the path, on the source's machine, of the CA certificate with which the source
 // verifies the nodes. It is "" for no verification.
 func SelectAuthority(ctx context.Context, conn *source.Conn, nodeAddress, requestedPath string, skipsVerification bool) (string, error) {
-	if requestedPath != "" || skipsVerification || sqlclient.IsLoopback(nodeAddress) {
+	if requestedPath != "" || skipsVerification || sqlclient.IsLoopback(nodeAddress) || conn.Profile().NeedsReplay {
 		return requestedPath, nil
 	}
 	path, err := conn.ReadVariable(ctx, "ssl_ca")
@@ -77,7 +77,7 @@ func (s *Stream) Probe(ctx context.Context, current state.Record, authorityPath 
 			return err
 		}
 	}
-	if control == profile.ControlByOperator { // Only the operator can make the source connect.
+	if control == profile.ControlByOperator || probe.IsReplayed() { // The leader cannot, or need not, make the source connect.
 		return rejectSkipRules(ctx, probe)
 	}
 	if err := s.store.CommitAccountChange(listCreateUserStatements(fence.ProbeUser, password, conn.Profile())...); err != nil {

@@ -259,7 +259,7 @@ func (r *rebuilder) replaceDefinitions(ctx context.Context, expected, current st
 // MarkChangedDefinitions makes those of tables stale of which the source has another definition.
 func (s *Stream) MarkChangedDefinitions(ctx context.Context, current state.Record, tables []*catalog.Table) error {
 	applied := s.store.Machine.State()
-	if current.Reverse == nil || current.Phase != state.PhaseCompleted || current.SourceOnlyGTIDSet != "" {
+	if current.Reverse == nil || current.Phase != state.PhaseCompleted || current.SourceOnlyGTIDSet != "" || current.Fence.IsMariaDB {
 		return nil
 	}
 	s.waitForReverseBacklog(ctx)

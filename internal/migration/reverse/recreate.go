@@ -168,6 +168,13 @@ var errStatementRejected = errors.New("it has rejected")
 
 // execute detects a failure by the absence of the statement's GTID.
 func (r recreation) execute(ctx context.Context, statement definitionStatement) error {
+	if r.session.Profile().HasReadOnlyAdminPrivilege { // The session itself may write, and gets the error.
+		err := r.session.ExecuteUnlogged(ctx, append(statement.unloggedStatements, statement.text)...)
+		if source.IsRejection(err) {
+			return fmt.Errorf("%w %s: %w", errStatementRejected, statement.action, err)
+		}
+		return err
+	}
 	executed, err := r.session.ReadExecutedGTIDSet(ctx)
 	if err != nil {
 		return err
@@ -175,7 +182,7 @@ func (r recreation) execute(ctx context.Context, statement definitionStatement) 
 	id := gtid.GTID{Source: gtid.Source{UUID: r.uuid}, Number: executed.FilterByUUID(r.uuid).Count() + 1}
 	script := slices.Concat(statement.unloggedStatements, []string{fmt.Sprintf("SET foreign_key_checks = OFF, %s = %t", source.LogBinVariable, !r.current.Reverse.IsUnlogged)}, statement.settings,
 		[]string{"SET gtid_next = " + catalog.QuoteString(id.String()), statement.text})
-	if err := r.session.ExecuteUnderFence(ctx, strings.Join(script, "; ")); err != nil {
+	if err := r.session.ExecuteScriptUnderFence(ctx, script); err != nil {
 		return err
 	}
 	if executed, err = r.session.ReadExecutedGTIDSet(ctx); err != nil || executed.Contains(id) {

@@ -87,7 +87,7 @@ func (r *rebuilder) passRejection(ctx context.Context, expected state.Record) (n
 	s, channel := r.stream, r.getChannel()
 	current, err := s.store.Read()
 	// The source's own writes may be in the tables, and exist nowhere else.
-	if err != nil || current.Reverse == nil || channel.Control.IsManaged() || current.SourceOnlyGTIDSet != "" || !s.rebuilds.isAllowed() && !current.HasStaleObjects() {
+	if err != nil || current.Reverse == nil || channel.Control.IsManaged() || current.Fence.IsMariaDB || current.SourceOnlyGTIDSet != "" || !s.rebuilds.isAllowed() && !current.HasStaleObjects() {
 		return false, err
 	}
 	rejected, err := s.readRejection(ctx, channel)

@@ -20,6 +20,10 @@ import (
 )
 
 func readSourceRestrictions(ctx context.Context, conn *source.Conn, selection source.Selection) (state.SourceRestrictions, error) {
+	if conn.Profile().HasMariaDBSyntax { // The cluster refuses every statement that the others concern.
+		limits, err := readSourceLimits(ctx, conn, selection)
+		return state.SourceRestrictions{SourceLimits: limits}, err
+	}
 	row, err := conn.QueryRow(ctx, "SELECT UPPER(@@global.disabled_storage_engines), "+
 		"EXISTS (SELECT 1 FROM information_schema.PLUGINS WHERE PLUGIN_NAME = '"+accounts.NativePlugin+"' AND PLUGIN_STATUS = 'ACTIVE'), "+
 		"EXISTS (SELECT 1 FROM performance_schema.global_variables WHERE VARIABLE_NAME LIKE 'validate_password_length' AND VARIABLE_VALUE > 0)", 3)
@@ -40,7 +44,7 @@ func readSourceRestrictions(ctx context.Context, conn *source.Conn, selection so
 func readSourceLimits(ctx context.Context, conn *source.Conn, selection source.Selection) (ddl.SourceLimits, error) {
 	limits := ddl.SourceLimits{DivisionScaleIncrement: new(int), DefaultWeekFormat: new(int)}
 	row, err := conn.QueryRow(ctx, "SELECT @@innodb_page_size, @@global.max_heap_table_size, @@global.div_precision_increment, "+
-		"@@global.default_week_format, @@global.block_encryption_mode, @@global.innodb_file_per_table = 0", 6)
+		"@@global.default_week_format, "+conn.Profile().FormatVariable("block_encryption_mode")+", @@global.innodb_file_per_table = 0", 6)
 	if err != nil {
 		return limits, err
 	}
@@ -98,7 +102,7 @@ func readUnavailableWords(ctx context.Context, conn *source.Conn, limits *ddl.So
 			return err
 		}
 	}
-	if !conn.Profile().HasNewerReservedWords {
+	if limits.ReservedWords = append(limits.ReservedWords, conn.Profile().ReservedWords...); !conn.Profile().HasNewerReservedWords {
 		return nil
 	}
 	limits.MissingFunctions = conn.Profile().MissingFunctions
@@ -113,8 +117,8 @@ func CheckAccountChange(applied *statemachine.State, session accounts.Session, t
 	if err != nil || current.Reverse == nil || transaction.Statement == nil {
 		return err
 	}
-	if current.SourceIsMySQL57 {
-		return sqlerror.NewUnsupported("account statements before `transload migrate finish`, because the old source is MySQL 5.7")
+	if name := current.GetPortableSourceName(); name != "" {
+		return sqlerror.NewUnsupported("account statements before `transload migrate finish`, because the old source is %s", name)
 	}
 	if reachesSource, err := routeAccountChange(&current, applied, session, transaction); err != nil || !reachesSource {
 		return err

@@ -1,6 +1,7 @@
 package reverse
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -51,6 +52,20 @@ func planSettingsForSource(ctx context.Context, conn *source.Conn, changed map[s
 	if mode, exists := planned["sql_mode"]; exists && conn.Profile().HasAutoCreateUserMode {
 		planned["sql_mode"] = strings.TrimPrefix(mode+",NO_AUTO_CREATE_USER", ",") // It is always in effect on the cluster.
 	}
+	if mode, exists := planned["sql_mode"]; exists && conn.Profile().Settings.TruncatesFractions {
+		modes := strings.Split(mode, ",")
+		if index := slices.Index(modes, "TIME_TRUNCATE_FRACTIONAL"); index >= 0 {
+			planned["sql_mode"] = strings.Join(slices.Delete(modes, index, index+1), ",")
+		} else {
+			planned["sql_mode"] = mode + ",TIME_ROUND_FRACTIONAL"
+		}
+	}
+	for ownName, name := range conn.Profile().Settings.Renamed {
+		if value, exists := planned[name]; exists {
+			delete(planned, name)
+			planned[ownName] = value
+		}
+	}
 	return planned, err
 }
 
@@ -85,7 +100,7 @@ func rejectMigrationBlockingSettings(planned map[string]string) error {
 	if limit, _ := strconv.Atoi(planned["max_user_connections"]); limit > 0 && limit < minConnectionLimit {
 		return fmt.Errorf(format, fmt.Sprint("max_user_connections = ", limit), fmt.Sprint("max_user_connections = ", minConnectionLimit))
 	}
-	if value := planned["transaction_read_only"]; value == "1" || value == "ON" {
+	if value := cmp.Or(planned["transaction_read_only"], planned["tx_read_only"]); value == "1" || value == "ON" {
 		return fmt.Errorf(format, "transaction_read_only = ON", "transaction_read_only = OFF")
 	}
 	return nil

@@ -69,6 +69,7 @@ type Stream struct {
 	isSavingTables  atomic.Bool
 	counters        counterCache
 	rebuilds        rebuildState
+	replay          replayState
 	saves           saveQueue
 	overwrites      overwriteCheck
 	binlogScan      atomic.Pointer[binlogScan]
@@ -177,7 +178,7 @@ func (s *Stream) recordConfiguration(ctx context.Context, session fence.Session,
 		return err
 	}
 	return s.store.CommitRecord(&current, func(_ state.Record, applied *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
-		return state.ReverseStreamConfigured{Restrictions: restrictions, IsUnlogged: logsUpdates != "1"},
+		return state.ReverseStreamConfigured{Restrictions: restrictions, IsUnlogged: logsUpdates != "1" && !session.Profile().NeedsReplay},
 			recordstore.ChangeAccounts(transaction, applied, listCreateUserStatements(binlogserver.ReverseUser, current.Reverse.Password, session.Profile())...)
 	})
 }

@@ -61,7 +61,7 @@ func (s *Stream) OpenViewAt(ctx context.Context, openSnapshot func(context.Conte
 		}
 		failpoint.Trigger("reverse-view-applier-stopped")
 		var snapshotSet gtid.Set
-		if snapshotSet, err = openSnapshot(ctx); err == nil && session.GetReverseChannel().Control.IsManaged() {
+		if snapshotSet, err = openSnapshot(ctx); err == nil && (session.GetReverseChannel().Control.IsManaged() || session.Profile().NeedsReplay) {
 			err = rejectAdvancedSource(view, snapshotSet)
 		}
 		if err != nil {

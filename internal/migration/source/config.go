@@ -53,6 +53,8 @@ type Config struct {
 	StreamConnectionCount int `json:"stream_connection_count,omitempty"`
 	// IgnoresHealth reads at full speed, whatever that does to the source's application.
 	IgnoresHealth bool `json:"ignores_health,omitempty"`
+	// ClusterUUIDs are the clusters whose domains MariaDB may have. Those count as GTIDs of these UUIDs.
+	ClusterUUIDs [][16]byte `json:"-"`
 }
 
 // ParseURL parses mysql://USER[:PASSWORD]@HOST[:PORT] with the options ssl-mode, ssl-ca (a file,

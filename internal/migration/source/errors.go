@@ -60,7 +60,7 @@ func IsTransient(err error) bool {
 			mysql.ER_NET_READ_INTERRUPTED, mysql.ER_NET_ERROR_ON_WRITE, mysql.ER_NET_WRITE_INTERRUPTED,
 			mysql.ER_TOO_MANY_USER_CONNECTIONS, mysql.ER_USER_LIMIT_REACHED, sqlerror.LockWaitTimeout, sqlerror.Deadlock,
 			sqlerror.QueryInterrupted, sqlerror.OptionPrevents, sqlerror.TableDefinitionStale,
-			sqlerror.QueryTimeout, sqlerror.SessionWasKilled, sqlerror.ClientInteractionTimeout:
+			sqlerror.QueryTimeout, sqlerror.SessionWasKilled, sqlerror.ClientInteractionTimeout, errorMariaDBConnectionKilled:
 			return true
 		}
 		return false
@@ -76,3 +76,5 @@ func IsRejection(err error) bool {
 	number := GetErrorNumber(err)
 	return number == sqlerror.OptionPrevents || number != 0 && !IsTransient(err)
 }
+
+const errorMariaDBConnectionKilled = 1927

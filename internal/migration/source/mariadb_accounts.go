@@ -39,10 +39,10 @@ func (a MariaDBAccount) Quote() string {
 
 // With skip_name_resolve, the server does not load an account whose host is a name. No client can use it, and SHOW GRANTS fails.
 const mariaDBAccountsQuery = `SELECT User, Host, JSON_VALUE(Priv, '$.password_last_changed'), JSON_VALUE(Priv, '$.password_lifetime') FROM mysql.global_priv
-	WHERE User <> 'mariadb.sys' AND (NOT @@skip_name_resolve OR Host IN ('', 'localhost') OR Host REGEXP '[:%_/]|^[0-9.]+$'
+	WHERE User <> 'mariadb.sys' AND (User, Host) <> ('` + mariadb.FenceRole + `', '') AND (NOT @@skip_name_resolve OR Host IN ('', 'localhost') OR Host REGEXP '[:%_/]|^[0-9.]+$'
 		OR BINARY CONCAT('''', User, '''@''', LOWER(Host), '''') IN (SELECT BINARY GRANTEE FROM information_schema.USER_PRIVILEGES))`
 
-// ListMariaDBAccounts omits mariadb.sys, which only owns the server's views.
+// ListMariaDBAccounts omits mariadb.sys, which only owns the server's views, and mariadb.FenceRole.
 func (c *Conn) ListMariaDBAccounts(ctx context.Context) (listed []MariaDBAccount, err error) {
 	rows, err := c.Query(ctx, mariaDBAccountsQuery)
 	if err != nil {
@@ -71,7 +71,9 @@ func (c *Conn) ListMariaDBAccounts(ctx context.Context) (listed []MariaDBAccount
 	}
 	for index := range listed {
 		// A second row alters the lifetime of an expired password.
-		listed[index].Creation, listed[index].Grants = rowSets[2*index][0][0], slices.Concat(rowSets[2*index+1]...)
+		listed[index].Creation, listed[index].Grants = rowSets[2*index][0][0], slices.DeleteFunc(slices.Concat(rowSets[2*index+1]...), func(grant string) bool {
+			return strings.HasPrefix(grant, "GRANT "+catalog.QuoteIdentifier(mariadb.FenceRole)+" TO ")
+		})
 	}
 	return listed, nil
 }
@@ -103,4 +105,15 @@ func (c *Conn) ListOwnMariaDBGrants(ctx context.Context) (grants []mariadb.Grant
 		}
 	}
 	return grants, err
+}
+
+// ActivateFenceRole exempts the session from read_only, if the source is MariaDB and has the migration's fence.
+func (c *Conn) ActivateFenceRole(ctx context.Context) error {
+	const errorInvalidRole = 1959
+	if !c.profile.HasReadOnlyAdminPrivilege {
+		return nil
+	} else if err := c.Execute(ctx, "SET ROLE "+mariadb.FenceRole); GetErrorNumber(err) != errorInvalidRole {
+		return err
+	}
+	return nil
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/transload/transload/internal/catalog"
-	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 )
 
@@ -47,7 +46,7 @@ func (c *Conn) readGTIDSet(ctx context.Context, variable string) (gtid.Set, erro
 // ParseGTIDSet parses a value of the source's gtid_executed.
 func (c *Conn) ParseGTIDSet(text string) (gtid.Set, error) {
 	if c.profile.HasGTIDDomains {
-		return binlog.ParseMariaDBPosition(text)
+		return c.parseMariaDBPosition(text)
 	}
 	return gtid.Parse(text)
 }

@@ -154,7 +154,7 @@ func pairReaders(readers []*Conn) []*Conn {
 }
 
 func (c *Conn) formatIsolationSetup() string {
-	return "SET SESSION " + c.profile.IsolationVariable + " = 'REPEATABLE-READ'"
+	return "SET SESSION " + c.profile.IsolationVariable + " = 'REPEATABLE-READ'" + c.profile.ReaderSetup
 }
 
 // prepareReader sets the isolation level, and makes the source send results in fewer system calls. A session cannot

@@ -101,6 +101,9 @@ func (e CutoverCompleted) apply(t *transition) error {
 			Tuning: &ReverseTuning{AccountsDigest: e.AccountsDigest}, ServerStart: e.SourceStart, HasExactLocalAccounts: true,
 		}
 		t.Reverse.Restrictions.ExternalReferences = t.Attempt.ExternalReferences
+		if t.Fence.IsMariaDB && !slices.Contains(t.FollowedUUIDs, t.cluster.ServerUUID) {
+			t.FollowedUUIDs = append(slices.Clip(t.FollowedUUIDs), t.cluster.ServerUUID)
+		}
 	}
 	t.effects.RequiredSourceGTIDSet = &e.FinalGTIDSet
 	t.recordSupersededGTIDs(e.FinalGTIDSet)

@@ -30,6 +30,8 @@ type Fence struct {
 	DisabledEvents map[string]int64 `json:"disabled_events,omitempty"`
 	// DisabledCreationTimes identify those events after a rename. They omit the times of events that had that status before.
 	DisabledCreationTimes []int64 `json:"disabled_creation_times,omitempty"`
+	// IsMariaDB describes the source. It needs logentry.FeatureMariaDBSource.
+	IsMariaDB bool `json:"is_mariadb,omitempty"`
 	// ExemptAccounts are the quoted accounts and roles of MariaDB that lose READ_ONLY ADMIN for as long as the source is fenced.
 	ExemptAccounts []string `json:"exempt_accounts,omitempty"`
 	// Schemas is nil unless the migrated databases are made read-only too.

@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/transload/transload/internal/migration/source"
@@ -58,6 +59,8 @@ type Record struct {
 	ReverseAuthorityPath string `json:"reverse_authority_path,omitempty"`
 	// SourceIsMySQL57 describes the source at the last cutover.
 	SourceIsMySQL57 bool `json:"source_is_mysql57,omitempty"`
+	// FollowedUUIDs are the server UUIDs under which MariaDB has followed this cluster or the original of its backup.
+	FollowedUUIDs [][16]byte `json:"followed_uuids,omitempty"`
 	// SourceOnlyGTIDSet has the transactions that the old source committed after the cutover. The cluster lacks them.
 	SourceOnlyGTIDSet string `json:"source_only_gtid_set,omitempty"`
 	// ImplicitTruncations are the old source's own transactions that a resync has undone; see memoryResync.
@@ -113,6 +116,7 @@ func Read(applied *statemachine.State) (Record, error) {
 	if decoded.Version != RecordVersion {
 		return Record{}, fmt.Errorf("migration record has version %d, expected %d", decoded.Version, RecordVersion)
 	}
+	decoded.Source.ClusterUUIDs = append(slices.Clip(decoded.FollowedUUIDs), applied.ServerUUID)
 	return decoded, nil
 }
 

@@ -97,9 +97,19 @@ const (
 // WorkerCountVariable is the number of applier workers of MySQL 5.7.
 const WorkerCountVariable = "slave_parallel_workers"
 
+// GetPortableSourceName returns the name of an old source that can follow only a few kinds of DDL and no account statement, or "".
+func (r *Record) GetPortableSourceName() string {
+	if r.Fence.IsMariaDB {
+		return "MariaDB"
+	} else if r.SourceIsMySQL57 {
+		return "MySQL 5.7"
+	}
+	return ""
+}
+
 // CanAddApplierWorkers reports whether the leader may change the old source's settings to reduce its lag.
 func (r *Record) CanAddApplierWorkers() bool {
-	return r.Reverse != nil && r.Reverse.Tuning != nil && !r.Fence.IsExternal
+	return r.Reverse != nil && r.Reverse.Tuning != nil && !r.Fence.IsExternal && !r.Fence.IsMariaDB
 }
 
 // GetOriginalValues returns ReverseTuning.OriginalValues, or nil.

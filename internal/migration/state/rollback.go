@@ -35,7 +35,7 @@ func (r *Record) NeedsRollbackAttempt(attemptNumber uint64) (bool, error) {
 		return false, errors.New("cannot roll back: a cutover has completed since this command began")
 	case r.Reverse == nil:
 		return false, errors.New("cannot roll back: there is no reverse stream, so the source lacks the cluster's writes. " +
-			"It exists only after a cutover from MySQL without --no-reverse-stream, until `transload migrate finish`")
+			"It exists only after a cutover from MySQL or MariaDB without --no-reverse-stream, until `transload migrate finish`")
 	case r.Reverse.Failure != "":
 		return false, errors.New("cannot roll back: " + r.Reverse.Failure)
 	default:

@@ -20,7 +20,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"iter"
 	"log/slog"
@@ -200,7 +199,7 @@ func (l *Log) Close() error {
 
 // GetServerID returns the value of @@server_id, which every node of a cluster shares. It is at least
 // 2^30, above the ids that operators choose, because a replica ignores events that have its own id.
-func GetServerID(serverUUID [16]byte) uint32 { return crc32.ChecksumIEEE(serverUUID[:])>>2 | 1<<30 }
+func GetServerID(serverUUID [16]byte) uint32 { return binlog.GetServerID(serverUUID) }
 
 func (l *Log) getPath(name string) string { return l.options.FS.PathJoin(l.directory, name) }
 

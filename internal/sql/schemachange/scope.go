@@ -37,6 +37,8 @@ type Scope struct {
 	DisabledEngines []string `json:"disabled_engines,omitempty"`
 	// IsMySQL57 limits DDL to the statements that are portable to that version.
 	IsMySQL57 bool `json:"is_mysql57,omitempty"`
+	// IsMariaDB limits DDL to the same statements.
+	IsMariaDB bool `json:"is_mariadb,omitempty"`
 	ddl.SourceLimits
 }
 
@@ -59,6 +61,17 @@ func (e *execution) isReplayed(scope []byte) bool {
 	return scope != nil && e.Base.Origin == logentry.OriginClient
 }
 
+func (s *Scope) checkPortability(sql string) error {
+	const format = "this DDL before `transload migrate finish`, because the old source is %s; it can follow only %s"
+	switch {
+	case s.IsMySQL57 && !ddl.IsPortableToMySQL57(sql):
+		return sqlerror.NewUnsupported(format, "MySQL 5.7", ddl.MySQL57Statements)
+	case s.IsMariaDB && !ddl.IsPortableToMySQL57(sql):
+		return sqlerror.NewUnsupported(format, "MariaDB", ddl.MySQL57Statements)
+	}
+	return nil
+}
+
 // checkScope refuses a client's statement that is out of scope, and makes transaction depend on the scope.
 func (e *execution) checkScope(ctx context.Context, transaction *logentry.Transaction, result *ddl.Result, encoded []byte) error {
 	if transaction.Origin != logentry.OriginClient {
@@ -72,8 +85,8 @@ func (e *execution) checkScope(ctx context.Context, transaction *logentry.Transa
 	if err != nil {
 		return err
 	}
-	if scope.IsMySQL57 && !ddl.IsPortableToMySQL57(e.SQL) {
-		return sqlerror.NewUnsupported("this DDL before `transload migrate finish`, because the old source is MySQL 5.7; it can follow only %s", ddl.MySQL57Statements)
+	if err := scope.checkPortability(e.SQL); err != nil {
+		return err
 	}
 	if err := cmp.Or(e.checkEngines(transaction.Catalog, scope.DisabledEngines), scope.CheckTimeZone(transaction.Statement.TimeZone)); err != nil {
 		return err
@@ -90,6 +103,9 @@ func (e *execution) checkScope(ctx context.Context, transaction *logentry.Transa
 		return err
 	}
 	for _, target := range classification.Targets {
+		if scope.IsMariaDB && classification.Action == ddl.ActionRename && target.Database != classification.Targets[0].Database {
+			return sqlerror.NewUnsupported("RENAME TABLE in several databases before `transload migrate finish`, because MariaDB moves no table with the fence's triggers")
+		}
 		if slices.Contains(scope.Denied, strings.ToLower(target.Database)) || (len(scope.Allowed) > 0 && !slices.Contains(scope.Allowed, target.Database)) {
 			return sqlerror.New(sqlerror.OptionPrevents, "Database %s was not migrated, and the old source would execute this statement on its own "+
 				"database of that name; run `transload migrate finish` first", catalog.QuoteIdentifier(target.Database))

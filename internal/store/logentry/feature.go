@@ -35,6 +35,6 @@ const (
 	FeatureTermProofs Feature = 12
 	// FeatureManagedReverseStream: every member keeps state.Fence.ChannelControl, and obeys binlogserver.ReverseLimitRecordName.
 	FeatureManagedReverseStream Feature = 12
-	// FeatureMariaDBSource: every member reads MariaDB's binlog, and keeps state.Fence.ExemptAccounts.
+	// FeatureMariaDBSource: every member reads MariaDB's binlog, keeps the record's fields for it, and applies the reverse stream to it.
 	FeatureMariaDBSource Feature = 12
 )

@@ -85,20 +85,23 @@ func (w *Workload) generateTransaction(random *rand.Rand) []string {
 		"SET binlog_row_image = %s, /*!80000 binlog_transaction_compression = %s, binlog_row_value_options = '%s', */ foreign_key_checks = %d, time_zone = '%s'",
 		rowImage, selectRandom(random, "OFF", "OFF", "ON"), selectRandom(random, "", "PARTIAL_JSON"),
 		min(random.IntN(20), 1), selectRandom(random, "+00:00", "+05:30", "-08:00"))}
+	if w.isCluster {
+		statements[0] = "SET " + statements[0][strings.Index(statements[0], "foreign_key_checks"):]
+	}
 	var body []string
 	for range 1 + random.IntN(4) {
 		body = append(body, w.generateStatement(random))
 	}
-	switch random.IntN(20) {
-	case 0:
+	switch kind := random.IntN(20); {
+	case kind == 0 && !w.isCluster:
 		xid := fmt.Sprintf("'%x'", random.Uint64())
 		end := selectRandom(random,
 			[]string{"XA PREPARE " + xid, "XA COMMIT " + xid}, []string{"XA PREPARE " + xid, "XA ROLLBACK " + xid}, []string{"XA COMMIT " + xid + " ONE PHASE"})
 		return slices.Concat(statements, []string{"XA START " + xid}, body, []string{"XA END " + xid}, end)
-	case 1:
+	case kind == 1:
 		return slices.Concat(statements, []string{"BEGIN"}, body,
 			[]string{"SAVEPOINT s", w.generateStatement(random), "ROLLBACK TO s", w.generateStatement(random), "COMMIT"})
-	case 2:
+	case kind == 2:
 		return slices.Concat(statements, []string{"BEGIN"}, body, []string{"ROLLBACK"})
 	default:
 		return slices.Concat(statements, []string{"BEGIN"}, body, []string{"COMMIT"})

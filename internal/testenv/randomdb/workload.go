@@ -35,6 +35,8 @@ type Workload struct {
 	isMySQL57 bool
 	// isMariaDB replaces the definitions that cannot be migrated from it.
 	isMariaDB bool
+	// isCluster omits XA and the settings of the binlog.
+	isCluster bool
 	// ignoresNameCase makes the names of tables, and of everything else, uppercase.
 	ignoresNameCase bool
 
@@ -104,6 +106,9 @@ func (w *Workload) Run(ctx context.Context, sessionCount int, shouldContinue fun
 	}
 	return group.Wait()
 }
+
+// MoveToCluster makes later calls of Run use pool, a cluster with a copy of the tables, and omit what only a source has.
+func (w *Workload) MoveToCluster(pool *sql.DB) { w.pool, w.isCluster = pool, true }
 
 func (w *Workload) connect(ctx context.Context) (*sql.Conn, error) {
 	connection, err := w.pool.Conn(ctx)
