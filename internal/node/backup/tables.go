@@ -32,7 +32,7 @@ func (s Stored) ExtractTables(ctx context.Context, directory string, selectTable
 		}
 		return extractFiles(func(file File) bool { return isNeeded[file.Name] })
 	}
-	if err := extractFiles(func(file File) bool { return !storage.IsTableName(file.Name) }); err != nil {
+	if err := extractFiles(func(file File) bool { return !storage.IsTableFile(file.Name) }); err != nil {
 		return err
 	}
 	if err := processFiles(ctx, remaining, func(_ context.Context, file *File) error { return createPlaceholder(directory, *file) }); err != nil {

@@ -26,6 +26,7 @@ type DB struct {
 	stopCacheLimiter func()
 	compactions      *compactionScheduler
 	pacer            *pacer
+	blobs            *blobPolicy
 	separation       separationRegistry
 	// unreclaimedBytes is the size of the largest key range that the last ReclaimSpace lacked the space to compact.
 	unreclaimedBytes atomic.Uint64
@@ -57,6 +58,11 @@ func Open(directory string, options Options) (*DB, error) {
 	pacer := &pebbleOptions.FS.(*orderingFS).pacer
 	pacer.isBulkLoading = compactions.isBulkLoading
 	pebbleOptions.AddEventListener(pacer.newEventListener())
+	isOpening := &pebbleOptions.FS.(*orderingFS).isOpening
+	blobs := &blobPolicy{canRewrite: func() bool {
+		return !isOpening.Load() && (options.HasCompactionSpace == nil || options.HasCompactionSpace())
+	}}
+	pebbleOptions.Experimental.ValueSeparationPolicy = blobs.getPolicy
 	if options.Predecessor != nil {
 		pebbleOptions.Cache = options.Predecessor.blockCache
 	} else {
@@ -64,7 +70,6 @@ func Open(directory string, options Options) (*DB, error) {
 		defer pebbleOptions.Cache.Unref()
 	}
 	if err == nil {
-		isOpening := &pebbleOptions.FS.(*orderingFS).isOpening
 		isOpening.Store(true)
 		db, err = pebble.Open(directory, pebbleOptions)
 		isOpening.Store(false)
@@ -73,11 +78,15 @@ func Open(directory string, options Options) (*DB, error) {
 		return nil, fmt.Errorf("open storage in %s: %w", directory, classifyError(directory, err))
 	}
 	opened := &DB{pebbleReader: pebbleReader{reader: db}, db: db, emptyRanges: newEmptyRangeCache(db), filesystem: options.FS, directory: directory, failure: failure, blockCache: pebbleOptions.Cache}
-	opened.compactions, opened.separation.db = compactions, db
-	if !options.readOnly && !options.disableBackgroundWork {
-		if err := opened.separation.reload(); err != nil {
-			return nil, errors.Join(fmt.Errorf("open storage in %s: %w", directory, err), db.Close())
-		}
+	opened.compactions, opened.blobs, opened.separation.db = compactions, blobs, db
+	if !options.mayLackTables {
+		err = opened.checkBlobSizes()
+	}
+	if err == nil && !options.readOnly && !options.disableBackgroundWork {
+		err = opened.separation.reload()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open storage in %s: %w", directory, err), db.Close())
 	}
 	boundaries.db.Store(db)
 	if opened.pacer = pacer; options.PacesWrites {
@@ -264,7 +273,8 @@ func (d *DB) GetStatistics() Statistics {
 	total, garbage := metrics.Total(), metrics.Table.Garbage
 	statistics := Statistics{
 		TableBytes:             total.TablesSize + int64(metrics.BlobFiles.LiveSize),
-		ObsoleteBytes:          int64(metrics.Table.ZombieSize + max(garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate, d.unreclaimedBytes.Load())),
+		ObsoleteBytes:          int64(metrics.Table.ZombieSize + metrics.BlobFiles.ZombieSize + max(garbage.PointDeletionsBytesEstimate+garbage.RangeDeletionsBytesEstimate, d.unreclaimedBytes.Load())),
+		WrittenBytes:           d.pacer.writtenBytes.Load(),
 		ReadAmplification:      metrics.ReadAmp(),
 		FlushCount:             metrics.Flush.Count,
 		IngestionCount:         int64(metrics.Ingest.Count),
@@ -275,9 +285,6 @@ func (d *DB) GetStatistics() Statistics {
 		BlockCacheBytes:        metrics.BlockCache.Size,
 		BlockCacheHitCount:     metrics.BlockCache.Hits,
 		BlockCacheMissCount:    metrics.BlockCache.Misses,
-	}
-	for _, level := range metrics.Levels {
-		statistics.WrittenBytes += level.TableBytesFlushed + level.TableBytesCompacted + level.BlobBytesFlushed + level.BlobBytesCompacted
 	}
 	return statistics
 }

@@ -3,16 +3,17 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -33,7 +34,9 @@ const (
 	trackingEventsByOrder
 )
 
-const fullOrderCount, transactionsPerHour, simulatedHourCount = 78_400_000, 6000 * 3600, 6
+const fullOrderCount, transactionsPerHour = 78_400_000, 6000 * 3600
+
+var simulatedHourCount = flag.Int64("freight-hours", 6, "hours of traffic that BenchmarkFreightWrites simulates")
 
 // freightReplay writes the keys and rows of the freight workload.
 type freightReplay struct {
@@ -44,11 +47,12 @@ type freightReplay struct {
 	random   *rand.Rand
 	corpus   []byte
 	// versions counts the updates of each row, and is -1 for a deleted one.
-	versions map[string]int64
+	versions  map[string]int64
+	readBytes atomic.Uint64
 }
 
 // BenchmarkFreightWrites loads the scale model of 1.5 TB, and reports the bytes that flushes and compactions then write and read for each
-// transaction, in the second half of six hours at 6,000 tx/s. It needs -tags failpoints, -benchtime 1x and a scale.DivisorVariable of about 512.
+// transaction, in the second half of its hours at 6,000 tx/s. It needs -tags failpoints, -benchtime 1x and a scale.DivisorVariable of about 512.
 // See journal/large-cell-keys.md.
 func BenchmarkFreightWrites(b *testing.B) {
 	if scale.Divide(fullOrderCount) == fullOrderCount {
@@ -97,7 +101,7 @@ func (r *freightReplay) loadRows(separatesRows bool) {
 	directory, fileCount := r.TempDir(), 0
 	var err error
 	r.db, err = Open(filepath.Join(directory, "db"), Options{
-		FS: vfs.Default, MemoryBudget: scale.Divide[int64](16 << 30), Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { r.Error(err) },
+		FS: readCountingFS{vfs.Default, &r.readBytes}, MemoryBudget: scale.Divide[int64](16 << 30), Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { r.Error(err) },
 	})
 	require.NoError(r, err)
 	writer := NewSplitWriter(func() (string, error) {
@@ -202,11 +206,12 @@ func (r *freightReplay) waitForCompactions() {
 }
 
 func (r *freightReplay) measureTraffic() {
-	halfCount := scaleCount(transactionsPerHour * simulatedHourCount / 2)
-	var before *pebble.Metrics
+	halfCount := scaleCount(transactionsPerHour * *simulatedHourCount / 2)
+	var writtenBytes uint64
 	for number := range 2 * halfCount {
 		if number == halfCount {
-			before = r.db.db.Metrics()
+			writtenBytes = r.db.GetStatistics().WrittenBytes
+			r.readBytes.Store(0)
 		}
 		batch := r.db.NewBatch(16 << 10)
 		r.output = r.db.NewRowWriter(batch)
@@ -217,18 +222,33 @@ func (r *freightReplay) measureTraffic() {
 		require.NoError(r, r.db.Commit(batch))
 		r.waitForCompactions()
 	}
-	after, divisor := r.db.db.Metrics(), float64(fullOrderCount)/float64(scaleCount(fullOrderCount))
-	var writtenBytes, readBytes uint64
-	var writtenByLevel []uint64
-	for level, metrics := range after.Levels {
-		earlier := before.Levels[level]
-		written := metrics.TableBytesFlushed + metrics.TableBytesCompacted - earlier.TableBytesFlushed - earlier.TableBytesCompacted
-		writtenByLevel, writtenBytes, readBytes = append(writtenByLevel, written/halfCount), writtenBytes+written, readBytes+metrics.TableBytesRead-earlier.TableBytesRead
-	}
-	r.Logf("bytes written into each level: %v", writtenByLevel)
-	r.ReportMetric(float64(writtenBytes/halfCount), "written-B/tx")
-	r.ReportMetric(float64(readBytes/halfCount), "read-B/tx")
-	r.ReportMetric(float64(after.Total().TablesSize)*divisor/1e9, "stored-GB")
-	r.ReportMetric(float64(after.Total().TablesCount), "files")
-	r.ReportMetric(float64(after.ReadAmp()), "sorted-runs")
+	after, divisor := r.db.GetStatistics(), float64(fullOrderCount)/float64(scaleCount(fullOrderCount))
+	paths, err := r.db.ListTablePaths()
+	require.NoError(r, err)
+	r.ReportMetric(float64((after.WrittenBytes-writtenBytes)/halfCount), "written-B/tx")
+	r.ReportMetric(float64(r.readBytes.Load()/halfCount), "read-B/tx")
+	r.ReportMetric(float64(after.TableBytes)*divisor/1e9, "stored-GB")
+	r.ReportMetric(float64(len(paths)), "files")
+	r.ReportMetric(float64(after.ReadAmplification), "sorted-runs")
+}
+
+// readCountingFS adds the bytes that are read to byteCount.
+type readCountingFS struct {
+	vfs.FS
+	byteCount *atomic.Uint64
+}
+
+type readCountingFile struct {
+	vfs.File
+	byteCount *atomic.Uint64
+}
+
+func (fs readCountingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	return readCountingFile{file, fs.byteCount}, err
+}
+
+func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.byteCount.Add(uint64(len(buffer)))
+	return f.File.ReadAt(buffer, offset)
 }

@@ -25,16 +25,22 @@ type orderingFS struct {
 	// isOpening defers compactions, because pebble.Open starts one that is due and waits for its end.
 	isOpening atomic.Bool
 	pacer     pacer
+	// rewrittenBlobName is the input of the one rewrite that Pebble runs at a time.
+	rewrittenBlobName atomic.Pointer[string]
 }
 
 func (fs *orderingFS) Create(name string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	isCompaction := category == compactionCategory || category == blobRewriteCategory
 	switch {
 	case category == flushCategory && fs.beforeFlush != nil:
 		// By now the flushed memtables are immutable, and unlike in Pebble's FlushBegin event the
 		// database mutex is not held.
 		fs.beforeFlush()
-	case category == compactionCategory && fs.isOpening.Load():
+	case isCompaction && fs.isOpening.Load():
 		err = errCompactionAbandoned
+	case category == blobRewriteCategory:
+		// Pebble panics at any failed read of the input. This also loads the input sequentially.
+		err = classifyError(fs.PathDir(name), ValidateFile(fs.FS, fs.PathJoin(fs.PathDir(name), *fs.rewrittenBlobName.Load()), name))
 	case fs.isMarker(name):
 		// Pebble can create the marker that names a manifest before the manifest's directory entry
 		// is synced. A power loss that kept only the marker would leave a database that cannot open.
@@ -43,10 +49,10 @@ func (fs *orderingFS) Create(name string, category vfs.DiskWriteCategory) (file 
 	if err != nil {
 		return nil, err
 	}
-	if file, err = fs.FS.Create(name, category); err == nil && category == compactionCategory && fs.hasCompactionSpace != nil {
-		file = &compactionFile{File: file, hasSpace: fs.hasCompactionSpace, allowedBytes: spaceCheckInterval}
+	if file, err = fs.FS.Create(name, category); err == nil && isCompaction && fs.hasCompactionSpace != nil {
+		file = &compactionFile{File: file, fs: fs, path: name, allowedBytes: spaceCheckInterval}
 	}
-	if err == nil && (category == compactionCategory || category == flushCategory) {
+	if err == nil && (isCompaction || category == flushCategory) {
 		file = newBufferedFile(file, pacedWriter{file, &fs.pacer, generic.IfElse(category == flushCategory, flushOutput, compactionOutput)})
 	}
 	return file, err
@@ -59,13 +65,16 @@ func (fs *orderingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 		return vfs.NewMemFile(nil), nil
 	}
 	file, err := fs.FS.Open(name, options...)
-	if err == nil && strings.HasSuffix(name, tableSuffix) {
+	if err == nil && IsTableFile(name) {
 		file = &tableFile{File: file, path: name, onFailure: fs.onFailure, isReadRandomly: slices.Contains(options, vfs.RandomReadsOption)}
+	}
+	if isBlobFile(name) {
+		return newBlobFile(file, err, name, fs.onFailure)
 	}
 	return file, err
 }
 
-// tableFile reports an unreadable part of an sstable as corruption. Pebble passes that error only to the reader.
+// tableFile reports an unreadable part of an sstable or a blob file as corruption. Pebble passes that error only to the reader.
 type tableFile struct {
 	vfs.File
 	path      string

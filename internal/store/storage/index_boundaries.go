@@ -44,7 +44,14 @@ func (b *indexBoundaries) findSpanPolicy(startKey []byte) (pebble.SpanPolicy, []
 	// Every flush and ingestion rewrites metadata. Splitting files at its end keeps that from
 	// overlapping, and so recompacting, the rows of the first table.
 	if len(startKey) == 0 || startKey[0] < FirstDataByte {
-		return pebble.SpanPolicy{PreferFastCompression: true}, []byte{FirstDataByte}, nil
+		return pebble.SpanPolicy{PreferFastCompression: true, ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, []byte{FirstDataByte}, nil
+	}
+	// Only large cells go to blob files.
+	inline := pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}
+	if startKey[0] > LargeCellByte {
+		return inline, nil, nil
+	} else if startKey[0] == LargeCellByte {
+		return pebble.SpanPolicy{}, []byte{LargeCellByte + 1}, nil
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -62,9 +69,9 @@ func (b *indexBoundaries) findSpanPolicy(startKey []byte) (pebble.SpanPolicy, []
 		b.expiryTime = time.Now().Add(listingReuseFactor * time.Since(startTime))
 	}
 	if index := sort.Search(len(b.keys), func(i int) bool { return bytes.Compare(b.keys[i], startKey) > 0 }); index < len(b.keys) {
-		return pebble.SpanPolicy{}, b.keys[index], nil
+		return inline, b.keys[index], nil
 	}
-	return pebble.SpanPolicy{}, nil, nil
+	return inline, []byte{LargeCellByte}, nil
 }
 
 // selectBoundaryKeys returns the ascending bounds of the largest indexes that have at least minimumBytes in files of their own.

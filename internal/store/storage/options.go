@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -87,7 +86,8 @@ func GetFileCacheSize() int { return min(1<<17, diskfile.GetOpenFileLimit()/4) }
 
 func newPebbleOptions(o Options) *pebble.Options {
 	options := newFormatOptions()
-	options.FS = &orderingFS{FS: o.FS, beforeFlush: o.BeforeFlush, hasCompactionSpace: o.HasCompactionSpace, onFailure: o.OnFailure}
+	filesystem := &orderingFS{FS: o.FS, beforeFlush: o.BeforeFlush, hasCompactionSpace: o.HasCompactionSpace, onFailure: o.OnFailure}
+	options.FS = filesystem
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	// A lookup reads, allocates and decompresses a whole block. Ingested files keep larger ones, which compress better.
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 4<<10, 32<<10
@@ -135,8 +135,17 @@ func newPebbleOptions(o Options) *pebble.Options {
 
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
-			if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, errCompactionAbandoned) {
+			if isCompactionFailure(err) {
 				o.OnFailure(err)
+			}
+		},
+		BlobFileRewriteBegin: func(info pebble.BlobFileRewriteInfo) {
+			filesystem.rewrittenBlobName.Store(new(info.Input.DiskFileNum.String() + blobSuffix))
+		},
+		// Pebble passes the error of a rewrite only to this event.
+		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
+			if isCompactionFailure(info.Err) {
+				o.OnFailure(info.Err)
 			}
 		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -45,6 +45,7 @@ type pacer struct {
 	db             atomic.Pointer[pebble.DB]
 	isBulkLoading  func() bool
 	committedBytes atomic.Int64
+	writtenBytes   atomic.Uint64
 	// waiterCount counts the callers and the stalled commits that wait for background work, which is not paced meanwhile.
 	waiterCount atomic.Int64
 	// hasFlushBacklog is true if the last flush began with several memtables.
@@ -135,5 +136,6 @@ func (w pacedWriter) Write(data []byte) (int, error) {
 	for !w.pacer.trySpend(w.kind, len(data)) {
 		time.Sleep(pacingInterval)
 	}
+	w.pacer.writtenBytes.Add(uint64(len(data)))
 	return w.output.Write(data)
 }

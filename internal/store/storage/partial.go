@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,24 +12,24 @@ import (
 	"github.com/transload/transload/internal/store/logentry"
 )
 
-// A partial copy of a checkpoint has placeholders, files with the right size and any content, for the sstables within omitted spans.
+// A partial copy of a checkpoint has placeholders, files with the right size and any content, for the table files within omitted spans.
 
-// IsTableName reports whether a checkpoint's file is an sstable.
-func IsTableName(name string) bool { return strings.HasSuffix(name, tableSuffix) }
-
-// FindTablesOutside returns the names of the checkpoint's sstables that may have a key outside omitted. It reads no sstable.
+// FindTablesOutside returns the names of the checkpoint's sstables that may have a key outside omitted, and of their blob files. It reads none of them.
 func FindTablesOutside(filesystem vfs.FS, directory string, omitted []logentry.Span) (map[string]bool, error) {
 	checkpoint, err := OpenReadOnly(filesystem, directory)
 	if err != nil {
 		return nil, err
 	}
-	levels, err := checkpoint.db.SSTables()
+	tables, _, err := checkpoint.listLiveFiles()
 	names := map[string]bool{}
-	for _, table := range slices.Concat(levels...) {
+	for _, table := range tables {
 		if !slices.ContainsFunc(omitted, func(span logentry.Span) bool {
-			return bytes.Compare(span.Start, table.Smallest.UserKey) <= 0 && bytes.Compare(table.Largest.UserKey, span.End) < 0
+			return bytes.Compare(span.Start, table.smallest) <= 0 && bytes.Compare(table.largest, span.End) < 0
 		}) {
-			names[table.BackingSSTNum.String()+tableSuffix] = true
+			names[table.name] = true
+			for _, file := range table.blobs {
+				names[file.name] = true
+			}
 		}
 	}
 	return names, errors.Join(err, checkpoint.Close())

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -24,16 +25,17 @@ var errCompactionAbandoned = errors.New("the compaction needs more disk space th
 // compactionFile is an output of a compaction that leaves the last free space to the log and to flushes.
 type compactionFile struct {
 	vfs.File
-	hasSpace func() bool
-	// allowedBytes may be written before the next call of hasSpace.
+	fs   *orderingFS
+	path string
+	// allowedBytes may be written before the next check of the space.
 	allowedBytes int
 }
 
 func (f *compactionFile) Write(data []byte) (int, error) {
 	if f.allowedBytes -= len(data); f.allowedBytes < 0 {
-		if !f.hasSpace() {
-			if time.Sleep(abandonmentDelay); !f.hasSpace() {
-				return 0, errCompactionAbandoned
+		if !f.fs.hasCompactionSpace() {
+			if time.Sleep(abandonmentDelay); !f.fs.hasCompactionSpace() {
+				return 0, f.abandon()
 			}
 		}
 		f.allowedBytes = spaceCheckInterval
@@ -41,12 +43,22 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 	return f.File.Write(data)
 }
 
+// abandon frees the file's space. Pebble closes no file after a failed write, and keeps such a blob file until the next start.
+func (f *compactionFile) abandon() error {
+	err := f.File.Close()
+	if f.File = (unsyncedFile{vfs.NewMemFile(nil)}); isBlobFile(f.path) {
+		err = errors.Join(err, f.fs.Remove(f.path))
+	}
+	return cmp.Or(err, errCompactionAbandoned)
+}
+
 // ReclaimSpace compacts the key ranges that have deletions, which Pebble otherwise does only as further writes arrive. It skips
-// the compactions that lack disk space. Rows that an open Snapshot can read stay.
+// the compactions that lack disk space. Rows that an open Snapshot can read stay. Blob files are rewritten in the background.
 func (d *DB) ReclaimSpace(ctx context.Context) error {
 	d.compactions.manualCount.Add(1)
 	defer d.compactions.manualCount.Add(-1)
 	defer d.pacer.suspend()()
+	d.blobs.reclaimEnd.Store(time.Now().Add(reclaimPeriod).UnixNano())
 	if err := d.FlushConcurrently(); err != nil {
 		return err
 	}

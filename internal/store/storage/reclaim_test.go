@@ -4,19 +4,21 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/vfstest"
 	"github.com/stretchr/testify/require"
 )
 
 func TestCompactionWithoutDiskSpaceIsNoFailure(t *testing.T) {
 	var hasSpace atomic.Bool
-	db, err := Open("db", Options{FS: vfs.NewMem(), MemoryBudget: 256 << 20, Logger: slog.New(slog.DiscardHandler),
+	filesystem, listOpenFiles := vfstest.WithOpenFileTracking(vfs.NewMem())
+	db, err := Open("db", Options{FS: filesystem, MemoryBudget: 256 << 20, Logger: slog.New(slog.DiscardHandler),
 		HasCompactionSpace: hasSpace.Load, OnFailure: func(err error) { t.Error(err) }})
 	require.NoError(t, err)
-	defer db.Close()
 	rows, deletions, random, value := db.NewBatch(0), db.NewBatch(0), rand.NewChaCha8([32]byte{}), make([]byte, 200)
 	for i := range 40000 {
 		_, _ = random.Read(value)
@@ -31,6 +33,12 @@ func TestCompactionWithoutDiskSpaceIsNoFailure(t *testing.T) {
 	hasSpace.Store(true)
 	require.NoError(t, db.ReclaimSpace(t.Context()))
 	require.InDelta(t, 4.2e6, db.GetStatistics().TableBytes, 0.3e6)
+
+	// An open file keeps its disk space after its removal.
+	var openFiles strings.Builder
+	require.NoError(t, db.Close())
+	listOpenFiles(&openFiles)
+	require.Empty(t, openFiles.String())
 }
 
 func TestSnapshotThatPreventsACompactionCountsAsObsoleteData(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"io/fs"
+	"slices"
 	"strings"
 	"sync"
 
@@ -19,21 +21,21 @@ import (
 
 const salvageWorkerCount = 4
 
-// deletedTableTag begins the part of a manifest record that removes a table. Its level and its number follow, as varints.
-const deletedTableTag = 6
+// These tags begin the parts of a manifest record that remove a table or a blob file. Its level or ID, and its number follow, as varints.
+const deletedTableTag, deletedBlobTag = 6, 108
 
-// ExciseCorruptTables removes the corrupt sstables from the closed database in directory, and returns the size of the rest.
+// ExciseCorruptTables removes the corrupt sstables, and those that refer to a corrupt blob file, from the closed database in directory, and returns the size of the rest.
 // The result is no consistent state, since older versions of their keys reappear; it serves as the base of a delta transfer.
 func ExciseCorruptTables(ctx context.Context, filesystem vfs.FS, directory string) (size int64, err error) {
 	return exciseTables(ctx, filesystem, directory, func(path string) (bool, error) {
-		if err := ValidateTable(filesystem, path); !IsCorruption(err) {
+		if err := ValidateFile(filesystem, path, path); !IsCorruption(err) && (!isBlobFile(path) || !errors.Is(err, fs.ErrNotExist)) {
 			return false, err
 		}
 		return true, nil
 	})
 }
 
-// ExciseMissingTables is ExciseCorruptTables for a partial copy of a checkpoint, which lacks the sstables with missingNames. It reads no sstable.
+// ExciseMissingTables is ExciseCorruptTables for a partial copy of a checkpoint, which lacks the table files with missingNames. It reads none of those files.
 func ExciseMissingTables(ctx context.Context, filesystem vfs.FS, directory string, missingNames []string) (size int64, err error) {
 	isMissing := map[string]bool{}
 	for _, name := range missingNames {
@@ -50,10 +52,10 @@ func ExciseMissingTables(ctx context.Context, filesystem vfs.FS, directory strin
 	return exciseTables(ctx, filesystem, directory, func(path string) (bool, error) { return isMissing[path], nil })
 }
 
-// IsTableFile reports whether name is that of an sstable in a checkpoint.
-func IsTableFile(name string) bool { return strings.HasSuffix(name, tableSuffix) }
+// IsTableFile reports whether name is that of an sstable or a blob file in a checkpoint.
+func IsTableFile(name string) bool { return strings.HasSuffix(name, tableSuffix) || isBlobFile(name) }
 
-// tableFilter reports whether to remove the sstable at path.
+// tableFilter reports whether to remove the table file at path.
 type tableFilter func(path string) (bool, error)
 
 func exciseTables(ctx context.Context, filesystem vfs.FS, directory string, isUnusable tableFilter) (size int64, err error) {
@@ -81,31 +83,55 @@ func buildSalvageEdit(ctx context.Context, filesystem vfs.FS, directory string, 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, damaged.Close()) }()
-	levels, err := damaged.db.SSTables()
+	tables, blobs, err := damaged.listLiveFiles()
+	if err != nil {
+		return nil, err
+	}
+	isRemoved, err := damaged.selectTableFiles(ctx, isUnusable)
+	if err != nil {
+		return nil, err
+	}
+	isReferenced := map[*liveBlob]bool{}
+	for _, table := range tables {
+		if isRemoved[table.name] || slices.ContainsFunc(table.blobs, func(file *liveBlob) bool { return isRemoved[file.name] }) {
+			edit = binary.AppendUvarint(append(edit, deletedTableTag, byte(table.level)), table.number)
+			continue
+		}
+		for _, file := range table.blobs {
+			isReferenced[file] = true
+		}
+	}
+	for _, file := range blobs {
+		if !isReferenced[file] {
+			edit = binary.AppendUvarint(binary.AppendUvarint(append(edit, deletedBlobTag), file.id), file.number)
+		}
+	}
+	return edit, nil
+}
+
+// selectTableFiles returns the result of filter for each live file, by name.
+func (d *DB) selectTableFiles(ctx context.Context, filter tableFilter) (map[string]bool, error) {
+	paths, err := d.ListTablePaths()
 	if err != nil {
 		return nil, err
 	}
 	var mutex sync.Mutex
+	isSelected := map[string]bool{}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(salvageWorkerCount)
-	for level, tables := range levels {
-		for _, table := range tables {
-			workers.Go(func() error {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				if isRemoved, err := isUnusable(damaged.getTablePath(table)); !isRemoved {
-					return err
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				edit = binary.AppendUvarint(append(edit, deletedTableTag, byte(level)), uint64(table.FileNum))
-				return nil
-			})
-		}
+	for path := range paths {
+		workers.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			result, err := filter(path)
+			mutex.Lock()
+			defer mutex.Unlock()
+			isSelected[d.filesystem.PathBase(path)] = result
+			return err
+		})
 	}
-	err = workers.Wait()
-	return edit, err
+	return isSelected, workers.Wait()
 }
 
 // appendManifestRecord replaces the manifest, which may be a hard link, with one that ends in edit.

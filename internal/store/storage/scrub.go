@@ -10,26 +10,23 @@ import (
 	"github.com/transload/transload/internal/base/diskfile"
 )
 
-// ListTablePaths returns the paths of the live sstables, as a set.
+// ListTablePaths returns the paths of the live sstables and blob files, as a set.
 func (d *DB) ListTablePaths() (map[string]bool, error) {
-	levels, err := d.db.SSTables()
+	tables, blobs, err := d.listLiveFiles()
 	paths := map[string]bool{}
-	for _, tables := range levels {
-		for _, table := range tables {
-			paths[d.getTablePath(table)] = true
-		}
+	for _, table := range tables {
+		paths[d.getPath(table.name)] = true
+	}
+	for _, file := range blobs {
+		paths[d.getPath(file.name)] = true
 	}
 	return paths, err
 }
 
-func (d *DB) getTablePath(table pebble.SSTableInfo) string {
-	return d.filesystem.PathJoin(d.directory, table.BackingSSTNum.String()+tableSuffix)
-}
-
-// ScrubTable validates an sstable of ListTablePaths, bypassing the block cache. One that is no longer live is valid.
+// ScrubTable validates a file of ListTablePaths, bypassing the block cache. One that is no longer live is valid.
 // Finding that out lists all files, so it also deletes every other obsolete path from pendingPaths, which may be nil.
 func (d *DB) ScrubTable(path string, pendingPaths map[string]bool, throttle diskfile.Throttle) error {
-	failure := validateTable(d.filesystem, path, throttle)
+	failure := validateDataFile(d.filesystem, path, isBlobFile(path), throttle)
 	if !IsCorruption(failure) && !errors.Is(failure, fs.ErrNotExist) {
 		return failure
 	}

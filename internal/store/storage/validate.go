@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/transload/transload/internal/base/diskfile"
+	"github.com/transload/transload/internal/base/generic"
 )
 
 const (
@@ -51,8 +52,8 @@ func newCorruptionError(path string, cause error) error {
 // them from the bytes in memory. The files without checksums hold no data.
 func ValidateFile(filesystem vfs.FS, path, name string) error {
 	switch {
-	case strings.HasSuffix(name, tableSuffix):
-		return ValidateTable(filesystem, path)
+	case IsTableFile(name):
+		return validateDataFile(filesystem, path, isBlobFile(name), diskfile.SkipThrottling)
 	case strings.HasPrefix(name, manifestPrefix):
 		return validateManifest(filesystem, path, false)
 	}
@@ -61,14 +62,11 @@ func ValidateFile(filesystem vfs.FS, path, name string) error {
 
 // ValidateTable verifies the checksums of the footer and of every block of the sstable at path.
 func ValidateTable(filesystem vfs.FS, path string) error {
-	return validateTable(filesystem, path, diskfile.SkipThrottling)
+	return validateDataFile(filesystem, path, false, diskfile.SkipThrottling)
 }
 
-func validateTable(filesystem vfs.FS, path string, throttle diskfile.Throttle) error {
-	reader, file, err := openTable(filesystem, path)
-	if err == nil {
-		err = errors.Join(validateBlocks(reader, file, throttle), reader.Close())
-	}
+func validateDataFile(filesystem vfs.FS, path string, isBlob bool, throttle diskfile.Throttle) error {
+	err := generic.IfElse(isBlob, validateBlobBlocks, validateTableBlocks)(filesystem, path, throttle)
 	if IsCorruption(err) || diskfile.IsUnreadable(err) {
 		return newCorruptionError(path, err)
 	}
@@ -92,22 +90,31 @@ func openTable(filesystem vfs.FS, path string) (*sstable.Reader, vfs.File, error
 	return reader, file, nil
 }
 
-// validateBlocks does not decompress the data blocks, unlike Reader.ValidateBlockChecksums.
-func validateBlocks(reader *sstable.Reader, file io.ReaderAt, throttle diskfile.Throttle) error {
+// validateTableBlocks does not decompress the data blocks, unlike Reader.ValidateBlockChecksums.
+func validateTableBlocks(filesystem vfs.FS, path string, throttle diskfile.Throttle) error {
+	reader, file, err := openTable(filesystem, path)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
 	// Opening the reader and reading the layout verify the footer, the properties and the indexes.
 	layout, err := reader.Layout()
 	if err != nil {
 		return err
 	}
-	handles := []block.Handle{layout.RangeDel, layout.RangeKey}
+	handles := []block.Handle{layout.RangeDel, layout.RangeKey, layout.BlobReferenceIndex}
 	for _, data := range layout.Data {
 		handles = append(handles, data.Handle)
 	}
 	for _, filter := range layout.Filter {
 		handles = append(handles, filter.Handle)
 	}
+	return validateChecksums(file, append(handles, layout.ValueBlock...), throttle)
+}
+
+func validateChecksums(file io.ReaderAt, handles []block.Handle, throttle diskfile.Throttle) error {
 	var buffer []byte
-	for _, handle := range append(handles, layout.ValueBlock...) {
+	for _, handle := range handles {
 		if handle.Length == 0 {
 			continue
 		}
