@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	tablePattern = "state/generation-*/*.sst"
+	// tablePattern matches sstables and blob files.
+	tablePattern = "state/generation-*/*.[sb]*"
 	logPattern   = "raft/log/*01.log"
 	// With minimumRetentionFlag the log is compacted at once, so an empty state needs a snapshot.
 	minimumRetentionFlag = "--log-retention=1"
@@ -225,7 +226,7 @@ func TestCorruptStateIsKeptUntilItIsReplaced(t *testing.T) {
 		return err
 	})
 	require.NoError(t, victim.Kill(t.Context()))
-	keptPaths, err := filepath.Glob(filepath.Join(victim.DataDirectory, "state.quarantine/1/generation-*/*.sst"))
+	keptPaths, err := filepath.Glob(filepath.Join(victim.DataDirectory, "state.quarantine/1/generation-*/*.[sb]*"))
 	require.NoError(t, err)
 	require.NotEmpty(t, keptPaths)
 	requireCLIFailure(t, "unfinished repair", clustertest.AppendNodeFlags(t, victim, "recover", "--accept-data-loss")...)

@@ -22,7 +22,7 @@ def scenario() -> None:
                  *["INSERT INTO d.t (payload) VALUES " + ",".join(["(RANDOM_BYTES(1000))"] * 20000)] * 4)
     wait_until(lambda: corrupt.query("SHOW DATABASES"), "the follower")
     corrupt.kill(signal.SIGTERM)
-    table = max(corrupt.data_directory.glob("state/generation-*/*.sst"), key=lambda path: path.stat().st_size)
+    table = max(corrupt.data_directory.glob("state/generation-*/*.[sb]*"), key=lambda path: path.stat().st_size)
     content = bytearray(table.read_bytes())
     content[500] ^= 1
     table.write_bytes(content)

@@ -28,7 +28,7 @@ def scenario() -> None:
 
     with open(corrupt.data_directory / "other.data", "wb") as file:
         os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(corrupt.data_directory).free - FREE_BYTES)
-    sizes = {path: path.stat().st_size for path in corrupt.data_directory.glob("state/generation-*/*.sst")}
+    sizes = {path: path.stat().st_size for path in corrupt.data_directory.glob("state/generation-*/*.[sb]*")}
     table = max((path for path in sizes if sizes[path] < 1 << 20), key=sizes.get)
     content = bytearray(table.read_bytes())
     content[500] ^= 1

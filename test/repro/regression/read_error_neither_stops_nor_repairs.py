@@ -18,7 +18,7 @@ def scenario() -> None:
     cluster.start()
     cluster.run("member", "transfer-leader", faulty.address)
 
-    table = max(faulty.data_directory.glob("state/generation-*/*.sst"), key=lambda path: path.stat().st_size)
+    table = max(faulty.data_directory.glob("state/generation-*/*.[sb]*"), key=lambda path: path.stat().st_size)
     tracer = subprocess.Popen(["strace", "-qq", "-f", "-o", "/dev/null", "-p", str(faulty.process.pid), "-P", table, "-e", "trace=pread64",
                                *([] if IS_CONTROL else ["-e", "inject=pread64:error=EIO"])])
     cleanup.callback(tracer.kill)

@@ -25,7 +25,7 @@ def scenario() -> None:
         wait_until(lambda: node.query("SHOW DATABASES"), "the node")
     time.sleep(2)
 
-    table = max(node.data_directory.glob("state/generation-*/*.sst"), key=lambda path: path.stat().st_size)
+    table = max(node.data_directory.glob("state/generation-*/*.[sb]*"), key=lambda path: path.stat().st_size)
     with open(table, "r+b") as file:
         file.seek(50000)
         file.write(b"corrupt")
