@@ -14,10 +14,11 @@ import (
 // Flushes and compactions move large cells to blob files, which later compactions only refer to. Rows and index entries stay in their
 // sstables, so their scans and lookups read no blob file. See journal/large-cell-keys.md.
 
+// blobRewriteCategory is the category with which Pebble creates a blob file that replaces one with garbage.
+const blobRewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
+
 const (
-	// blobRewriteCategory is the category with which Pebble creates a blob file that replaces one with garbage.
-	blobRewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
-	minBlobValueSize                          = 512
+	minBlobValueSize = 512
 	// maxBlobReferenceDepth bounds the blob files among which a scan of large cells alternates.
 	maxBlobReferenceDepth = 100
 	// Blob files are rewritten while more than this share of their values is garbage. For reclaimPeriod after ReclaimSpace, the second applies.

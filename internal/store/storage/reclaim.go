@@ -45,7 +45,7 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 
 // abandon frees the file's space. Pebble closes no file after a failed write, and keeps such a blob file until the next start.
 func (f *compactionFile) abandon() error {
-	err := f.File.Close()
+	err := f.Close()
 	if f.File = (unsyncedFile{vfs.NewMemFile(nil)}); isBlobFile(f.path) {
 		err = errors.Join(err, f.fs.Remove(f.path))
 	}
