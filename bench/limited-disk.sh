@@ -1,37 +1,79 @@
 #!/usr/bin/env bash
-# Runs freight on one node that has a loop device to itself, and prints the commit latency, and the bytes that reach the device for each transaction.
-# /proc/PID/io would overstate them. It needs root, ext4 and the blkio controller of cgroup v1. The device's image is in $TMPDIR.
-# Usage: limited-disk.sh TRANSLOAD DRIVETRAFFIC PORT TRANSACTIONS_PER_SECOND SECONDS WRITE_MIB_PER_SECOND    (0 is no limit)
+# Runs a workload on one server that has a loop device to itself, and prints its rate, its latency, and the traffic of the device for each transaction.
+# /proc/PID/io would overstate that. It needs root, ext4, and the blkio and memory controllers of cgroup v1. The device's image is in $TMPDIR.
+# Usage: limited-disk.sh TRANSLOAD|MYSQLD DRIVETRAFFIC PORT TRANSACTIONS_PER_SECOND SECONDS MIB_PER_SECOND    (0 is no limit)
 set -euo pipefail
-transload=$1 drivetraffic=$2 port=$3 rate=$4 seconds=$5 limit=$6
+server=$1 drivetraffic=$2 port=$3 rate=$4 seconds=$5 limit=$6
+# WORKLOAD is freight, or a test of sysbench, which gets uniform keys. LIMIT_MIB includes the page cache. The disk's limits apply to each direction.
+: "${WORKLOAD:=freight}" "${INITIAL_BYTES:=200000000}" "${LIMIT_MIB:=12288}" "${IOPS:=16000}" "${WARMUP_SECONDS:=20}" "${RUN_COUNT:=1}" "${READ_RATE:=0}" "${PURGE_SHARE:=0}"
 export TRANSLOAD_PASSWORD=limited-disk
-directory=$(mktemp -d) cgroup=/sys/fs/cgroup/blkio/limited-disk-$port
-mkdir "$directory/disk" "$cgroup"
-truncate --size 32G "$directory/image"
+directory=$(mktemp -d) disk_group=/sys/fs/cgroup/blkio/limited-disk-$port
+memory_group=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" {print $3}' /proc/self/cgroup)/limited-disk-$port
+mkdir "$directory/disk" "$disk_group" "$memory_group"
+truncate --size 64G "$directory/image"
 mkfs.ext4 -q -E lazy_itable_init=0,lazy_journal_init=0 "$directory/image"
-device=$(losetup --find --show "$directory/image")
+device=$(losetup --find --show --direct-io=on "$directory/image")
 mount -o discard "$device" "$directory/disk"
-(
-  echo $BASHPID >"$cgroup/cgroup.procs"
-  exec "$transload" upstream --data-dir "$directory/disk/node" --listen "127.0.0.1:$port" --memory "${MEMORY:-6GiB}" --binlog-max-size 256MiB
-) >"$directory/log" 2>&1 &
-node=$!
-trap 'kill -KILL $node; wait $node 2>/dev/null || true; umount "$directory/disk"; losetup --detach "$device"; rmdir "$cgroup"; rm -r "$directory"' EXIT
 
-drive_traffic() { "$drivetraffic" -cluster "127.0.0.1:$port" -seed 7 -bytes 200000000 -rate "$rate" -clients 128 "$@" 2>>"$directory/log"; }
-# read_counters prints the sectors that the device has written, and the node's CPU ticks.
+run_server() {
+  echo $BASHPID >"$disk_group/cgroup.procs"
+  echo $BASHPID >"$memory_group/cgroup.procs"
+  [[ $server == *mysqld ]] || exec "$server" upstream --data-dir "$directory/disk/node" --listen "127.0.0.1:$port" --memory "$((LIMIT_MIB / 2))MiB" --binlog-max-size 256MiB
+  local common=(--no-defaults --user=root --datadir="$directory/disk/data" --socket="$directory/socket" --mysqlx=OFF)
+  echo "ALTER USER root@localhost IDENTIFIED BY '$TRANSLOAD_PASSWORD';
+    CREATE EVENT mysql.purge_binlog ON SCHEDULE EVERY 10 SECOND DO PURGE BINARY LOGS BEFORE NOW();" >"$directory/init.sql"
+  "$server" "${common[@]}" --initialize-insecure
+  exec "$server" "${common[@]}" --init-file="$directory/init.sql" --bind-address=127.0.0.1 --port="$port" --performance-schema=OFF --tls-version= --max-connections=500 \
+    --gtid-mode=ON --enforce-gtid-consistency=ON --sync-binlog=1 --max-binlog-size=256M --innodb-flush-method=O_DIRECT --innodb-redo-log-capacity=1G \
+    --innodb-io-capacity=2000 --innodb-io-capacity-max=20000 --innodb-buffer-pool-size="$((LIMIT_MIB / 2))M" --innodb-buffer-pool-chunk-size=16M --innodb-buffer-pool-instances=4
+}
+server_pid=
+trap 'status=$?; ((status == 0)) || tail -n 20 "$directory/log"; kill -KILL $server_pid || true; wait 2>/dev/null; umount "$directory/disk"; losetup --detach "$device"; rmdir "$disk_group" "$memory_group"; rm -r "$directory"' EXIT
+(run_server) >"$directory/log" 2>&1 &
+server_pid=$!
+
+drive_freight() {
+  "$drivetraffic" -cluster "127.0.0.1:$port" -seed 7 -bytes "$INITIAL_BYTES" -rate "$rate" -clients 128 \
+    -read-rate "$READ_RATE" -read-clients $((READ_RATE > 0 ? 32 : 0)) -purge-share "$PURGE_SHARE" "$@" 2>>"$directory/log"
+}
+drive_sysbench() {
+  sysbench "$WORKLOAD" --mysql-host=127.0.0.1 --mysql-port="$port" --mysql-user=root --mysql-password="$TRANSLOAD_PASSWORD" --mysql-db=freight \
+    --tables=8 --table-size=$((INITIAL_BYTES / 8 / 190)) --rand-type=uniform --percentile=99 "$@" 2>>"$directory/log"
+}
+# run_workload SHARD SECONDS prints the rate and the p99 in ms.
+run_workload() {
+  if [[ $WORKLOAD == freight ]]; then
+    drive_freight -steps run -shard "$1" -duration "$2s" -interval "$2s" | awk -F, '$2 == "commit" && !isPrinted++ {print $3, $5}'
+  else
+    drive_sysbench --threads=128 --rate="$rate" --time="$2" run | awk '/ transactions:/ {rate = substr($3, 2)} /99th percentile/ {print rate, $3}'
+  fi
+}
+# read_counters prints the device's reads, read sectors, writes and written sectors, and the server's CPU ticks.
 read_counters() {
   sync --file-system "$directory/disk"
-  echo "$(awk '{print $7}' "/sys/block/${device#/dev/}/stat") $(awk '{print $14 + $15}' "/proc/$node/stat")"
+  echo "$(awk '{print $1, $3, $5, $7}' "/sys/block/${device#/dev/}/stat") $(awk '{print $14 + $15}' "/proc/$server_pid/stat")"
 }
 
-until grep -q 'node started' "$directory/log"; do kill -0 $node && sleep 0.1; done
-drive_traffic -steps fill
-drive_traffic -steps run -shard 1 -duration "${WARMUP_SECONDS:-20}s" >/dev/null
-echo "$(cat "/sys/block/${device#/dev/}/dev") $((limit << 20))" >"$cgroup/blkio.throttle.write_bps_device"
-before=$(read_counters)
-commits=$(drive_traffic -steps run -shard 2 -duration "${seconds}s" -interval "${seconds}s" | awk -F, '$2 == "commit" {print $3, $4, $5, $6; exit}')
-echo "$commits $before $(read_counters)" | awk -v seconds="$seconds" -v limit="$limit" '{
-  printf "%d MiB/s: %.0f tx/s; commit %.1f ms, p99 %.1f, p99.9 %.1f; %.1f KB written and %.0f us of CPU for each\n",
-    limit, $1, $2, $3, $4, ($7 - $5) * 0.512 / ($1 * seconds), ($8 - $6) * 1e4 / ($1 * seconds)
-}'
+until grep -qE 'node started|ready for connections' "$directory/log"; do kill -0 $server_pid; sleep 0.1; done
+if [[ $WORKLOAD == freight ]]; then
+  drive_freight -steps fill
+else
+  INITIAL_BYTES=100000 drive_freight -steps fill # It creates the database.
+  drive_sysbench --threads=8 prepare >/dev/null
+fi
+echo $((LIMIT_MIB << 20)) >"$memory_group/memory.limit_in_bytes"
+for direction in read write; do
+  echo "$(cat "/sys/block/${device#/dev/}/dev") $((limit << 20))" >"$disk_group/blkio.throttle.${direction}_bps_device"
+  echo "$(cat "/sys/block/${device#/dev/}/dev") $IOPS" >"$disk_group/blkio.throttle.${direction}_iops_device"
+done
+run_workload 1 "$WARMUP_SECONDS" >/dev/null
+for ((run = 1; run <= RUN_COUNT; run++)); do
+  before=$(read_counters)
+  result=$(run_workload $((run + 1)) "$seconds")
+  echo "$result $before $(read_counters) $(df --output=used --block-size=1 "$directory/disk" | tail -n 1)" | awk -v seconds="$seconds" '{
+    count = $1 * seconds
+    printf "%.0f tx/s, p99 %.1f ms; for each: %.1f KB written, %.1f KB read, %.2f writes, %.2f reads, %.0f us of CPU; %.1f GB on disk\n",
+      $1, $2, ($11 - $6) * 0.512 / count, ($9 - $4) * 0.512 / count, ($10 - $5) / count, ($8 - $3) / count, ($12 - $7) * 1e4 / count, $13 / 1e9
+  }'
+done
+[[ $WORKLOAD != freight || -z ${CHECKS_ROWS:-} ]] || drive_freight -steps check

@@ -333,3 +333,19 @@ func (f prefetchCountingFile) Prefetch(_, length int64) error {
 	}
 	return nil
 }
+
+func TestBlobFilesThatASnapshotKeepsCountAsObsoleteData(t *testing.T) {
+	t.Parallel()
+	table := openWideTable(t, vfs.NewMem(), "db", nil)
+	defer table.Close()
+	table.writeRows(1, 2000, 1, false)
+	snapshot, drop := table.NewSnapshot(), table.NewBatch(0)
+	for _, span := range AppendLargeCellSpans([]logentry.Span{{Start: encodeRowKey(1), End: encodeRowKey(2)}}) {
+		require.NoError(t, drop.DeleteRange(span.Start, span.End))
+	}
+	require.NoError(t, errors.Join(table.Commit(drop), table.ReclaimSpace(t.Context())))
+	pinnedBytes := table.GetStatistics().ObsoleteBytes
+	require.NoError(t, snapshot.Close())
+	require.Greater(t, pinnedBytes, int64(3e6))
+	table.reclaimUntil(func() bool { return len(table.listBlobPaths()) == 0 })
+}

@@ -28,7 +28,7 @@ type DB struct {
 	pacer            *pacer
 	blobs            *blobPolicy
 	separation       separationRegistry
-	// unreclaimedBytes is the size of the largest key range that the last ReclaimSpace lacked the space to compact.
+	// unreclaimedBytes is the size of the largest key range that the last ReclaimSpace could not free.
 	unreclaimedBytes atomic.Uint64
 	// rows is nil without Options.CachesRows, and after ReleaseRowCache.
 	rows atomic.Pointer[rowCache]

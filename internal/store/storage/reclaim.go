@@ -72,6 +72,7 @@ func (d *DB) ReclaimSpace(ctx context.Context) error {
 			return err
 		}
 		// Pebble drops the tombstones of the last level by itself.
+		lastLevel := levels[len(levels)-1]
 		levels = levels[:len(levels)-1]
 		if len(attempted) == 0 {
 			for _, table := range slices.Concat(levels...) {
@@ -83,8 +84,9 @@ func (d *DB) ReclaimSpace(ctx context.Context) error {
 			return table.Properties.NumDeletions > 0 && table.LargestSeqNum <= sequenceLimit && !attempted[table.FileNum]
 		})
 		if len(tables) == 0 {
-			d.unreclaimedBytes.Store(unreclaimedBytes)
-			return nil
+			pinnedBytes, err := d.measureDeletedBlobs(lastLevel)
+			d.unreclaimedBytes.Store(max(unreclaimedBytes, pinnedBytes))
+			return err
 		}
 		for _, table := range tables {
 			attempted[table.FileNum] = true
@@ -99,6 +101,22 @@ func (d *DB) ReclaimSpace(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// measureDeletedBlobs returns the size of the tables of lastLevel that have blob files and a range deletion, which only
+// a snapshot keeps there. Pebble's estimate of deleted bytes omits those files.
+func (d *DB) measureDeletedBlobs(lastLevel []pebble.SSTableInfo) (size uint64, err error) {
+	hasRangeDeletion := map[uint64]bool{}
+	for _, table := range lastLevel {
+		hasRangeDeletion[uint64(table.FileNum)] = table.Properties.NumRangeDeletions > 0
+	}
+	tables, _, err := d.listLiveFiles()
+	for _, table := range tables {
+		if hasRangeDeletion[table.number] && len(table.blobs) > 0 {
+			size += table.size
+		}
+	}
+	return size, err
 }
 
 // selectDisjointTables returns the eligible tables of the first level that has any, but only one of level 0, whose tables overlap.
