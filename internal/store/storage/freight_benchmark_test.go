@@ -34,6 +34,8 @@ const (
 	trackingEventsByOrder
 )
 
+var tableIDs = []uint32{customers, orders, orderLines, shipments, trackingEvents}
+
 const fullOrderCount, transactionsPerHour = 78_400_000, 6000 * 3600
 
 var simulatedHourCount = flag.Int64("freight-hours", 6, "hours of traffic that BenchmarkFreightWrites simulates")
@@ -64,6 +66,7 @@ func BenchmarkFreightWrites(b *testing.B) {
 				r := &freightReplay{B: b, workload: workload, random: rand.New(rand.NewPCG(1, 2)), versions: map[string]int64{}}
 				r.loadRows(form == "separated")
 				r.measureTraffic()
+				r.checkRows()
 				require.NoError(b, r.db.Close())
 			})
 		}
@@ -114,7 +117,7 @@ func (r *freightReplay) loadRows(separatesRows bool) {
 	for indexID := customers; indexID <= trackingEventsByOrder; indexID++ {
 		for _, key := range listInitialKeys(indexID) {
 			var row []byte
-			if slices.Contains([]uint32{customers, orders, orderLines, shipments, trackingEvents}, indexID) {
+			if slices.Contains(tableIDs, indexID) {
 				row = r.buildRow(key)
 			}
 			require.NoError(r, writer.Set(key, row))
@@ -230,6 +233,19 @@ func (r *freightReplay) measureTraffic() {
 	r.ReportMetric(float64(after.TableBytes)*divisor/1e9, "stored-GB")
 	r.ReportMetric(float64(len(paths)), "files")
 	r.ReportMetric(float64(after.ReadAmplification), "sorted-runs")
+}
+
+func (r *freightReplay) checkRows() {
+	for _, indexID := range tableIDs {
+		iterator, err := r.db.NewIterator(encodeRowKey(indexID), encodeRowKey(indexID+1))
+		require.NoError(r, err)
+		for iterator.Next() {
+			if !bytes.Equal(iterator.Value(), r.buildRow(iterator.Key())) {
+				r.Fatalf("key %x has another row than was written; error: %v", iterator.Key(), iterator.Err())
+			}
+		}
+		require.NoError(r, iterator.Close())
+	}
 }
 
 // readCountingFS adds the bytes that are read to byteCount.
