@@ -72,6 +72,8 @@ type connection struct {
 	// isAheadOfNode is true if the session has local reads, and may have read a state on the leader that this node lacks.
 	isAheadOfNode     bool
 	packetReservation packetReservation
+	// wrongPredictionTime is when a link last closed before the leader had verified a predicted UPDATE.
+	wrongPredictionTime time.Time
 	// remote is the session on the leader, or nil.
 	remote   *remoteSession
 	encoder  wire.ResultEncoder

@@ -11,6 +11,7 @@ import (
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/mysql/wire"
+	"github.com/transload/transload/internal/sql/engine"
 )
 
 // forwardedSession is the leader's end of a link. Closing the link rolls back its transaction and releases its locks.
@@ -63,7 +64,7 @@ func (r *requestReceiver) interceptMessage(l *link, kind messageKind) bool {
 	r.requestMutex.Lock()
 	defer r.requestMutex.Unlock()
 	switch {
-	case (kind == messageRequest || kind == messageProvenRequest) && (r.requestCtx == nil || r.requestCtx.Err() != nil):
+	case (kind == messageRequest || kind == messageProvenRequest || kind == messagePredictedRequest) && (r.requestCtx == nil || r.requestCtx.Err() != nil):
 		r.requestCtx, r.cancelRequest = context.WithCancel(l.ctx)
 	case kind == messageCancel && r.cancelRequest != nil:
 		r.cancelRequest()
@@ -93,11 +94,15 @@ func (r *requestReceiver) getRequestContext() context.Context {
 
 // serveRequest returns an error if the link must close.
 func (f *forwardedSession) serveRequest() error {
-	kind, body, err := f.receiveAnyOf(messageRequest, messageProvenRequest)
+	kind, body, err := f.receiveAnyOf(messageRequest, messageProvenRequest, messagePredictedRequest)
 	if err != nil {
 		return err
 	}
 	proof, body := splitTermProof(kind, body)
+	var predicted *engine.Result
+	if kind == messagePredictedRequest {
+		predicted, body = splitPrediction(body)
+	}
 	if len(body) == 0 {
 		return io.EOF
 	}
@@ -125,8 +130,11 @@ func (f *forwardedSession) serveRequest() error {
 	readOnlyTransaction := engine.GetReadOnlyTransaction()
 	f.session.hasCommitted, f.session.trackedGTIDs = false, ""
 	f.session.hasEndedTransaction = false
-	reply, err := f.execute(&received)
+	reply, err := f.execute(&received, predicted != nil)
 	reply.hasEndedTransaction, reply.cost = f.session.hasEndedTransaction, engine.TakeCost()
+	if predicted != nil {
+		return f.verifyPrediction(*predicted, reply.result, err)
+	}
 	if failpoint.Enabled && f.session.hasCommitted {
 		failpoint.Trigger("after-forwarded-commit")
 	}
@@ -147,6 +155,9 @@ func (f *forwardedSession) serveRequest() error {
 		}
 		f.stateVersion = version
 	}
+	if err := f.queuePredictionBasis(); err != nil {
+		return err
+	}
 	return f.link.sendMessage(reply.append(f.link.beginMessage(messageResponse)))
 }
 
@@ -162,7 +173,7 @@ func (f *forwardedSession) parseRequest(received *request) (statement, error) {
 	return parsed, err
 }
 
-func (f *forwardedSession) execute(received *request) (reply response, err error) {
+func (f *forwardedSession) execute(received *request, isPredicted bool) (reply response, err error) {
 	ctx := f.getRequestContext()
 	if received.beginsTransaction {
 		if err := f.executeDeferredBegin(ctx); err != nil {
@@ -186,6 +197,7 @@ func (f *forwardedSession) execute(received *request) (reply response, err error
 		Packets: f, Capabilities: wire.Capabilities(owner.Capabilities), Binary: parsed.isPrepared,
 		Status: getStatusFlags(session.Autocommit(), session.InTransaction(), session.GetTransactionState().IsReadOnly, mode),
 	}
+	f.describeForwardedStatement(&parsed, isPredicted)
 	owner.beginStatement(&parsed)
 	reply.result, err = f.session.execute(ctx, &parsed, &f.encoder)
 	owner.end(session.GetCurrentDatabase(), statementOutcome{})

@@ -98,6 +98,8 @@ var (
 	planCacheMetric    = newDescription("plan_cache_bytes", "Estimated size of the cached syntax trees and plans.")
 	durationMetric     = newDescription("statement_duration_seconds", "Duration of the statements of this node's clients.")
 	forwardedMetric    = newDescription("forwarded_statements_total", "Statements that this node sent to the leader.")
+	predictedMetric    = newDescription("predicted_statements_total", "Forwarded statements that this node answered without waiting for the leader.")
+	mispredictedMetric = newDescription("mispredicted_statements_total", "Predicted statements that had another outcome on this leader, and rolled their transaction back.")
 	errorsMetric       = newDescription("statement_errors_total", "Statements that ended with an error.", "error")
 )
 
@@ -116,6 +118,8 @@ func (s *Server) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(rejectedMetric, prometheus.CounterValue, float64(s.rejectedConnectionCount.Load()))
 	metrics <- prometheus.MustNewConstMetric(failedLoginsMetric, prometheus.CounterValue, float64(s.failedLoginCount.Load()))
 	metrics <- prometheus.MustNewConstMetric(forwardedMetric, prometheus.CounterValue, float64(total.forwardedCount))
+	metrics <- prometheus.MustNewConstMetric(predictedMetric, prometheus.CounterValue, float64(s.predictions.count.Load()))
+	metrics <- prometheus.MustNewConstMetric(mispredictedMetric, prometheus.CounterValue, float64(s.predictions.wrongCount.Load()))
 	planCache := s.config.Engine.GetPlanCacheStatus()
 	metrics <- prometheus.MustNewConstMetric(planBuildsMetric, prometheus.CounterValue, float64(planCache.BuildCount))
 	metrics <- prometheus.MustNewConstMetric(planCacheMetric, prometheus.GaugeValue, float64(planCache.ByteCount))

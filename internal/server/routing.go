@@ -76,6 +76,10 @@ func (c *connection) route(ctx context.Context, parsed *statement) (result engin
 		}
 		fallthrough
 	case routing.RemoteSession:
+		if result, isPredicted := c.predictStatement(ctx, parsed); isPredicted {
+			c.server.predictions.count.Add(1)
+			return result, true, nil
+		}
 		result, err = c.forward(ctx, parsed)
 		return result, true, err
 	case routing.LocalThenLeader:

@@ -19,7 +19,7 @@ const commitLockKey = globalLockKey + "commit"
 // lockGlobally waits for the global read lock of other sessions. A statement only passes it, once;
 // a commit holds it off until the transaction is ordered.
 func (t *Transaction) lockGlobally(ctx context.Context, isCommit bool) error {
-	if !isCommit && (t.statement.hasPassedGlobalLock || t.scope.table.globalReadLockCount.Load() == 0) {
+	if !isCommit && (t.statement.hasPassedGlobalLock || t.options.Session.forwarded.IsPredicted || t.scope.table.globalReadLockCount.Load() == 0) {
 		t.statement.hasPassedGlobalLock = true
 		return nil
 	}

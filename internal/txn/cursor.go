@@ -149,6 +149,9 @@ func (c *Cursor) Next(ctx context.Context) bool {
 		if err == nil && !c.options.ForWrite {
 			err = c.transaction.confirmReads(ctx)
 		}
+		if found && err == nil {
+			c.transaction.shareLockedRow(c.primaryKey, c.row, c.options.ReadOptions)
+		}
 	default:
 		if c.row = nil; c.options.Lock != LockNone {
 			// A locking read of a temporary table promises keys that stay valid.

@@ -15,10 +15,14 @@ import (
 // protects only the statement's answer. If the same answer follows from the committed version of the
 // row, the client learns nothing uncommitted, and the wait moves to Transaction.deferredDependency.
 
-var errOutsideDryRun = errors.New("a dry run may only read and change its one row")
+// ErrOutsideDryRun ends a dry run. No client sees it.
+var ErrOutsideDryRun = errors.New("a dry run may only read and change its one row")
 
-// dryRunRow is the committed version of the row that a dry run runs on.
-type dryRunRow struct{ key, row []byte }
+// dryRunRow is the row that a dry run runs on: its committed version, or the first row of prediction that the statement reads.
+type dryRunRow struct {
+	key, row   []byte
+	prediction *Prediction
+}
 
 // TryCommittedVersion may spare EndStatement its wait for a pending row. Call it after a successful
 // statement that has no effect other than on rows.
@@ -74,15 +78,18 @@ func (t *Transaction) restoreDependency() {
 }
 
 func (r *dryRunRow) getRow(key []byte) ([]byte, error) {
-	if !bytes.Equal(key, r.key) {
-		return nil, errOutsideDryRun
+	if r.prediction != nil && r.key == nil {
+		r.key, r.row = bytes.Clone(key), r.prediction.Rows[string(key)]
+	}
+	if !bytes.Equal(key, r.key) || r.row == nil {
+		return nil, ErrOutsideDryRun
 	}
 	return r.row, nil
 }
 
-// checkUpdate refuses an update whose outcome would depend on other rows.
-func (r *dryRunRow) checkUpdate(table *catalog.Table, key []byte, after rowcodec.Row) error {
-	encoded, err := r.getRow(key)
+// checkDryRunUpdate refuses an update whose outcome would depend on other rows, and a predicted one that could wait for a gap.
+func (t *Transaction) checkDryRunUpdate(table *catalog.Table, key []byte, after rowcodec.Row) error {
+	encoded, err := t.dryRun.getRow(key)
 	if err != nil {
 		return err
 	}
@@ -91,9 +98,12 @@ func (r *dryRunRow) checkUpdate(table *catalog.Table, key []byte, after rowcodec
 		return err
 	}
 	for _, index := range table.ListStoredIndexes() {
-		if index.Unique && !rowcodec.EqualParts(index, before, after) {
-			return errOutsideDryRun
+		if (index.Unique || t.IsPredicting()) && !rowcodec.EqualParts(index, before, after) {
+			return ErrOutsideDryRun
 		}
+	}
+	if t.IsPredicting() {
+		return t.recordPredictedUpdate(table, before, after)
 	}
 	return nil
 }

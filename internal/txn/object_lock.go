@@ -45,7 +45,7 @@ func (l TableLock) isRedefined(earlier, current *catalog.Catalog) bool {
 // LockObject excludes DDL on a view or stored function until the transaction ends. It returns ErrSchemaChanged if object is outdated.
 func (t *Transaction) LockObject(ctx context.Context, object *catalog.Object) error {
 	if t.dryRun != nil {
-		return errOutsideDryRun
+		return ErrOutsideDryRun
 	}
 	if err := t.openScope(); err != nil {
 		return t.handleError(err)

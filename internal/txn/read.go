@@ -96,6 +96,7 @@ func (t *Transaction) GetRowOrOutline(ctx context.Context, table *catalog.Table,
 		if err != nil {
 			return nil, t.handleError(err)
 		}
+		t.shareLockedRow(primaryKey, row, options)
 		return row, nil
 	}
 	if row, isChanged := findChange(t.changes.store, primaryKey); isChanged || t.changes.getError() != nil {

@@ -149,7 +149,7 @@ func (t *Transaction) LockForRead(ctx context.Context, names []TableLock, isReta
 	}
 	session.truncateReadLocks(lockCount)
 	if t.dryRun != nil {
-		return errOutsideDryRun
+		return ErrOutsideDryRun
 	}
 	granted, err := t.waitForUnlock(ctx, slices.Clone(names))
 	if err != nil {

@@ -53,6 +53,7 @@ func (t *Transaction) RollbackTo(mark Mark) {
 		t.changes.truncate(mark.count)
 		t.scope.changeCount.Store(int64(mark.count))
 		t.lastRead.key = nil
+		t.lockedRows.withdrawAllRows()
 		t.restoreDependency()
 	}
 }

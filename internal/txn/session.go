@@ -47,6 +47,7 @@ type Session struct {
 	shared *SharedSnapshot
 	// termProof is the argument of SetTermProof.
 	termProof commit.TermProof
+	forwarded ForwardedStatement
 	// transaction is the open transaction that DescribeTransaction reports, or nil.
 	transaction      atomic.Pointer[Transaction]
 	transactionCount uint32

@@ -26,6 +26,8 @@ type SharedSnapshot struct {
 	Refresh func(context.Context) bool
 	// UsedObjects collects the views and stored functions of the reading node's reads, for ReportSharedReads.
 	UsedObjects []catalog.ObjectKey
+	// Prediction is nil for a plain read. The other fields are zero otherwise.
+	Prediction *Prediction
 }
 
 // ShareSnapshot returns what the transaction's next plain read depends on, or nil if that read must run here.

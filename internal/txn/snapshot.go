@@ -19,7 +19,7 @@ import (
 // START TRANSACTION WITH CONSISTENT SNAPSHOT does. The transaction closes the view.
 func (t *Transaction) Snapshot(ctx context.Context) (view *statemachine.View, err error) {
 	if t.dryRun != nil {
-		return nil, errOutsideDryRun
+		return nil, ErrOutsideDryRun
 	}
 	if t.err != nil {
 		return nil, t.err

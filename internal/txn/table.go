@@ -26,6 +26,9 @@ type tableState struct {
 // CatalogForWrite returns the catalog for a statement that writes or locks rows. It takes no
 // snapshot and does not wait. On a node that is not the leader, its error wraps commit.ErrNotLeader.
 func (t *Transaction) CatalogForWrite() (*catalog.Catalog, error) {
+	if prediction := t.options.Session.getPrediction(); prediction != nil {
+		return t.beginPrediction(prediction)
+	}
 	if err := t.openScope(); err != nil {
 		return nil, t.handleError(err)
 	}
@@ -89,7 +92,7 @@ func (t *Transaction) findTable(id uint32) *tableState {
 // openTable takes the table's intention lock for row locks of the given mode.
 func (t *Transaction) openTable(ctx context.Context, table *catalog.Table, mode LockMode) (*tableState, error) {
 	if t.dryRun != nil {
-		return nil, errOutsideDryRun
+		return nil, ErrOutsideDryRun
 	}
 	if err := t.openScope(); err != nil {
 		return nil, err
@@ -194,6 +197,9 @@ func (t *Transaction) unlockRow(granted grant) {
 		if t.recordedGrants != nil {
 			*t.recordedGrants = slices.DeleteFunc(*t.recordedGrants, func(other grant) bool { return other == granted })
 		}
+	}
+	if len(t.lockedRows.keys) > 0 {
+		t.lockedRows.withdrawRow([]byte(granted.lock.key))
 	}
 	if granted.lock.key == string(t.lastRead.key) {
 		t.lastRead.key = nil

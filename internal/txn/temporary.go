@@ -59,7 +59,7 @@ func (s *Session) dropTemporaryTables() {
 // openTemporaryTable fails if a function that the statement calls has dropped the table.
 func (t *Transaction) openTemporaryTable(definition *catalog.Table) (*TemporaryTable, error) {
 	if t.dryRun != nil {
-		return nil, errOutsideDryRun
+		return nil, ErrOutsideDryRun
 	}
 	t.hasUsedTable = true
 	if table := t.options.Session.FindTemporaryTable(definition); t.err != nil || table != nil && table.definition == definition {

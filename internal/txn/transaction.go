@@ -102,8 +102,9 @@ type Transaction struct {
 	// deferredDependency is the last pending transaction that the changes derive from although no
 	// answer has depended on it yet. A read that could show those changes waits for it.
 	deferredDependency *commit.Future
-	// dryRun is nil except during TryCommittedVersion.
+	// dryRun is nil except during TryCommittedVersion and a Prediction.
 	dryRun               *dryRunRow
+	lockedRows           lockedRowLog
 	savepoints           []savepoint
 	clientStatementStart Mark
 	statement            statementState

@@ -97,7 +97,7 @@ func (t *Transaction) UpdateAndCheck(ctx context.Context, table *catalog.Table, 
 		return err
 	}
 	if t.dryRun != nil {
-		if err := t.dryRun.checkUpdate(table, primaryKey, after); err != nil || checks.AfterWrite == nil {
+		if err := t.checkDryRunUpdate(table, primaryKey, after); err != nil || checks.AfterWrite == nil {
 			return err
 		}
 		return checks.AfterWrite()
@@ -244,6 +244,7 @@ func (w *rowWrite) execute(ctx context.Context, checks ForeignKeyChecks) error {
 		change.Key, change.Before = w.newKey, nil
 	}
 	t.changes.add(change, size)
+	t.lockedRows.withdrawRow(w.oldKey)
 	t.scope.changeCount.Store(int64(t.changes.count))
 	w.state.hasChanges, w.state.hasNewEntries, t.lastRead.key = true, w.state.hasNewEntries || len(newEntries) > 0, nil
 	return t.spillIfLarge()

@@ -65,17 +65,22 @@ func (s followerServer) countWaitingSessions(t *testing.T) int {
 	return s.ReadMetric(s.leader, "transload_sql_lock_waiters")
 }
 
-func TestTransactionsThroughAFollower(t *testing.T) {
-	t.Parallel()
+// startFollowerServer also returns a function that runs a subtest in the empty database test.
+func startFollowerServer(t *testing.T) (s followerServer, runInEmptyDatabase func(name string, body func(*testing.T))) {
 	cluster := clustertest.Start(t, 3, "--election-timeout=2s")
-	s := followerServer{cluster, cluster.Leader(), cluster.Followers()[0]}
+	s = followerServer{cluster, cluster.Leader(), cluster.Followers()[0]}
 	root := clustertest.Connect(t, s.leader.Endpoint, "")
-	runInEmptyDatabase := func(name string, body func(*testing.T)) {
+	return s, func(name string, body func(*testing.T)) {
 		t.Run(name, func(t *testing.T) {
 			clustertest.Execute(t, root, "DROP DATABASE IF EXISTS test", "CREATE DATABASE test")
 			body(t)
 		})
 	}
+}
+
+func TestTransactionsThroughAFollower(t *testing.T) {
+	t.Parallel()
+	s, runInEmptyDatabase := startFollowerServer(t)
 	runInEmptyDatabase("plain reads stay on the follower", s.checkReadPlacement)
 	runInEmptyDatabase("both nodes read one snapshot", s.checkSnapshotUnderWrites)
 	runInEmptyDatabase("handlers do not catch the need for the leader", s.checkHandlers)

@@ -8,6 +8,7 @@ import (
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/txn"
 	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
@@ -123,8 +124,12 @@ func (c *rowChange) IgnoresErrors() bool { return c.ignoresErrors }
 
 // Execute implements Statement.
 func (c *rowChange) Execute(ctx *expression.Context, writer *Writer) (Outcome, error) {
+	isRepeatable := c.pureTarget != nil && len(writer.Catalog.Triggers(c.pureTarget)) == 0
+	if !isRepeatable && writer.Transaction.IsPredicting() {
+		return Outcome{}, txn.ErrOutsideDryRun
+	}
 	outcome, err := c.changeRows(ctx, writer)
-	if err == nil && c.pureTarget != nil && len(writer.Catalog.Triggers(c.pureTarget)) == 0 && !writer.Host.HasWarnings() {
+	if err == nil && isRepeatable && !writer.Host.HasWarnings() {
 		writer.Transaction.TryCommittedVersion(ctx, func() bool {
 			defer writer.Host.ClearWarnings()
 			repeated, err := c.changeRows(ctx, writer)

@@ -89,6 +89,8 @@ type Session struct {
 	executionTimer *time.Timer
 	// sleepDeadline is when executionTimer expires, if that ends a SLEEP without failing the statement. Otherwise it is zero.
 	sleepDeadline time.Time
+	// clockOffset is zero except during PredictUpdate.
+	clockOffset time.Duration
 
 	locks        *txn.Session
 	lockedTables ddlexec.LockedTables
@@ -142,7 +144,7 @@ func (s *Session) Close() {
 // NewContext returns the context of one statement, and sets its time.
 func (s *Session) NewContext(ctx context.Context) *expression.Context {
 	if s.values.Now, s.values.RowNumber = s.settings.FixedTime, 1; s.values.Now.IsZero() {
-		s.values.Now = time.Now().Truncate(time.Microsecond)
+		s.values.Now = time.Now().Add(s.clockOffset).Truncate(time.Microsecond)
 	}
 	return &expression.Context{Context: ctx, State: &s.values}
 }

@@ -33,6 +33,8 @@ const (
 	FeatureLargeCellKeys Feature = 12
 	// FeatureTermProofs: every leader accepts a forwarded request with a consensus.TermProof.
 	FeatureTermProofs Feature = 12
+	// FeaturePredictedStatements: every member sends and accepts the messages of statements that a follower answers itself.
+	FeaturePredictedStatements Feature = 12
 	// FeatureManagedReverseStream: every member keeps state.Fence.ChannelControl, and obeys binlogserver.ReverseLimitRecordName.
 	FeatureManagedReverseStream Feature = 12
 	// FeatureMariaDBSource: every member reads MariaDB's binlog, keeps the record's fields for it, and applies the reverse stream to it.
