@@ -97,7 +97,10 @@ func EndStatement(ctx context.Context) {
 	}
 }
 
-func (t *task) stopSlotTimer() (holdsSlot bool) { return t.slotTimer != nil && t.slotTimer.Stop() }
+func (t *task) stopSlotTimer() (holdsSlot bool) {
+	holdsSlot, t.slotTimer = t.slotTimer != nil && t.slotTimer.Stop(), nil
+	return holdsSlot
+}
 
 func (t *task) releaseSlot() {
 	if t.stopSlotTimer() {

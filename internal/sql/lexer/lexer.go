@@ -233,7 +233,12 @@ func (l *Lexer) scanNumber() Kind {
 
 func (l *Lexer) scanQuoted(kind Kind, hasEscapes bool) Kind {
 	quote := l.text[l.offset]
-	for offset := l.offset + 1; offset < len(l.text); offset++ {
+	start := l.offset + 1
+	// Most strings have no escape, and IndexByte finds their end many times faster than the loop.
+	if length := strings.IndexByte(l.text[start:], quote); length > 0 && !l.mode.IsShiftJIS && strings.IndexByte(l.text[start:start+length], '\\') < 0 {
+		start += length
+	}
+	for offset := start; offset < len(l.text); offset++ {
 		switch character := l.text[offset]; {
 		case character == '\\' && hasEscapes, character == quote && offset+1 < len(l.text) && l.text[offset+1] == quote,
 			character >= 0x80 && l.mode.startsWithDoubleByte(l.text[offset:]):
