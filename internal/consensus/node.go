@@ -88,6 +88,8 @@ type Node struct {
 	slowDiskHandover atomic.Pointer[slowDiskHandover]
 	// health is nil before the first assessment.
 	health atomic.Pointer[healthAssessment]
+	// capacity is the published value of report.capacity.
+	capacity atomic.Uint64
 	// verification is nil unless the node is verifying its directory.
 	verification atomic.Pointer[pendingVerification]
 	waiver       atomic.Pointer[waiver]

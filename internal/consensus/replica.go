@@ -114,6 +114,7 @@ func (n *Node) runReplica(voteFloor *entryID) (*replica, error) {
 	running.startWorker(running.monitorHealth)
 	running.startWorker(running.handOverWhileUnhealthy)
 	running.startWorker(running.monitorLeaderZone)
+	running.startWorker(running.monitorLeaderCapacity)
 	running.startWorker(running.monitorUnexpectedPeers)
 	running.startWorker(running.maintainIdentity)
 	running.startWorker(running.delegateStalledReads)

@@ -69,6 +69,14 @@ func (s *Server) PauseTransactions(ctx context.Context) {
 	s.tryPause(ctx, epoch, math.MaxInt64)
 }
 
+// HasLongTransactions reports whether a session has a transaction or locks on this leader for which PauseTransactions would not wait.
+func (s *Server) HasLongTransactions() bool {
+	return slices.ContainsFunc(append(s.processes.list(), s.lockDelegates.list()...), func(p *process) bool {
+		startTime := time.Duration(p.leaderActivity.startTime.Load())
+		return startTime != 0 && time.Since(s.startTime)-startTime >= s.config.DrainTimeout
+	})
+}
+
 // tryPause ends the pause and reports false if a short transaction is still open after timeout.
 func (s *Server) tryPause(ctx context.Context, epoch *commit.Epoch, timeout time.Duration) bool {
 	pause, resume := context.WithCancel(epoch.Context())

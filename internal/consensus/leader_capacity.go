@@ -1,0 +1,96 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/transload/transload/internal/base/poll"
+)
+
+// The leader does about twice the work of a follower. When its processors are nearly saturated, it therefore hands over to a voter
+// with much more capacity. See journal/leader-capacity.md.
+
+const (
+	// minimumCapacityRatio exceeds the noise of the estimates of equal machines.
+	minimumCapacityRatio = 1.4
+	saturatedUtilization = 0.6
+	// capacityConfirmationCount is the number of consecutive comparisons, one in each election timeout, that a handover needs.
+	capacityConfirmationCount = 10
+	// A member that has handed over reports no more than its capacity as the leader for capacityRetention. So if leading itself
+	// lowers the capacity of each member in turn, the leadership stops moving.
+	capacityRetention relativeDuration = 7200
+	// capacityRetryDelay follows an attempt that may have paused the clients.
+	capacityRetryDelay relativeDuration = 120
+)
+
+func (r *replica) monitorLeaderCapacity() error {
+	node, timeout := r.node, r.node.config.ElectionTimeout
+	var leadingCapacity uint64
+	var retentionEnd, retryTime time.Time
+	for confirmationCount, commitIndex := 0, uint64(0); poll.Sleep(r.ctx, timeout) == nil; commitIndex = node.reads.loadCommitIndex() {
+		estimate, current, now := node.config.MeasureCapacity(), node.views.load(), time.Now()
+		if node.capacity.Store(estimate.Capacity); now.Before(retentionEnd) {
+			node.capacity.Store(min(estimate.Capacity, leadingCapacity))
+		}
+		var successorIDs []uint64
+		if current.isEstablishedLeader() && estimate.Utilization >= saturatedUtilization {
+			successorIDs = node.listFasterVoterIDs(current, estimate.Capacity, commitIndex)
+		}
+		if confirmationCount++; len(successorIDs) == 0 {
+			confirmationCount = 0
+		}
+		if confirmationCount < capacityConfirmationCount || now.Before(retryTime) || node.hasRecentBulkFile() || node.config.HasLongTransactions() {
+			continue
+		}
+		retryTime = now.Add(capacityRetryDelay.scale(timeout))
+		if err := r.transferToFasterVoter(current, successorIDs); err != nil {
+			node.logger.Info("postponing the handover to a member with more processor capacity", "cause", err)
+		} else {
+			leadingCapacity, retentionEnd = estimate.Capacity, now.Add(capacityRetention.scale(timeout))
+		}
+	}
+	return nil
+}
+
+// listFasterVoterIDs returns the voters that have minimumCapacityRatio times ownCapacity and nearly the most, and that no other
+// check would depose again.
+func (n *Node) listFasterVoterIDs(current *view, ownCapacity, commitIndex uint64) (ids []uint64) {
+	const tolerance = 0.9
+	healthyIDs, ownRank := n.listHealthyVoterIDs(commitIndex), current.configuration.GetZoneRank(n.config.Zone)
+	candidates := slices.DeleteFunc(n.listReachablePeers(), func(other reachablePeer) bool {
+		return !slices.Contains(healthyIDs, other.ID) || other.health.level != healthNormal || current.configuration.GetZoneRank(other.Zone) > ownRank
+	})
+	minimum := minimumCapacityRatio * float64(ownCapacity)
+	for _, other := range candidates {
+		minimum = max(minimum, tolerance*float64(other.capacity))
+	}
+	for _, other := range candidates {
+		if float64(other.capacity) >= minimum {
+			ids = append(ids, other.ID)
+		}
+	}
+	return ids
+}
+
+func (r *replica) transferToFasterVoter(current *view, successorIDs []uint64) error {
+	node, successorID := r.node, raft.None
+	err := r.runInLoop(current.leadership, func() {
+		successorID = r.selectSuccessor(func(voter Member) bool { return slices.Contains(successorIDs, voter.ID) })
+	})
+	successor, isFound := current.configuration.FindByID(successorID)
+	if err != nil || !isFound {
+		return cmp.Or(err, errors.New("no such voter is replicating"))
+	}
+	ctx, endAttempt := context.WithCancel(r.ctx)
+	defer endAttempt()
+	if err := node.prepareOptionalTransfer(ctx, current, successor); err != nil {
+		return err
+	}
+	node.logger.Info("handing leadership over to a member with more processor capacity", "successor", successor.PeerAddress)
+	return node.transferLeadership(ctx, successorID)
+}
