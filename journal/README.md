@@ -175,6 +175,8 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [What the leader spends on client traffic](leader-load.md)
 - [The target's traffic with clients on all nodes](spread-traffic.md)
 - [Preparing entries before their apply](prepared-apply.md)
+- [Statements that a follower answers itself](predicted-statements.md)
+- [The leader on the fastest machine](leader-capacity.md)
 - [Mixed traffic on separate machines](traffic-on-separate-machines.md)
 - [The cost of a statement, and why linearizable point reads miss their target](point-reads.md)
 - [Admission control](admission-control.md)
