@@ -221,12 +221,12 @@ func newThrottleCommand() *cobra.Command {
 func newRecopyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "recopy",
-		Short:   "Copy some tables from the source again, while the others keep following",
+		Short:   "Copy the rows that differ from the source again, in some tables or in all",
 		Example: "  transload migrate recopy --cluster db1:4000 --tables shop.orders,shop.items",
 	}
 	var request migration.RecopyRequest
 	command.Flags().Var((*nameList)(&request.Tables), "tables", "`names` of tables and views, each as DATABASE.TABLE; their cascades add further tables")
-	requireFlags(command, "tables")
+	addAllFlag(command, &request, "compare everything at the source's present position, and copy what differs, as after a purge of its binlog; reads fail meanwhile")
 	return newRemoteCommand(command, func(ctx context.Context, session *remote) error {
 		return callAndPrint(ctx, session, admin.RecopyTables, request, printMigrationStatus)
 	})

@@ -71,7 +71,7 @@ func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Ep
 	})
 	c.reverse = reverse.New(c.store, reverse.Config{
 		Transactions: config.Transactions, SQLAddress: config.SQLAddress, PurgedGTIDSet: config.PurgedGTIDSet, ListPeerSQLAddresses: config.ListPeerSQLAddresses,
-		NewReplicaRules: config.Engine.NewReplicaRules, ReportRetry: c.switchTask.setRetryError,
+		NewReplicaRules: config.Engine.NewReplicaRules, Evaluator: config.Evaluator, Throttle: throttle, ReportRetry: c.switchTask.setRetryError,
 		ListDifferingTables: func(current *state.Record) (source.TableNames, error) {
 			return comparison.ListDifferingTables(c.machine.State(), current)
 		},

@@ -225,6 +225,8 @@ func (s ChannelState) GetError() error {
 		return nil
 	case s.ApplierError != "":
 		return errors.New(s.ApplierError)
+	case s.IsRejected() && (s.ReceiverError == "" || strings.Contains(s.ReceiverError, "purged required")): // A server without its message files has no text.
+		return errors.New(cmp.Or(s.ReceiverError, "error 1236") + ". If all nodes have purged transactions that the source lacks, run `transload migrate resend --all`")
 	case s.ReceiverError != "":
 		return errors.New(s.ReceiverError)
 	default:

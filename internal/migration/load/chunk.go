@@ -33,6 +33,11 @@ type chunk struct {
 	table *catalog.Table
 	// covered is the key range whose rows are all stored once the chunk and its predecessors are, or nil.
 	covered *scan.Range
+	// hasStaleRows means that the chunk omits the rows that are stored already.
+	hasStaleRows bool
+	// replacingRows passes rows to sortedRows if hasStaleRows. It and releaseWriter are nil before the first.
+	replacingRows storage.Writer
+	releaseWriter func()
 	// prefix, if set in place of covered, lets the rows stay when the load is interrupted.
 	prefix *prefixRecord
 	// ddlCheck must succeed before the chunk commits. It is nil for the rows of a dump.
@@ -91,6 +96,15 @@ func (c *chunk) allocateRowIDs(rowCount int) (err error) {
 
 // addRow adds row under key, or under a new row ID if the table has row IDs.
 func (c *chunk) addRow(key []byte, row rowcodec.Row) error {
+	return c.addPair(scan.RowPair{Key: key, Source: row})
+}
+
+// addPair is addRow that replaces, keeps or deletes the stored row of pair.
+func (c *chunk) addPair(pair scan.RowPair) error {
+	key, row := pair.Key, pair.Source
+	if row == nil {
+		return c.addWrite(logentry.Write{Key: key, Delete: true})
+	}
 	if c.table.HasRowID() {
 		if c.nextRowID == c.rowIDLimit {
 			if err := c.allocateRowIDs(rowIDBlockSize); err != nil {
@@ -102,13 +116,15 @@ func (c *chunk) addRow(key []byte, row rowcodec.Row) error {
 		c.nextRowID++
 	}
 	c.encodedRow = rowcodec.AppendRow(c.encodedRow[:0], c.table, row)
-	if err := c.setKey(key, c.encodedRow); err != nil {
-		return err
+	if !pair.IsEqual {
+		if err := c.addWrite(logentry.Write{Key: key, Value: c.encodedRow}); err != nil {
+			return err
+		}
 	}
 	for _, index := range c.table.Indexes {
 		var value []byte
 		c.indexEntry, value = rowcodec.AppendIndexEntry(c.indexEntry[:0], c.table, index, row, key)
-		if err := c.setKey(c.indexEntry, value); err != nil {
+		if err := c.addWrite(logentry.Write{Key: c.indexEntry, Value: value}); err != nil {
 			return err
 		}
 	}
@@ -125,27 +141,32 @@ func (c *chunk) addRow(key []byte, row rowcodec.Row) error {
 	return err
 }
 
-func (c *chunk) setKey(key, value []byte) error {
-	if c.inlineBytes += len(key) + len(value); c.isInline() {
-		content := slices.Concat(key, value)
-		c.inlineWrites = append(c.inlineWrites, logentry.Write{Key: content[:len(key)], Value: content[len(key):]})
+func (c *chunk) addWrite(added logentry.Write) error {
+	if c.inlineBytes += len(added.Key) + len(added.Value); c.isInline() {
+		content := slices.Concat(added.Key, added.Value)
+		c.inlineWrites = append(c.inlineWrites, logentry.Write{Key: content[:len(added.Key)], Value: content[len(added.Key):], Delete: added.Delete})
 		return nil
 	}
 	for _, write := range c.inlineWrites {
-		if err := c.writeKey(write.Key, write.Value); err != nil {
+		if err := c.writeKey(write); err != nil {
 			return err
 		}
 	}
 	c.inlineWrites = nil
-	return c.writeKey(key, value)
+	return c.writeKey(added)
 }
 
-func (c *chunk) writeKey(key, value []byte) error {
-	indexID, _ := rowcodec.DecodeIndexID(key)
-	if c.isSorted && indexID == c.table.Primary.ID {
+// writeKey deletes only stale rows.
+func (c *chunk) writeKey(write logentry.Write) error {
+	key, value := write.Key, write.Value
+	switch indexID, _ := rowcodec.DecodeIndexID(key); {
+	case !c.isSorted || indexID != c.table.Primary.ID:
+		return c.addEntry(key, value)
+	case c.hasStaleRows:
+		return c.replaceStaleRow(write)
+	default:
 		return c.sortedRows.Set(key, value)
 	}
-	return c.addEntry(key, value)
 }
 
 // finish completes the runs and the files of the rows.
@@ -177,6 +198,9 @@ func (c *chunk) appendCounters(counters []logentry.CounterAdvance) []logentry.Co
 // close removes the files that were not submitted.
 func (c *chunk) close() {
 	c.replication.Wait()
-	c.sortedRows.Abort()
+	if c.sortedRows.Abort(); c.releaseWriter != nil {
+		c.releaseWriter()
+		c.releaseWriter = nil
+	}
 	c.epoch.DiscardFiles(c.files...)
 }

@@ -17,6 +17,9 @@ const earlyEndDivisor = 4
 type copier struct {
 	*loader
 	*round
+	changes scan.ChangeReader
+	// staleIndexIDs is true for each primary index with tableRecord.HasStaleRows.
+	staleIndexIDs map[uint32]bool
 
 	mutex sync.Mutex
 	// openChunks wait for the range query that starts at their key. So the size of files does not depend on that of range queries,
@@ -30,8 +33,12 @@ func (l *loader) copyJobs(ctx context.Context, r *round, jobs []*scan.Job, maxim
 	if err := snapshot.RejectNontransactionalTables(ctx, listTargetTables(jobs)); err != nil {
 		return err
 	}
+	staleIndexIDs, err := listStaleIndexIDs(l.epoch.State(), listTargetTables(jobs))
+	if err != nil {
+		return err
+	}
 	r.queue.retainWatcher(snapshot)
-	c := &copier{loader: l, round: r, openChunks: map[string]*chunk{}}
+	c := &copier{loader: l, round: r, staleIndexIDs: staleIndexIDs, openChunks: map[string]*chunk{}}
 	startTime := time.Now()
 	readError := scan.Run(ctx, snapshot, jobs, scan.Options{
 		Limiter: l.options.Throttle, MaximumAge: maximumAge, RangeQueryBytes: l.options.RangeQueryBytes, StalledRunCount: l.stalls.stalledRoundCount,
@@ -55,7 +62,7 @@ func (c *copier) takeChunk(rangeQuery *scan.RangeQuery) *chunk {
 	taken := c.openChunks[string(lowerKey)]
 	if delete(c.openChunks, string(lowerKey)); taken == nil {
 		taken = newChunk(c.epoch, rangeQuery.Table, true)
-		taken.covered = &scan.Range{Lower: rangeQuery.Range.Lower}
+		taken.covered, taken.hasStaleRows = &scan.Range{Lower: rangeQuery.Range.Lower}, c.staleIndexIDs[rangeQuery.Table.Primary.ID]
 	}
 	return taken
 }
@@ -68,20 +75,20 @@ func (c *copier) copyRangeQuery(ctx context.Context, rangeQuery *scan.RangeQuery
 	}
 	_, rangeEndKey := rangeQuery.Range.EncodeKeys(table)
 	current := c.takeChunk(rangeQuery)
-	err := rangeQuery.Read(ctx, func(key []byte, row rowcodec.Row) error {
-		if current.getFillRatio() < 1 {
-			return current.addRow(key, row)
+	err := c.readRows(ctx, rangeQuery, func(pair scan.RowPair) error {
+		if current.getFillRatio() < 1 || pair.Source == nil {
+			return current.addPair(pair)
 		}
 		if err := c.coverPastReads(ctx, current); err != nil {
 			return err
 		}
 		full := current
 		c.options.ReadCounts.addChunk(full)
-		current = full.split(row)
+		current = full.split(pair.Source)
 		if err := c.queue.add(ctx, full); err != nil {
 			return err
 		}
-		return current.addRow(key, row)
+		return current.addPair(pair)
 	})
 	if err != nil {
 		current.close()
@@ -111,6 +118,6 @@ func (c *copier) coverPastReads(ctx context.Context, target *chunk) error {
 func (c *chunk) split(row rowcodec.Row) *chunk {
 	next := newChunk(c.epoch, c.table, true)
 	c.covered.Upper = scan.NewBound(c.table, row)
-	next.covered = &scan.Range{Lower: c.covered.Upper}
+	next.covered, next.hasStaleRows = &scan.Range{Lower: c.covered.Upper}, c.hasStaleRows
 	return next
 }

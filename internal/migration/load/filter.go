@@ -96,6 +96,11 @@ func (f *filter) Contains(table *catalog.Table, key []byte) bool {
 	return index < len(spans) && bytes.Compare(key, spans[index].Start) >= 0
 }
 
+func (f *filter) HasStaleRows(table *catalog.Table) bool {
+	record := f.getCopiedKeys(table).record
+	return record.HasStaleRows && !record.isComplete()
+}
+
 // CanTransferRanges refuses to number the rows of a partial table, since each number depends on all earlier rows.
 func (f *filter) CanTransferRanges(work *ddl.Work) bool {
 	return f.Coverage(work.Old) != stream.CoveragePartial || (work.KeepsPrimaryKeys && !work.NumbersRows && !work.Old.HasRowID())
@@ -121,7 +126,7 @@ func discardTable(ctx context.Context, epoch *commit.Epoch, table *catalog.Table
 	if err != nil {
 		return record, err
 	}
-	record.Copied, record.Prefix, record.CopiedRows, record.CopiedBytes = nil, nil, 0, 0
+	record.Copied, record.Prefix, record.CopiedRows, record.CopiedBytes, record.HasStaleRows = nil, nil, 0, 0, false
 	record.NeedsSingleSnapshot = record.NeedsSingleSnapshot || needsSingleSnapshot
 	transaction := &logentry.Transaction{Records: []logentry.RecordWrite{record.encode(table)}}
 	for _, index := range table.ListStoredIndexes() {

@@ -124,7 +124,7 @@ func planDerivation(chunks []*chunk, ranges []indexRange) (derivation indexDeriv
 		for _, c := range tableChunks {
 			runBytes, rowBytes, files = runBytes+int64(c.runBytes), rowBytes+c.byteCount, append(files, c.files...)
 		}
-		if runBytes < max(minimumDerivedBytes, rowBytes/maximumDerivedRowRatio) || slices.ContainsFunc(tableChunks, func(c *chunk) bool { return !c.isSorted }) {
+		if runBytes < max(minimumDerivedBytes, rowBytes/maximumDerivedRowRatio) || slices.ContainsFunc(tableChunks, func(c *chunk) bool { return !c.isSorted || c.hasStaleRows }) {
 			continue
 		}
 		derivation.Tables[table.Primary.ID], derivation.RunBytes, inputs = table, derivation.RunBytes+runBytes, append(inputs, files...)

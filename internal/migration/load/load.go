@@ -255,7 +255,7 @@ func (l *loader) runAttempt(ctx context.Context) error {
 
 func (l *loader) openSnapshot(ctx context.Context, currentStage stage) (*source.Snapshot, error) {
 	options := source.SnapshotOptions{
-		ConnectionCount: l.options.ConnectionCount, Databases: l.options.Databases, RejectPreparedXA: currentStage == stageNone,
+		ConnectionCount: l.options.ConnectionCount, Databases: l.options.Databases, RejectPreparedXA: currentStage == stageNone || currentStage == stageResynchronize,
 		NeedsLockedCopy: l.selectLockedCopies(currentStage), AdaptsCompression: true, WaitsForBaseline: true,
 	}
 	// The stream applies the source's binlog, not the replica's.

@@ -35,7 +35,9 @@ const (
 	stageDump stage = "dump"
 	// stageReconcile: a dump is loaded, and what it lacks has yet to be created from the source.
 	stageReconcile stage = "reconcile"
-	stageCopy      stage = "copy"
+	// stageResynchronize: the tables have the rows of a position that was given up, and there is no load position yet.
+	stageResynchronize stage = "resynchronize"
+	stageCopy          stage = "copy"
 )
 
 type stageRecord struct {
@@ -54,6 +56,8 @@ type tableRecord struct {
 	Copied          scan.RangeSet `json:"copied,omitempty"`
 	// Prefix is set only while Copied is empty.
 	Prefix *prefixRecord `json:"prefix,omitempty"`
+	// HasStaleRows means that the primary index may have rows outside Copied; see keepStaleRows.
+	HasStaleRows bool `json:"has_stale_rows,omitempty"`
 	// NeedsSingleSnapshot is set once the stream has failed to maintain a part of the table.
 	NeedsSingleSnapshot bool `json:"needs_single_snapshot,omitempty"`
 	// NeedsRowCount marks a table from a dump that may lack rows; see discardIncompleteTables.

@@ -20,7 +20,7 @@ import (
 
 // A table that has been invalidated is copied by the rounds of the load, during the first load or after it:
 //
-//	pending -> running   at a snapshot's set, an empty table with the source's definition and triggers replaces it
+//	pending -> running   at a snapshot's set, a table with the source's definition and triggers, and no copied range, replaces it
 //	pending -> blocked   the cluster cannot hold that definition
 //	running -> readable  all of its key ranges are copied
 
@@ -137,7 +137,9 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 		} else if problem != "" {
 			return blockTable(current, ddl.GetTableName(table), errors.New(problem)), nil
 		}
+		hasStaleRows := l.keepStaleRows(table, previous)
 		transaction.Records = append(transaction.Records, tableRecord{
+			HasStaleRows:  hasStaleRows,
 			EstimatedRows: summary.RowCount, EstimatedBytes: summary.DataBytes, NeedsSingleSnapshot: table.Recopy.RestartCount >= maximumRecopyRestartCount,
 		}.encode(table))
 	}

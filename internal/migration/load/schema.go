@@ -227,6 +227,10 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 		if base, err = keepCompleteTables(state); err == nil {
 			base, err = dropTablesWithOtherColumns(base, schema)
 		}
+	} else if currentStage == stageResynchronize {
+		if base, err = keepCompleteTables(state); err == nil { // No table has a record yet.
+			base, err = dropAbsentDatabases(state, base, schema.Databases)
+		}
 	}
 	if err != nil {
 		return err
@@ -240,13 +244,17 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 	if err := conn.MarkImplicitIndexes(ctx, transaction.Catalog.PutTables); err != nil {
 		return err
 	}
+	var keptIndexIDs map[uint32]bool
+	if currentStage == stageResynchronize {
+		keptIndexIDs = l.keepAllStaleRows(transaction.Catalog, state.Catalog)
+	}
 	for _, summary := range schema.Tables {
 		if table := plan.Catalog.Table(summary.Database, summary.Name); table != nil {
 			record, err := readTableRecord(state, table)
 			if err != nil {
 				return err
 			}
-			record.EstimatedRows, record.EstimatedBytes = summary.RowCount, summary.DataBytes
+			record.EstimatedRows, record.EstimatedBytes, record.HasStaleRows = summary.RowCount, summary.DataBytes, keptIndexIDs[table.Primary.ID]
 			if !table.HasTransactionalEngine() && conn.Profile().HasStorageEngines && base.TableByID(table.ID) == nil {
 				record.NeedsLockedCopy = true
 			}
@@ -255,7 +263,7 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 	}
 	// The load may continue from the source, and keep the replica's rows.
 	l.markUncomparedTables(transaction, transaction.Catalog.PutTables)
-	if currentStage == stageNone && l.epoch.SupportsFeature(logentry.FeatureSchemaBatches) {
+	if currentStage != stageReconcile && l.epoch.SupportsFeature(logentry.FeatureSchemaBatches) {
 		if err := l.commitSchemaBatches(ctx, transaction.Catalog, schemaBatchSize); err != nil {
 			return err
 		}
@@ -289,7 +297,7 @@ func (l *loader) markGuessedTables(transaction *logentry.Transaction, tables []*
 // selectLockedCopies returns source.SnapshotOptions.NeedsLockedCopy: the tables that were outside InnoDB when the load began
 // and are not copied yet. It is nil if there are none, which spares the source a scan of its dictionary.
 func (l *loader) selectLockedCopies(currentStage stage) func(ddl.Name) bool {
-	if currentStage == stageNone {
+	if currentStage == stageNone || currentStage == stageResynchronize {
 		return l.options.IncludesTable
 	}
 	state := l.epoch.State()

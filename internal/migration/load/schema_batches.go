@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 
@@ -31,7 +32,12 @@ func takeDefinitions[T any](definitions *[]T, remainingSize *int) (taken []T, er
 
 // commitSchemaBatches commits change except for its last batch, which it leaves in change.
 func (l *loader) commitSchemaBatches(ctx context.Context, change *catalog.Change, batchSize int) (err error) {
-	record := stageRecord{Version: recordVersion, Stage: stageSchema}
+	// A resynchronization keeps its stage, since its next attempt replaces all definitions anyway.
+	currentStage, err := readStage(l.epoch.State())
+	if err != nil {
+		return err
+	}
+	record := stageRecord{Version: recordVersion, Stage: cmp.Or(currentStage, stageSchema)}
 	for _, database := range change.PutDatabases {
 		if l.epoch.State().Catalog.Database(database.Name) == nil {
 			record.CreatedDatabases = append(record.CreatedDatabases, database.Name)

@@ -102,7 +102,7 @@ func (s *Stream) saveOverwrittenRows(ctx context.Context, session fence.Session,
 	}
 	if err != nil {
 		return err
-	} else if isActive {
+	} else if isActive && !current.Reverse.HasGap { // The rows that a gap has left stale are not the source's own.
 		err = s.checkOverwrites(ctx, session, current, executed, applied)
 	} else {
 		c.checked = applied

@@ -31,7 +31,8 @@ import (
 // which an operator can also request for other tables, each leader repeats these steps:
 //
 //  1. The applier becomes idempotent, since the backlog may change rows that the source has lost.
-//  2. The cluster logs each such table again, as TRUNCATE and its rows. Its own rows do not change.
+//  2. The cluster logs each such table again, as TRUNCATE and its rows. Its own rows do not change. Of most requested
+//     tables, a rowRepair instead replaces the rows that differ.
 //  3. Once the source has that, the applier is strict again, and every table is pending for a comparison.
 
 const (
@@ -58,6 +59,15 @@ func (s *Stream) checkResyncHasEnded() error {
 	}
 	if staleError := s.checkNoObjectIsStale(current); err == nil && staleError != nil {
 		return fmt.Errorf("%w: %w", errStaleObjects, staleError)
+	}
+	return err
+}
+
+// checkResyncIsRunning fails unless the source's applier may be idempotent.
+func (s *Stream) checkResyncIsRunning() error {
+	current, err := s.store.Read()
+	if err == nil && !current.NeedsResync() {
+		return errors.New("no resync is running")
 	}
 	return err
 }
@@ -105,8 +115,9 @@ type memoryResync struct {
 	session         fence.Session
 	isRunning       bool
 	pendingTableIDs []uint32
-	// resentTableIDs is ReverseStream.ResentTableIDs at begin.
+	// resentTableIDs is ReverseStream.ResentTableIDs at begin. repair is their comparison, or nil once its result is in pendingTableIDs.
 	resentTableIDs []uint32
+	repair         *rowRepair
 	// tableNames are those of the source's MEMORY tables at begin.
 	tableNames source.TableNames
 	// heapLimit is the max_heap_table_size of the applier.
@@ -145,6 +156,10 @@ func (r *memoryResync) begin(ctx context.Context, expected state.Record) error {
 	if err != nil {
 		return err
 	}
+	// The repair's first request is served after this session has made the applier idempotent.
+	if r.resentTableIDs = current.Reverse.ResentTableIDs; len(r.resentTableIDs) > 0 {
+		r.repair = r.stream.startRowRepair(ctx, current, r.session.Profile())
+	}
 	ctx, cancel = context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()
 	if err := r.recordImplicitTruncations(ctx, expected, onSource); err != nil {
@@ -154,8 +169,6 @@ func (r *memoryResync) begin(ctx context.Context, expected state.Record) error {
 		return err
 	}
 	r.pendingTableIDs = append(r.pendingTableIDs, crashedIDs...)
-	r.resentTableIDs = current.Reverse.ResentTableIDs
-	r.pendingTableIDs = append(r.pendingTableIDs, r.resentTableIDs...)
 	return r.setVariables(ctx, map[string]string{state.ApplierModeVariable: "IDEMPOTENT"})
 }
 
@@ -345,6 +358,15 @@ func (r *memoryResync) advance(ctx context.Context, expected state.Record) error
 	if !r.isRunning {
 		return r.resumeDeferred(expected, current.Reverse)
 	}
+	if r.repair != nil {
+		wholeTableIDs, isDone, err := r.repair.getResult()
+		if err != nil {
+			r.stream.stopRowRepair()
+			return err
+		} else if isDone {
+			r.pendingTableIDs, r.repair = append(r.pendingTableIDs, wholeTableIDs...), nil
+		}
+	}
 	for ; len(r.pendingTableIDs) > 0; r.pendingTableIDs = r.pendingTableIDs[1:] {
 		if err := r.stream.logTableAgain(ctx, r.pendingTableIDs[0], r.heapLimit, slices.Contains(r.resentTableIDs, r.pendingTableIDs[0])); err != nil {
 			// The error would restart the channel, which is not its cause.
@@ -353,7 +375,7 @@ func (r *memoryResync) advance(ctx context.Context, expected state.Record) error
 		}
 		r.required = r.stream.store.Machine.State().ExecutedGTIDSet()
 	}
-	if executed, err := r.session.ReadExecutedGTIDSet(ctx); err != nil || !executed.ContainsSet(r.required) {
+	if executed, err := r.session.ReadExecutedGTIDSet(ctx); err != nil || r.repair != nil || !executed.ContainsSet(r.required) {
 		return err
 	}
 	if err := r.stream.detectSourceWrites(ctx, r, expected); err != nil {
@@ -367,6 +389,7 @@ func (r *memoryResync) advance(ctx context.Context, expected state.Record) error
 		return err
 	}
 	r.isRunning = false
+	r.stream.stopRowRepair()
 	r.stream.reverseSource.attemptedSaves, r.stream.reverseSource.completedSaves = nil, nil
 	return r.stream.store.CommitEvent(&expected, state.ResyncCompleted{})
 }

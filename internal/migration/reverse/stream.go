@@ -2,6 +2,7 @@
 package reverse
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/catalog"
@@ -22,6 +24,7 @@ import (
 	"github.com/transload/transload/internal/server/binlogserver"
 	"github.com/transload/transload/internal/sql/accounts"
 	"github.com/transload/transload/internal/sql/replicarules"
+	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/txn"
@@ -45,6 +48,9 @@ type Config struct {
 	NewReplicaRules func(*catalog.Catalog) *replicarules.Rules
 	// ListDifferingTables returns the tables in which a comparison has found a difference.
 	ListDifferingTables func(*state.Record) (source.TableNames, error)
+	// Evaluator and Throttle are those of scan.Options, for the comparison of resent tables.
+	Evaluator schemachange.Evaluator
+	Throttle  *rate.Limiter
 	// ReportRetry gets an error that does not end the session.
 	ReportRetry func(error)
 }
@@ -66,12 +72,14 @@ type Stream struct {
 	// isRestartingApplier is true from beginApplierRestart until startApplier.
 	isRestartingApplier atomic.Bool
 	// isSavingTables is true while copies on the source keep the applier stopped.
-	isSavingTables  atomic.Bool
-	counters        counterCache
-	rebuilds        rebuildState
-	replay          replayState
-	saves           saveQueue
-	overwrites      overwriteCheck
+	isSavingTables atomic.Bool
+	counters       counterCache
+	rebuilds       rebuildState
+	replay         replayState
+	saves          saveQueue
+	overwrites     overwriteCheck
+	// rowRepair is nil outside a resend. It belongs to the goroutine of the session.
+	rowRepair       *rowRepair
 	binlogScan      atomic.Pointer[binlogScan]
 	sessionRequests chan func(context.Context, fence.Session) error
 }
@@ -119,6 +127,12 @@ func (s *Stream) startChannel(ctx context.Context, session fence.Session, curren
 	if err := s.removeLimit(ctx); err != nil {
 		return err
 	}
+	// A resend may have extended ReverseStream.Skipped since the task began.
+	latest, err := s.store.Read()
+	if err != nil || latest.Reverse == nil {
+		return cmp.Or(err, state.ErrSuperseded)
+	}
+	current.Reverse = latest.Reverse
 	return s.getApplier(session).connect(ctx, current)
 }
 
@@ -190,14 +204,14 @@ func (s *Stream) selectTarget(current state.Record, executed gtid.Set) fence.Cha
 	}
 }
 
-// waitForThreads returns once the started receiver and applier of channel run, or the applier has failed.
+// waitForThreads returns once the started receiver and applier of channel run, or one has failed.
 func waitForThreads(ctx context.Context, channel fence.Channel) error {
 	for {
 		threads, err := channel.ReadState(ctx)
 		if err != nil || threads.GetError() == nil {
 			return err
 		}
-		if threads.ApplierError != "" || poll.Sleep(ctx, poll.MinimumRetryDelay) != nil {
+		if threads.ApplierError != "" || threads.IsReceiverStopped && threads.IsRejected() || poll.Sleep(ctx, poll.MinimumRetryDelay) != nil {
 			return threads.GetError()
 		}
 	}

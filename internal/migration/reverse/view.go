@@ -30,7 +30,27 @@ var ErrApplierFailed = errors.New("the reverse stream is not running")
 var errStreamEnded = fmt.Errorf("a rollback or `transload migrate finish` has ended the reverse stream during the comparison: %w", state.ErrSuperseded)
 
 // OpenViewAt is verify.Options.ViewAt while the source follows the cluster.
-func (s *Stream) OpenViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (view *statemachine.View, err error) {
+func (s *Stream) OpenViewAt(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
+	return s.openViewWhen(ctx, s.checkResyncHasEnded, openSnapshot)
+}
+
+// openViewDuringResync is OpenViewAt for the resync itself.
+func (s *Stream) openViewDuringResync(ctx context.Context, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
+	return s.openViewWhen(ctx, s.checkResyncIsRunning, openSnapshot)
+}
+
+func (s *Stream) openViewWhen(ctx context.Context, checkReady func() error, openSnapshot func(context.Context) (gtid.Set, error)) (*statemachine.View, error) {
+	return s.runAtView(ctx, checkReady, func(ctx context.Context, session fence.Session, view *statemachine.View) error {
+		snapshotSet, err := openSnapshot(ctx)
+		if err == nil && (session.GetReverseChannel().Control.IsManaged() || session.Profile().NeedsReplay) {
+			return rejectAdvancedSource(view, snapshotSet)
+		}
+		return err
+	})
+}
+
+// runAtView waits until checkReady succeeds, and calls run while the source's applier is paused at view. The caller closes that unless there is an error.
+func (s *Stream) runAtView(ctx context.Context, checkReady func() error, run func(context.Context, fence.Session, *statemachine.View) error) (view *statemachine.View, err error) {
 	ctx, cancelOnEnd := poll.CancelWhen(ctx, errStreamEnded, func() bool {
 		current, err := s.store.Read()
 		return err == nil && current.Reverse == nil
@@ -44,30 +64,26 @@ func (s *Stream) OpenViewAt(ctx context.Context, openSnapshot func(context.Conte
 	s.waitForReverseBacklog(ctx)
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*fence.StepTimeout, fmt.Errorf("the reverse stream is not running, or lags: %w", source.ErrRetry))
 	defer cancel()
-	if err := poll.WaitUntil(ctx, s.checkResyncHasEnded); err != nil {
+	if err := poll.WaitUntil(ctx, checkReady); err != nil {
 		return nil, err
 	}
 	requestError := s.runOnReverseSession(ctx, func(sessionContext context.Context, session fence.Session) error {
-		sessionContext, cancel := context.WithTimeoutCause(sessionContext, fence.StepTimeout,
+		pauseContext, cancel := context.WithTimeoutCause(sessionContext, fence.StepTimeout,
 			fmt.Errorf("the source did not reach the cluster's GTID set within %s: %w", fence.StepTimeout, source.ErrRetry))
 		defer cancel()
-		if s.checkResyncHasEnded() != nil { // This session may be the first after a restart.
+		if checkReady() != nil { // This session may be the first after a restart.
 			err = fmt.Errorf("%w: %w", errResyncing, source.ErrRetry)
 			return nil
 		}
 		applier := s.getApplier(session)
-		if view, err = applier.pauseAtView(sessionContext); err != nil {
+		if view, err = applier.pauseAtView(pauseContext); err != nil {
 			return err
 		}
 		failpoint.Trigger("reverse-view-applier-stopped")
-		var snapshotSet gtid.Set
-		if snapshotSet, err = openSnapshot(ctx); err == nil && (session.GetReverseChannel().Control.IsManaged() || session.Profile().NeedsReplay) {
-			err = rejectAdvancedSource(view, snapshotSet)
-		}
-		if err != nil {
+		if err = run(ctx, session, view); err != nil {
 			view.Close()
 		}
-		return applier.resume(sessionContext)
+		return runStep(sessionContext, applier.resume)
 	})
 	return view, cmp.Or(requestError, err)
 }

@@ -92,20 +92,25 @@ func formatFromEstimatedIndex(table *catalog.Table) string {
 }
 
 // formatLookup returns the text after the select list that reads the rows with the given keys.
-func formatLookup(table *catalog.Table, keys []Bound) (string, error) {
+func formatLookup(table *catalog.Table, keys []Bound) (_ string, err error) {
 	alternatives := make([]string, len(keys))
 	for i, key := range keys {
-		equalities := make([]string, len(key))
-		for part, value := range key {
-			column := &table.Columns[table.Primary.Parts[part].Column]
-			var err error
-			if equalities[part], err = formatCondition(column, "=", value); err != nil {
-				return "", err
-			}
+		if alternatives[i], err = formatKeyEqualities(table, key); err != nil {
+			return "", err
 		}
-		alternatives[i] = strings.Join(equalities, " AND ")
 	}
 	return formatFrom(table) + " WHERE " + strings.Join(alternatives, " OR "), nil
+}
+
+// formatKeyEqualities returns the condition for the row with key.
+func formatKeyEqualities(table *catalog.Table, key Bound) (_ string, err error) {
+	equalities := make([]string, len(key))
+	for part, value := range key {
+		if equalities[part], err = formatCondition(&table.Columns[table.Primary.Parts[part].Column], "=", value); err != nil {
+			return "", err
+		}
+	}
+	return strings.Join(equalities, " AND "), nil
 }
 
 // formatRange returns the text after the select list that reads r.

@@ -61,6 +61,9 @@ type RangeQuery struct {
 	underestimateShift int
 	isEstimatedShort   bool
 
+	// restrictedClauses, unless nil, select some rows of Range in key order. Read then visits only those.
+	restrictedClauses []string
+
 	// remainder is the part of the original Range that was not read.
 	remainder           *Range
 	rowCount, byteCount int64
@@ -125,6 +128,9 @@ func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit row
 	indexRanges, err := formatQueries(table, p.Range, false, isSeparated)
 	if err != nil {
 		return err
+	}
+	if p.restrictedClauses != nil {
+		indexRanges = p.restrictedClauses
 	}
 	previousKey, upperKey := p.Range.EncodeKeys(table)
 	var key []byte

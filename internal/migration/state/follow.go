@@ -35,6 +35,28 @@ func (e Started) apply(t *transition) error {
 	return nil
 }
 
+// CheckResynchronizationIsPossible returns nil if the source has the authoritative data, and no attempt runs.
+func (r *Record) CheckResynchronizationIsPossible() error {
+	if r.Phase != PhaseLoading && !r.IsFollowing() || r.IsDetached {
+		return NewPhaseError("copy all tables again", r.Phase)
+	}
+	return nil
+}
+
+// ResynchronizationStarted gives up the position, and starts a load from the source that keeps the tables' rows.
+type ResynchronizationStarted struct{ Time time.Time }
+
+func (e ResynchronizationStarted) apply(t *transition) error {
+	if err := t.CheckResynchronizationIsPossible(); err != nil {
+		return err
+	}
+	t.nextPhase, t.StartedAt, t.Paused, t.Failure, t.DumpPath, t.Replica = PhaseLoading, e.Time.UTC(), false, "", "", nil
+	t.RunNumber++
+	t.HasEvents, t.effects.ResetGTIDSet = true, &gtid.Set{}
+	t.restrictAccess(logentry.AccessLoading)
+	return nil
+}
+
 // LoadCompleted says that the load of run RunNumber is published, and that its stream runs.
 type LoadCompleted struct{ RunNumber uint64 }
 

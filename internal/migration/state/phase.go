@@ -30,7 +30,7 @@ const (
 var nextPhases = map[Phase][]Phase{
 	PhaseNone:            {PhaseLoading, PhaseFollowing},
 	PhaseLoading:         {PhaseFollowing, PhaseAborted, PhaseCompleted},
-	PhaseFollowing:       {PhaseCuttingOver, PhaseAborted, PhaseCompleted},
+	PhaseFollowing:       {PhaseLoading, PhaseCuttingOver, PhaseAborted, PhaseCompleted},
 	PhaseCuttingOver:     {PhaseCompleted, PhaseUnfencing, PhaseFollowing},
 	PhaseUnfencing:       {PhaseFollowing, PhaseCompleted},
 	PhaseCompleted:       {PhaseRollingBack, PhaseLoading, PhaseFollowing},

@@ -12,8 +12,10 @@ import (
 // ReverseStream is the old source's replication from the cluster.
 type ReverseStream struct {
 	Password string `json:"password"`
-	// Skipped are the cluster's own transactions from before the cutover, which the source must not execute.
+	// Skipped are the cluster's own transactions from before the cutover or a resend of all tables, which the source must not execute.
 	Skipped gtid.Set `json:"skipped"`
+	// HasGap is true from such a resend until the end of its resync.
+	HasGap bool `json:"has_gap,omitempty"`
 	// CutoverSettings is the result of sessionvar.ExportSettings at the cutover. If it is nil, every setting counts as changed.
 	CutoverSettings map[string]string `json:"cutover_settings,omitempty"`
 	// Restrictions are read whenever the stream starts.

@@ -217,11 +217,25 @@ func (ResyncResumed) apply(t *transition) error {
 }
 
 // ResendRequested adds TableIDs to a resync that has not begun yet.
-type ResendRequested struct{ TableIDs []uint32 }
+type ResendRequested struct {
+	TableIDs []uint32
+	// Skipped, unless it is empty, has all own transactions of the cluster so far. The source gets those that it lacks without their changes.
+	Skipped gtid.Set
+}
 
 func (e ResendRequested) apply(t *transition) error {
 	if t.Phase != PhaseCompleted || t.Reverse == nil {
 		return errors.New("cannot resend tables: the old source does not follow the cluster; before a cutover, use `transload migrate recopy`")
+	}
+	if len(e.TableIDs) == 0 && e.Skipped.IsEmpty() {
+		return ErrNoChange
+	}
+	if reverse := t.Reverse; !e.Skipped.IsEmpty() {
+		reverse.Skipped, reverse.HasGap, reverse.NeedsAccountComparison = reverse.Skipped.Union(e.Skipped), true, true
+		t.effects.ComparisonCause = "the old source skips the transactions that it lacks"
+		if t.HasStaleObjects() {
+			reverse.Stale.GTIDNumber = e.Skipped.Count() + 1
+		}
 	}
 	t.Reverse.keepMemoryTables()
 	t.Reverse.ResentTableIDs, t.Reverse.IsResyncDeferred = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.Reverse.ResentTableIDs, e.TableIDs)))), true
@@ -236,7 +250,7 @@ func (ResyncCompleted) apply(t *transition) error {
 		return ErrSuperseded
 	}
 	if !t.Reverse.IsResyncDeferred { // Otherwise a request has arrived during this resync.
-		t.Reverse.ResentTableIDs, t.Reverse.AreMemoryTablesIntact = nil, false
+		t.Reverse.ResentTableIDs, t.Reverse.AreMemoryTablesIntact, t.Reverse.HasGap = nil, false, false
 	}
 	t.Reverse.NeedsResync, t.effects.ComparisonCause = false, "tables of the old source were refilled"
 	return nil

@@ -28,6 +28,8 @@ type Filter interface {
 	Coverage(table *catalog.Table) Coverage
 	// Contains reports whether the storage key of a row lies in a copied range.
 	Contains(table *catalog.Table, key []byte) bool
+	// HasStaleRows reports whether the primary index of table may have rows outside the copied ranges.
+	HasStaleRows(table *catalog.Table) bool
 	// IsFollowingDump is true from the end of a dump until the load has taken the source's definitions.
 	IsFollowingDump() bool
 	// GetSpool returns the Spool of the tables that are being copied beside the stream, or nil.

@@ -407,6 +407,12 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	}) {
 		return sqlerror.NewUnsupported("EXCHANGE PARTITION of a table whose copy is incomplete")
 	}
+	// The schema change would copy or index the stale rows too.
+	if plan.Work != nil && r.isLoading(plan.Work.Old) && filter.HasStaleRows(plan.Work.Old) {
+		if err := filter.Invalidate(ctx, plan.Work.Old); err != nil {
+			return err
+		}
+	}
 	if plan.Work == nil || !plan.Work.RewritesRows() || !r.isLoading(plan.Work.Old) {
 		return r.commitAlone(ctx, transaction, nil, execute)
 	}

@@ -56,7 +56,7 @@ func (l *Log) enforceSizeLimit() error {
 		return nil
 	}
 	l.options.Logger.Warn("the binlog exceeded its size limit, so transactions were purged before the end of their retention; "+
-		"a replica that lacks them cannot follow this node, and if that is the old source, rollback is no longer possible",
+		"a replica that lacks them cannot follow this node, and if that is the old source, a rollback needs `transload migrate resend --all`",
 		"limit_bytes", limit, "purged", evicted.String())
 	return l.Sync()
 }

@@ -37,6 +37,8 @@ const (
 	FeaturePredictedStatements Feature = 12
 	// FeatureManagedReverseStream: every member keeps state.Fence.ChannelControl, and obeys binlogserver.ReverseLimitRecordName.
 	FeatureManagedReverseStream Feature = 12
+	// FeatureResynchronization: every leader continues a load that keeps stale rows, and a resend after a gap in the reverse stream.
+	FeatureResynchronization Feature = 12
 	// FeatureMariaDBSource: every member reads MariaDB's binlog, keeps the record's fields for it, and applies the reverse stream to it.
 	FeatureMariaDBSource Feature = 12
 )

@@ -97,7 +97,7 @@ func (p Policy) ListSideEffects(statement *Classified) []*Invalidation {
 }
 
 // RestartHint ends the message of a failure that only a new load repairs.
-const RestartHint = "run `transload migrate abort --discard` and then `transload migrate start` to load again"
+const RestartHint = "run `transload migrate recopy --all`, which copies only what differs, or `transload migrate abort --discard` and then `transload migrate start` to load again"
 
 // DropsUnknownTrigger is true for the trigger of an excluded table, whose DROP TRIGGER does not name the table.
 func DropsUnknownTrigger(classification ddl.Classification, schema *catalog.Catalog) bool {

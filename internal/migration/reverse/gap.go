@@ -1,0 +1,105 @@
+package reverse
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/fence"
+	"github.com/transload/transload/internal/migration/source"
+	"github.com/transload/transload/internal/migration/state"
+	"github.com/transload/transload/internal/migration/verify"
+	"github.com/transload/transload/internal/sql/ddl"
+)
+
+// `transload migrate resend --all` makes the source skip all transactions that it lacks, so it needs no binlog. It then follows
+// again, while the leader rebuilds the objects whose definitions it has missed, and replaces the rows that differ.
+
+// SkipGap records that the source will get its missing transactions' GTIDs without their changes, and resends tableIDs.
+func (s *Stream) SkipGap(ctx context.Context, current state.Record, tableIDs []uint32) error {
+	event := state.ResendRequested{TableIDs: tableIDs}
+	if current.Reverse == nil || current.Reverse.HasGap && s.isFollowing() { // The request is a repeated one.
+		return s.store.CommitEvent(nil, state.ResendRequested{})
+	}
+	conn, err := source.Connect(ctx, current.Source)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	switch {
+	case !canWriteRows(current, conn.Profile()):
+		return errors.New("cannot resend all tables: that needs a MySQL source which the cutover has fenced itself")
+	case current.SourceOnlyGTIDSet != "":
+		return fmt.Errorf("cannot resend all tables: that would overwrite the source's own transactions %s; name the tables with --tables", current.SourceOnlyGTIDSet)
+	}
+	applied := s.store.Machine.State()
+	event.Skipped = applied.ExecutedGTIDSet().FilterByUUID(applied.ServerUUID)
+	return s.store.CommitEvent(nil, event)
+}
+
+// isFollowing is false only if the last measurement has found the stream stopped.
+func (s *Stream) isFollowing() bool {
+	status := s.status.Load()
+	return status == nil || status.Running
+}
+
+// markMissedDefinitions gives the source the cluster's databases, and makes each object stale that only one side has or that differs.
+func (s *Stream) markMissedDefinitions(ctx context.Context, current state.Record) error {
+	// DDL that the source applies meanwhile only makes more objects stale.
+	applied := s.store.Machine.State()
+	if err := WaitUntilSourceHasState(ctx, current, applied); err != nil && !errors.Is(err, ErrApplierFailed) {
+		return err
+	}
+	mismatches, err := verify.CompareSchema(ctx, current.Source, current.Selection, applied.Catalog, func(source.Definition) bool { return true })
+	if err != nil {
+		return err
+	}
+	event := state.StaleObjectsFound{GTIDNumber: applied.LastClientGTID().Number + 1, Cause: "it has missed the cluster's DDL"}
+	var dropped []string
+	for _, mismatch := range mismatches {
+		switch {
+		case mismatch.Kind == source.KindDatabase:
+			dropped = append(dropped, mismatch.Name)
+		case applied.Catalog.Database(mismatch.Database) == nil:
+		case mismatch.Kind == source.KindTable, mismatch.Kind == string(catalog.ObjectView):
+			event.Keys = append(event.Keys, newTableKey(ddl.Name{Database: mismatch.Database, Name: mismatch.Name}))
+		default:
+			event.Keys = append(event.Keys, catalog.NewObjectKey(catalog.ObjectKind(mismatch.Kind), mismatch.Database, mismatch.Name))
+		}
+	}
+	requestError := s.runOnReverseSession(ctx, func(ctx context.Context, session fence.Session) error {
+		err = recreation{session: session, current: current, uuid: getRebuildUUID(applied.ServerUUID)}.alignDatabases(ctx, applied.Catalog, dropped)
+		return nil
+	})
+	if err := errors.Join(requestError, err); err != nil {
+		return err
+	}
+	return s.store.CommitEvent(nil, event)
+}
+
+// alignDatabases creates the migrated databases of schema that the source lacks, and drops those of dropped that schema lacks.
+func (r recreation) alignDatabases(ctx context.Context, schema *catalog.Catalog, dropped []string) error {
+	var texts []string
+	err := runStep(ctx, func(ctx context.Context) error {
+		rows, err := r.session.Query(ctx, "SHOW DATABASES")
+		for _, database := range schema.Databases() {
+			if r.current.IncludesDatabase(database.Name) && !slices.ContainsFunc(rows, func(row []string) bool { return schema.NameCase.FoldName(row[0]) == database.Name }) {
+				texts = append(texts, "CREATE DATABASE IF NOT EXISTS "+catalog.QuoteIdentifier(database.Name)+" COLLATE "+database.Collation.Name())
+			}
+		}
+		return err
+	})
+	for _, name := range dropped {
+		if schema.Database(name) == nil {
+			texts = append(texts, "DROP DATABASE IF EXISTS "+catalog.QuoteIdentifier(name))
+		}
+	}
+	for index := 0; index < len(texts) && err == nil; index++ {
+		err = runStep(ctx, func(ctx context.Context) error {
+			return r.execute(ctx, definitionStatement{action: texts[index], text: texts[index]})
+		})
+	}
+	return err
+}
