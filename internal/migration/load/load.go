@@ -90,6 +90,8 @@ type loader struct {
 	stalls         stallDetector
 	// redefinedObjects were changed by DDL while an earlier round read the definitions.
 	redefinedObjects map[ddl.Name]bool
+	// schemaAttemptCount is the number of readings of all definitions that DDL has invalidated.
+	schemaAttemptCount int
 	// overlappingIndexIDs has the primary index of each table whose resumed read has returned a row of its prefix.
 	overlappingIndexIDs sync.Map
 	// retention is the source's at the start of the current attempt, or zero if it never purges.
@@ -210,17 +212,22 @@ func (l *loader) runAttempt(ctx context.Context) error {
 			return err
 		}
 	}
+	if currentStage != stageCopy {
+		failpoint.Trigger("load-before-schema")
+	}
 	snapshot, err := l.openSnapshot(ctx, currentStage)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
+	var redefinitionError error
 	if waitsForStream {
 		if err := l.advanceToSnapshot(ctx, snapshot.GTIDSet); err != nil {
 			return err
 		}
-		if err := l.redefineTables(ctx, conn, snapshot); err != nil {
-			return err
+		// DDL that keeps changing a pending table must not hold up the copy of the others.
+		if redefinitionError = l.redefineTables(ctx, conn, snapshot); redefinitionError != nil && (currentStage != stageCopy || !source.IsCausedByDDL(redefinitionError)) {
+			return redefinitionError
 		}
 	}
 	if currentStage == stageReconcile {
@@ -238,8 +245,8 @@ func (l *loader) runAttempt(ctx context.Context) error {
 		}
 	}
 	jobs, err := planJobs(l.epoch.State())
-	if err != nil {
-		return err
+	if err != nil || len(jobs) == 0 && redefinitionError != nil {
+		return cmp.Or(err, redefinitionError)
 	}
 	l.options.ReadCounts.setExtents(readKeyExtents(ctx, conn, jobs))
 	if spooledJobs := l.selectSpooledJobs(jobs); len(spooledJobs) > 0 {
@@ -341,6 +348,10 @@ func (l *loader) publishIfComplete(ctx context.Context, gtidSet gtid.Set) error 
 	state := l.epoch.State()
 	if jobs, err := planJobs(state); err != nil || len(jobs) > 0 || needsDefinitions(state) || state.AccessPolicy.Mode != logentry.AccessLoading {
 		return err
+	}
+	var record stageRecord
+	if err := decodeRecord(state, stageRecordName, &record, &record.Version); err != nil || !gtidSet.ContainsSet(record.MinimumPosition) {
+		return cmp.Or(err, errPlanOutdated)
 	}
 	failpoint.Trigger("load-after-chunk") // An earlier leader may have committed the last one.
 	if err := waitWhileBlocked(ctx); err != nil {

@@ -45,6 +45,8 @@ type stageRecord struct {
 	Stage   stage `json:"stage"`
 	// CreatedDatabases are those that the batches of stageSchema have added.
 	CreatedDatabases []string `json:"created_databases,omitempty"`
+	// MinimumPosition has the statements that replace the unstable views. The load is not published before it.
+	MinimumPosition gtid.Set `json:"minimum_position,omitzero"`
 }
 
 // tableRecord is the progress of one table. It is named after the ID of the primary index, so a

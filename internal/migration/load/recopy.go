@@ -48,7 +48,7 @@ func ownsTable(state *statemachine.State, table *catalog.Table) bool {
 // redefineTables replaces the pending tables, and creates the programs that the catalog lacks. The load position must be the snapshot's set.
 func (l *loader) redefineTables(ctx context.Context, conn *source.Conn, snapshot *source.Snapshot) error {
 	for state := l.epoch.State(); needsDefinitions(state); state = l.epoch.State() {
-		transaction, err := l.planRedefinition(ctx, conn, snapshot, state.Catalog)
+		transaction, err := l.planRedefinition(ctx, conn, snapshot, state)
 		if err != nil {
 			return err
 		}
@@ -62,7 +62,8 @@ func (l *loader) redefineTables(ctx context.Context, conn *source.Conn, snapshot
 }
 
 // planRedefinition returns the transaction of redefineTables, or one that only blocks a table.
-func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapshot *source.Snapshot, current *catalog.Catalog) (*logentry.Transaction, error) {
+func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapshot *source.Snapshot, state *statemachine.State) (*logentry.Transaction, error) {
+	current := state.Catalog
 	pending := current.ListRecopiedTables(catalog.RecopyPending)
 	for i, table := range pending {
 		if l.options.CheckPrivileges == nil || (i > 0 && pending[i-1].Database == table.Database) {
@@ -78,21 +79,7 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 	if err != nil {
 		return nil, err
 	}
-	schema, err := snapshot.ListSchema(ctx, l.options.Selection)
-	if err != nil {
-		return nil, err
-	}
-	dependentViews := statement.ListDependentViews(current, pending)
-	var views []source.Definition
-	for _, definition := range schema.Definitions {
-		if isView(definition) && (isRedefined(definition, current) || slices.Contains(dependentViews, definition.GetTableName())) {
-			views = append(views, definition)
-		}
-	}
-	schema.Restrict(func(definition source.Definition) bool {
-		return isRedefined(definition, current) && !isView(definition)
-	})
-	readError := snapshot.ReadDefinitions(ctx, schema, l.redefinedObjects)
+	schema, views, readError := l.readRedefinitions(ctx, snapshot, state)
 	if unreadable, isUnreadable := errors.AsType[*source.UnreadableLabelsError](readError); isUnreadable {
 		return blockTable(current, unreadable.Table.GetTableName(), unreadable), nil
 	} else if readError != nil {

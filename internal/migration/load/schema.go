@@ -206,18 +206,18 @@ func ReplaceObject(current *catalog.Catalog, definition source.Definition) (*cat
 // createSchema creates what the catalog lacks of the snapshot's objects,
 // takes over the accounts and settings of sourceConn, and makes the snapshot's set the load position. conn is to the snapshot's server.
 func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn, snapshot *source.Snapshot, currentStage stage) error {
-	schema, err := snapshot.ReadSchema(ctx, l.options.Selection, l.redefinedObjects)
+	schema, unstable, err := l.readSchema(ctx, snapshot, currentStage)
 	if err != nil {
-		snapshot.CollectRedefinedObjects(l.redefinedObjects)
 		return err
 	}
 	if err := conn.ProbeHiddenDefaults(ctx, schema); err != nil {
 		return err
 	}
-	transaction := &logentry.Transaction{
-		ResetGTIDs: &snapshot.GTIDSet,
-		Records:    []logentry.RecordWrite{encodeStage(stageCopy)},
+	nextStage := stageRecord{Version: recordVersion, Stage: stageCopy}
+	if len(unstable.Views) > 0 {
+		nextStage.MinimumPosition = unstable.GTIDSet
 	}
+	transaction := &logentry.Transaction{ResetGTIDs: &snapshot.GTIDSet, Records: []logentry.RecordWrite{encodeRecord(stageRecordName, nextStage)}}
 	if err := AddAccountsAndSettings(ctx, sourceConn, l.epoch.State(), transaction); err != nil {
 		return err
 	}
@@ -239,6 +239,9 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 	if len(plan.Failures) > 0 {
 		failure := plan.Failures[0]
 		return fmt.Errorf("create %s: %w; `transload migrate check` lists every such object", failure.Definition.Describe(), failure.Err)
+	}
+	if plan.Catalog, err = l.invalidateUnstableObjects(plan.Catalog, unstable, transaction); err != nil {
+		return err
 	}
 	transaction.Catalog, transaction.Counters = catalog.Diff(state.Catalog, plan.Catalog), plan.Counters
 	if err := conn.MarkImplicitIndexes(ctx, transaction.Catalog.PutTables); err != nil {

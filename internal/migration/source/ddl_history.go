@@ -48,6 +48,7 @@ type ddlHistory struct {
 	renamedDatabases map[string]bool
 	// unknownChanges are the statements that could not be classified, and so may have changed anything.
 	unknownChanges gtid.Set
+	objects        objectHistory
 }
 
 // alterStatement changes one table in place.
@@ -60,7 +61,7 @@ type alterStatement struct {
 
 func newDDLHistory() *ddlHistory {
 	return &ddlHistory{
-		changedTables: map[ddl.Name]*gtid.Set{}, redefinedObjects: map[ddl.Name]bool{},
+		objects: newObjectHistory(), changedTables: map[ddl.Name]*gtid.Set{}, redefinedObjects: map[ddl.Name]bool{},
 		relistedDatabases: map[string]bool{}, renamedDatabases: map[string]bool{}, relistedObjects: map[ddl.Name]bool{}, newTables: map[ddl.Name]bool{},
 	}
 }
@@ -86,6 +87,7 @@ func (h *ddlHistory) addStatement(id gtid.GTID, session ddl.Session, sql string)
 			}
 		}
 		if action != ddl.ActionTruncate {
+			h.objects.addTarget(classification, name, isRename)
 			h.redefinedObjects[name] = true
 			h.relistedDatabases[name.Database] = h.relistedDatabases[name.Database] || !isInPlace
 			h.renamedDatabases[name.Database] = h.renamedDatabases[name.Database] || isRename || classification.RenamesColumns

@@ -65,6 +65,17 @@ func (s *Snapshot) readRemainingSchema(ctx context.Context, selection Selection,
 
 // ReadDefinitions completes the result of ListSchema, or a part of it, as ReadSchema does.
 func (s *Snapshot) ReadDefinitions(ctx context.Context, schema *Schema, frequentlyChanged map[ddl.Name]bool) error {
+	return distributeBatches(ctx, s.Connections, listDefinitionBatches(schema, frequentlyChanged), func(conn *Conn, batch []*Definition) error {
+		readError := s.readDefinitionBatch(ctx, conn, batch)
+		return s.confirmDictionaryRead(ctx, readError, func(history *ddlHistory) bool {
+			return containsSelected(history.renamedDatabases, schema.Databases) ||
+				slices.ContainsFunc(batch, func(definition *Definition) bool { return history.redefinedObjects[definition.getName()] })
+		})
+	})
+}
+
+// listDefinitionBatches returns the definitions of schema that have to be read, those in frequentlyChanged first.
+func listDefinitionBatches(schema *Schema, frequentlyChanged map[ddl.Name]bool) [][]*Definition {
 	var early, others []*Definition
 	for i := range schema.Definitions {
 		if definition := &schema.Definitions[i]; definition.Kind == KindTable && definition.SQL != "" {
@@ -75,21 +86,20 @@ func (s *Snapshot) ReadDefinitions(ctx context.Context, schema *Schema, frequent
 			others = append(others, definition)
 		}
 	}
-	batches := slices.AppendSeq(slices.Collect(slices.Chunk(early, definitionBatchSize)), slices.Chunk(others, definitionBatchSize))
-	return distributeBatches(ctx, s.Connections, batches, func(conn *Conn, batch []*Definition) error {
-		readError := conn.readDefinitions(ctx, batch)
-		if GetErrorNumber(readError) == mysql.ER_CANT_EXECUTE_IN_READ_ONLY_TRANSACTION {
-			// SHOW CREATE VIEW opens the tables that the view's functions write. Locks of conn could make it wait behind DDL.
-			readError = cmp.Or(conn.ReleaseMetadataLocks(ctx), s.watcher.useControl(func(control *Conn) error { return control.readDefinitions(ctx, batch) }))
-		}
-		if readError == nil {
-			readError = conn.ReleaseMetadataLocks(ctx)
-		}
-		return s.confirmDictionaryRead(ctx, readError, func(history *ddlHistory) bool {
-			return containsSelected(history.renamedDatabases, schema.Databases) ||
-				slices.ContainsFunc(batch, func(definition *Definition) bool { return history.redefinedObjects[definition.getName()] })
-		})
-	})
+	return slices.AppendSeq(slices.Collect(slices.Chunk(early, definitionBatchSize)), slices.Chunk(others, definitionBatchSize))
+}
+
+// readDefinitionBatch reads the current definitions of batch on conn, which is a connection of s.
+func (s *Snapshot) readDefinitionBatch(ctx context.Context, conn *Conn, batch []*Definition) error {
+	err := conn.readDefinitions(ctx, batch)
+	if GetErrorNumber(err) == mysql.ER_CANT_EXECUTE_IN_READ_ONLY_TRANSACTION {
+		// SHOW CREATE VIEW opens the tables that the view's functions write. Locks of conn could make it wait behind DDL.
+		err = cmp.Or(conn.ReleaseMetadataLocks(ctx), s.watcher.useControl(func(control *Conn) error { return control.readDefinitions(ctx, batch) }))
+	}
+	if err != nil {
+		return err
+	}
+	return conn.ReleaseMetadataLocks(ctx)
 }
 
 // RejectNontransactionalTables returns an error if one of tables has an engine that shows a snapshot its latest rows.

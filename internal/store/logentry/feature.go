@@ -39,6 +39,8 @@ const (
 	FeatureManagedReverseStream Feature = 12
 	// FeatureResynchronization: every leader continues a load that keeps stale rows, and a resend after a gap in the reverse stream.
 	FeatureResynchronization Feature = 12
+	// FeatureUnstableObjects: no leader publishes a load before the position at which its views are exact.
+	FeatureUnstableObjects Feature = 12
 	// FeatureMariaDBSource: every member reads MariaDB's binlog, keeps the record's fields for it, and applies the reverse stream to it.
 	FeatureMariaDBSource Feature = 12
 )
