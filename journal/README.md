@@ -85,6 +85,8 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Snapshots and bulk files](snapshots.md)
 - [A minority never slows the majority](pins-without-throttles.md)
 - [The log during a snapshot transfer](log-during-transfer.md)
+- [One resynchronization for both directions](resynchronization.md)
+- [DDL that recurs while the definitions are read](recurring-ddl.md)
 - [Where a commit waits](commit-latency.md)
 - [A cluster is founded on request](explicit-founding.md)
 - [A witness expires](witness-lifetime.md)

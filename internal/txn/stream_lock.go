@@ -145,7 +145,8 @@ func (s *Session) hasLostLocksToMigration() bool {
 	schema := s.tables.table.epoch.State().Catalog
 	if schema.Version != s.checkedCatalogVersion && slices.ContainsFunc(s.followingTables, func(locked *catalog.Table) bool {
 		current := schema.Table(locked.Database, locked.Name)
-		return current == nil || current.Primary.ID != locked.Primary.ID
+		// A recopy may keep the primary index, but never the counter.
+		return current == nil || current.Primary.ID != locked.Primary.ID || current.AutoIncrementCounterID != locked.AutoIncrementCounterID
 	}) {
 		return true
 	}

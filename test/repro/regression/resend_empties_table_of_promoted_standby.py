@@ -1,6 +1,6 @@
 """A promoted standby may lack only the transactions that it had not received, not rows that it had before.
 
-`migrate resend` logs TRUNCATE and the rows as two transactions. The primary is lost while the standby receives the second.
+`migrate resend` logs TRUNCATE and the rows of a table with a generated column as two transactions. The primary is lost while the standby receives the second.
 --control loses the primary without a resend.
 """
 import subprocess
@@ -12,8 +12,8 @@ ROW_COUNT = 20000
 
 def check_promotion() -> None:
     source = MySQL()
-    source.query("CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY, note TEXT)", f"SET cte_max_recursion_depth = {ROW_COUNT}",
-                 f"INSERT INTO shop.orders WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {ROW_COUNT}) SELECT i, HEX(RANDOM_BYTES(500)) FROM n")
+    source.query("CREATE DATABASE shop", "CREATE TABLE shop.orders (id INT PRIMARY KEY, note TEXT, next_id INT AS (id + 1))", f"SET cte_max_recursion_depth = {ROW_COUNT}",
+                 f"INSERT INTO shop.orders (id, note) WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < {ROW_COUNT}) SELECT i, HEX(RANDOM_BYTES(500)) FROM n")
     primary, standby = Cluster(1), Cluster(1)
     primary.follow(source)
     primary.run("migrate", "cutover")
