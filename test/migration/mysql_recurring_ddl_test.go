@@ -68,7 +68,9 @@ func TestRecurringRenamesHoldUpOnlyTheirTables(t *testing.T) {
 	k.waitForFailpoint("load-before-schema")
 	stop := k.repeatStatements("RENAME TABLE blue TO spare, green TO blue, spare TO green", "DROP PROCEDURE report", "CREATE PROCEDURE report() SELECT 2")
 	output, err := k.continueStoppedNode(func() (string, error) {
-		status := k.waitForStatus(func(status migration.Status) bool { return status.Load != nil && status.Load.CopiedRows >= stableTableCount })
+		status := k.waitForStatus(func(status migration.Status) bool {
+			return status.Load != nil && status.Load.CopiedRows >= stableTableCount
+		})
 		require.False(t, slices.ContainsFunc(status.InvalidTables, func(table migration.InvalidTable) bool { return strings.HasPrefix(table.Name, "stable") }))
 		return wait()
 	})

@@ -150,7 +150,9 @@ func TestIndexBuildDuringARecopyOmitsStaleRows(t *testing.T) {
 	k.RunCLI("migrate", "recopy", "--tables", "shop.documents")
 	k.waitForStatus(func(status migration.Status) bool { return status.Load != nil && status.Load.CopiedRows > 0 })
 	k.execute("ALTER TABLE documents ADD KEY (state)")
-	k.waitForStatus(func(status migration.Status) bool { return status.AppliedGTIDSet == readExecutedSet(t, k.source).String() })
+	k.waitForStatus(func(status migration.Status) bool {
+		return status.AppliedGTIDSet == readExecutedSet(t, k.source).String()
+	})
 	k.RunCLI("migrate", "throttle", "--max-rate", "0")
 	k.RunCLI("migrate", "verify")
 }

@@ -223,14 +223,16 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 	}
 	state := l.epoch.State()
 	base, err := dropReplacedObjects(state.Catalog, schema)
-	if currentStage == stageReconcile {
+	switch currentStage {
+	case stageReconcile:
 		if base, err = keepCompleteTables(state); err == nil {
 			base, err = dropTablesWithOtherColumns(base, schema)
 		}
-	} else if currentStage == stageResynchronize {
+	case stageResynchronize:
 		if base, err = keepCompleteTables(state); err == nil { // No table has a record yet.
 			base, err = dropAbsentDatabases(state, base, schema.Databases)
 		}
+	default:
 	}
 	if err != nil {
 		return err
