@@ -107,7 +107,7 @@ type Bound struct {
 func (b Bound) IsEqual() bool { return b.Order == 0 && !b.isMalformed }
 
 // CanUseIndex reports whether an index on the comparator's left operand, a column of the given type, may find the rows that
-// compare with the right operand. For ENUM that holds only for equality, because its index is not in text order.
+// compare with the right operand. For an ENUM and text that holds only for equality, because its index is in the order of its numbers.
 func (c *Comparator) CanUseIndex(column *catalog.Type, isEquality bool) bool {
 	return c.right.Kind == sqlvalue.KindNull || c.exact.TriesColumnType() || isInIndexOrder(column, c.exact.GetGeneralComparison(), isEquality)
 }
@@ -120,6 +120,8 @@ func isInIndexOrder(column *catalog.Type, comparison *sqlvalue.Comparison, isEqu
 			(kind != catalog.KindDecimal || class != sqlvalue.ClassDouble || column.Precision <= maxExactDoubleDigits)
 	case kind == catalog.KindBit, kind == catalog.KindYear:
 		return class == sqlvalue.ClassInteger
+	case kind == catalog.KindEnum && comparison.Type.IsNumber():
+		return true
 	case kind == catalog.KindTime:
 		return class == sqlvalue.ClassTime
 	case kind.IsTemporal():
@@ -167,6 +169,11 @@ func findNearestCell(dryRun *sqlvalue.Context, dst []byte, column *catalog.Type,
 	v := sqlvalue.Value{Type: operand.Comparison.Type, Datum: operand.Datum}
 	target := &catalog.Column{Type: *column}
 	switch kind := column.Kind; {
+	case kind == catalog.KindEnum && v.Type.IsNumber():
+		// Store would refuse zero, which is the number of the error value.
+		bound.Cell = rowcodec.AppendUint(dst, column, uint64(min(max(dryRun.ToDouble(v), 0), float64(len(column.Labels)))))
+		bound.Order, _ = operand.Compare(dryRun, sqlvalue.Value{Type: sqlvalue.NewColumnType(column), Datum: dryRun.Load(column, bound.Cell)})
+		return bound, true
 	case kind == catalog.KindFloat || kind == catalog.KindDouble:
 		target.Type.Precision = 0
 	case kind.IsInteger() && v.Type.Class() == sqlvalue.ClassDouble && math.Abs(dryRun.ToDouble(v)) >= maxExactDouble,
