@@ -8,8 +8,11 @@ import (
 )
 
 const (
-	// toleratedLatencyRatio bounds the typical interval. The 99th percentile of the latency then about doubles.
-	toleratedLatencyRatio = 1.4
+	// These bound the typical interval, so that the 99th percentile of the latency about doubles. Several reads can occupy all
+	// cores that the application leaves, which raises the tail more than the mean. One read raises both alike.
+	toleratedLatencyRatio, singleReadLatencyRatio = 1.5, 2
+	// A stall has stallRatio times the running statements of the baseline's tail.
+	stallRatio = 5
 	// toleratedRunningCount absorbs the sampling error of an application that is nearly idle.
 	toleratedRunningCount = 0.2
 	// toleratedRateRatio protects an application whose clients wait for each reply. The snapshot and the binlog cost it some more.
@@ -75,6 +78,11 @@ func (a activity) computeRateRatio(baseline activity) float64 {
 // isHealthy reports whether the application is served about as well as in baseline, which was measured without reads.
 func (a activity) isHealthy(baseline activity) bool {
 	return a.hasLatencyWithin(toleratedLatencyRatio, baseline)
+}
+
+// getToleratedLatencyRatio interpolates between one read and two.
+func getToleratedLatencyRatio(readLimit float64) float64 {
+	return singleReadLatencyRatio - (singleReadLatencyRatio-toleratedLatencyRatio)*min(max(readLimit-1, 0), 1)
 }
 
 // isIdle reports whether a has too few statements to measure their latency.

@@ -16,6 +16,7 @@ const (
 	backlogRatio = 3
 	// While the application limits the reads, those are from minimumBaselineInterval to maximumBaselineInterval apart.
 	minimumBaselineInterval = 2 * time.Second
+	shortBaselineInterval   = 5 * time.Second
 	maximumBaselineInterval = 15 * time.Second
 	// maximumBaselineAge applies otherwise, since the application's traffic may have fallen.
 	maximumBaselineAge      = time.Minute
@@ -34,8 +35,10 @@ func (t *healthThrottle) needsBaseline(current controlInterval) bool {
 		return age > minimumBaselineInterval/2
 	case current.isIdle():
 		return false
-	case len(t.baselines) < minimumBaselineCount || (!current.isHealthy && t.getLimit() < 1):
+	case len(t.baselines) == 0 || (!current.isHealthy && t.getLimit() < 1 && len(t.baselines) < baselineCount):
 		return age > minimumBaselineInterval
+	case len(t.baselines) < minimumBaselineCount || (!current.isHealthy && t.getLimit() < 1):
+		return age > shortBaselineInterval
 	case current.isHealthy:
 		return age > maximumBaselineAge
 	default:

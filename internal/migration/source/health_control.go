@@ -12,18 +12,18 @@ const (
 	initialReadLimit = 2
 	// maximumReadLimit exceeds the connections of a snapshot.
 	maximumReadLimit = 32
-	// The limit settles where two of five intervals are unhealthy. Some are so without any read.
+	// The limit settles where half of the intervals are unhealthy, so their sampling error does not lower it.
 	readLimitIncrease     = 1.12
-	readLimitDecrease     = 0.85
+	readLimitDecrease     = 1 / readLimitIncrease
 	fastReadLimitIncrease = 1.3
-	// Below one read, a slow interval more likely has another cause.
-	fractionalLimitIncrease = 1.2
 	// A source that tolerates more than relaxedReadLimit reads has capacity to spare, so the gate and the reads grow in proportion.
 	relaxedReadLimit = 6
 	// Up to unaffectedLatencyRatio, the source has room for many more reads.
 	unaffectedLatencyRatio = 1.1
-	// fastReadLimitDecrease applies from the second interval in a row above severeLatencyRatio. One may be a stall of the source.
+	// fastReadLimitDecrease applies from the second interval in a row above severeLatencyRatio, or below severeRateRatio.
+	// One may be a stall of the source.
 	severeLatencyRatio    = 3
+	severeRateRatio       = 0.87
 	fastReadLimitDecrease = 0.6
 
 	firstHealthInterval = 100 * time.Millisecond
@@ -57,8 +57,8 @@ type controlInterval struct {
 	// minimumRateShare is the minimum rate divided by bytesPerSecond.
 	minimumRateShare float64
 	// isLimiting means that a read has waited for the limit, and missesMinimumRate that the reads have been slower than that rate.
-	isLimiting, missesMinimumRate           bool
-	isHealthy, isUnaffected, isSeverelySlow bool
+	isLimiting, missesMinimumRate                     bool
+	isHealthy, isUnaffected, isSeverelySlow, hasStall bool
 }
 
 // appendBounded drops the first of elements once it has more than limit.
@@ -109,8 +109,10 @@ func (t *healthThrottle) measureInterval(ctx context.Context, duration time.Dura
 	var startBytes int64
 	t.update(func() { startBytes, t.hasWaited = t.minimumRate.totalBytes, false })
 	current.activity, err = measure(ctx, duration)
-	current.isHealthy, current.isUnaffected = current.activity.isHealthy(t.baseline), current.hasLatencyWithin(unaffectedLatencyRatio, t.baseline)
-	current.isSeverelySlow = current.meanCount > severeLatencyRatio*current.computeRateRatio(t.baseline)*t.baseline.meanCount+1
+	current.isHealthy = current.hasLatencyWithin(getToleratedLatencyRatio(t.getLimit()), t.baseline)
+	current.isUnaffected, current.hasStall = current.hasLatencyWithin(unaffectedLatencyRatio, t.baseline), current.tailCount > stallRatio*(t.baseline.tailCount+1)
+	rateRatio := current.computeRateRatio(t.baseline)
+	current.isSeverelySlow = !current.isHealthy && (current.meanCount > severeLatencyRatio*rateRatio*t.baseline.meanCount+1 || rateRatio < severeRateRatio)
 	t.update(func() {
 		current.bytesPerSecond = float64(t.minimumRate.totalBytes-startBytes) / time.Since(startTime).Seconds()
 		current.isLimiting = t.hasWaited || float64(t.permitCount) >= t.limit
@@ -131,6 +133,9 @@ func (t *healthThrottle) selectLimit(current controlInterval) float64 {
 		return maximumReadLimit
 	case current.missesMinimumRate && current.isLimiting:
 		return limit * fastReadLimitIncrease
+	case !current.isHealthy && current.hasStall && previous.isHealthy:
+		// Many sources stall by themselves every few seconds, and the gate has stopped the reads meanwhile.
+		return limit
 	case !current.isHealthy:
 		// A limit far above the source's cores falls faster.
 		lower := min(limit*readLimitDecrease, 3+limit/2)
@@ -146,8 +151,6 @@ func (t *healthThrottle) selectLimit(current controlInterval) float64 {
 		return limit
 	case !t.hasBeenSlow || (current.isUnaffected && previous.isUnaffected):
 		return limit * fastReadLimitIncrease
-	case limit < 1:
-		return limit * fractionalLimitIncrease
 	default:
 		return limit * readLimitIncrease
 	}

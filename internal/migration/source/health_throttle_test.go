@@ -66,7 +66,7 @@ func (s *simulation) run(t *testing.T, getActivity func(readCount float64) activ
 		s.maximumGrowth, s.status = max(s.maximumGrowth, s.throttle.getLimit()/unhealthyLimit), s.throttle.getStatus()
 		err := poll.Sleep(ctx, duration)
 		measured := getActivity(float64(s.longTime.Load()+s.shortTime.Load()-before) / float64(duration))
-		if unhealthyLimit = math.Inf(1); !measured.isHealthy(s.throttle.baseline) {
+		if unhealthyLimit = math.Inf(1); !measured.hasLatencyWithin(getToleratedLatencyRatio(s.throttle.getLimit()), s.throttle.baseline) {
 			unhealthyLimit = s.throttle.getLimit()
 		}
 		return measured, err
