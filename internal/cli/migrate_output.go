@@ -137,7 +137,7 @@ func printPromotionResult(output io.Writer, status migration.Status) {
 
 func printPreflightReport(output io.Writer, report *preflight.Report) {
 	if report.SourceVersion != "" && (len(report.Databases) > 0 || report.Err() == nil) {
-		fmt.Fprintf(output, "Source %s: %d tables in %s, about %s rows and %s. Estimated load time: %s.\n", report.SourceVersion,
+		fmt.Fprintf(output, "Source %s: %d tables in %s, about %s rows and %s. Estimated time to load and compare: %s.\n", report.SourceVersion,
 			report.TableCount, formatShortList(report.Databases, ", "), humanize.Comma(report.EstimatedRows),
 			progress.FormatBytes(report.EstimatedBytes), time.Duration(report.EstimatedSeconds+1)*time.Second)
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/accounts"
 )
@@ -52,10 +53,11 @@ type Report struct {
 	NameCase      catalog.NameCase `json:"lower_case_table_names"`
 	// StatementCount is the number of statements from the source's digest table that were planned.
 	StatementCount int `json:"statement_count"`
-	// The estimates rest on the source's statistics and an assumed load rate.
+	// The estimates rest on the source's statistics. EstimatedSeconds covers the load and the comparison, at an assumed rate unless IsRateMeasured.
 	EstimatedRows    int64   `json:"estimated_rows"`
 	EstimatedBytes   int64   `json:"estimated_bytes"`
 	EstimatedSeconds float64 `json:"estimated_seconds"`
+	IsRateMeasured   bool    `json:"rate_measured"`
 	// Rollback is nil only for a version that cannot be migrated.
 	Rollback *Rollback `json:"rollback,omitempty"`
 	// RetentionSeconds is zero if the source never purges by age.
@@ -88,6 +90,8 @@ type Options struct {
 	ListFreeBytes func(context.Context) map[string]int64
 	// MaxBytesPerSecond is the throttle of the load. Zero is unlimited.
 	MaxBytesPerSecond int64
+	// MeasuresReadRate lets Run read rows of a large source for a few seconds, to estimate the duration.
+	MeasuresReadRate bool
 	// StoresUnencrypted accepts tables that the source encrypts at rest.
 	StoresUnencrypted bool
 	// Exclusions are the values of Finding.Exclusion that the operator has accepted.
@@ -120,6 +124,8 @@ type checker struct {
 	accountsSize int
 	// plannedCatalog has the definitions as the load would create them. It is nil if the schema cannot be read.
 	plannedCatalog *catalog.Catalog
+	// targets are its tables with their sizes.
+	targets []*scan.Target
 }
 
 // Run checks the source. It changes nothing and takes no lasting lock. An error means that the
@@ -151,6 +157,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		}
 	}
 	c.reportUnusedExclusions()
+	if err := c.estimateTakeover(ctx); err != nil {
+		return nil, err
+	}
 	slices.SortStableFunc(c.report.Findings, func(a, b Finding) int { return strings.Compare(string(a.Severity), string(b.Severity)) })
 	return &c.report, nil
 }

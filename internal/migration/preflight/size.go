@@ -17,25 +17,11 @@ import (
 	"github.com/transload/transload/internal/store/commit"
 )
 
-// The assumed rates are about half of the measured ones.
-const (
-	assumedBytesPerSecond              = 200e6
-	assumedBytesPerSecondPerConnection = 40e6
-	// assumedKeysPerSecond counts rows and index entries. It limits tables of narrow rows.
-	assumedKeysPerSecond = 2e6
-	// shortRetention is a plausible outage.
-	shortRetention = time.Hour
-)
+// shortRetention is a plausible outage.
+const shortRetention = time.Hour
 
 // A node's measured bytes for each byte of InnoDB's rows and indexes, and the peak during compaction. See journal/one-pass-check.md.
 const storedRowRatio, storedIndexRatio, compactionRatio = 0.45, 0.95, 1.18
-
-func (c *checker) estimateDuration(byteCount int64, bytesPerSecond float64) time.Duration {
-	if c.options.MaxBytesPerSecond > 0 {
-		bytesPerSecond = min(bytesPerSecond, float64(c.options.MaxBytesPerSecond))
-	}
-	return time.Duration(float64(byteCount) / bytesPerSecond * float64(time.Second))
-}
 
 func (c *checker) checkSize(ctx context.Context, schema *source.Schema, planned *catalog.Catalog) error {
 	retention, err := c.conn.ReadRetention(ctx)
@@ -43,8 +29,7 @@ func (c *checker) checkSize(ctx context.Context, schema *source.Schema, planned 
 		return err
 	}
 	const raiseRetention = "raise binlog_expire_logs_seconds"
-	var indexBytes, keyCount int64
-	var longestSingleRead time.Duration
+	var indexBytes int64
 	for _, summary := range schema.Tables {
 		table := planned.Table(summary.Database, summary.Name)
 		if table == nil {
@@ -54,20 +39,16 @@ func (c *checker) checkSize(ctx context.Context, schema *source.Schema, planned 
 		c.report.EstimatedRows += summary.RowCount
 		c.report.EstimatedBytes += summary.DataBytes
 		indexBytes += summary.IndexBytes
-		keyCount += summary.RowCount * int64(1+len(table.Indexes))
+		c.targets = append(c.targets, &scan.Target{Table: table, Ranges: []scan.Range{{}}, EstimatedRows: summary.RowCount, EstimatedBytes: summary.DataBytes})
 		duration := c.estimateDuration(summary.DataBytes, assumedBytesPerSecondPerConnection)
-		if !scan.IsOrdered(table) {
-			longestSingleRead = max(longestSingleRead, duration)
-		}
 		if retention > 0 && duration > retention && load.NeedsSingleSnapshot(planned, table) {
 			c.addWarning("TABLE "+table.QualifiedName(), fmt.Sprintf("it has no key to resume from, or is in a cycle of cascades, so one snapshot "+
 				"must copy it; that takes about %s, and the source purges its binlog after %s, so the leader keeps the table's changes on its disk meanwhile",
 				duration.Round(time.Second), retention), "leave room for them, add a primary key, or "+raiseRetention)
 		}
 	}
-	keyDuration := time.Duration(float64(keyCount) / assumedKeysPerSecond * float64(time.Second))
-	duration := max(c.estimateDuration(c.report.EstimatedBytes, assumedBytesPerSecond)+keyDuration, longestSingleRead)
-	c.report.EstimatedSeconds, c.report.RetentionSeconds = duration.Seconds(), retention.Seconds()
+	duration := estimateLoadDuration(c.targets, c.assumeReadDuration(c.targets))
+	c.report.RetentionSeconds = retention.Seconds()
 	if retention > 0 && retention < shortRetention {
 		c.addWarning("binlog_expire_logs_seconds", fmt.Sprintf("a pause or an outage of more than %s forces a new load", retention), raiseRetention)
 	}

@@ -29,6 +29,14 @@ type Target struct {
 	hasDeferredRows bool
 }
 
+// SumEstimatedBytes returns the estimated size of targets.
+func SumEstimatedBytes(targets []*Target) (totalBytes int64) {
+	for _, target := range targets {
+		totalBytes += target.EstimatedBytes
+	}
+	return totalBytes
+}
+
 // Job is a group of targets that become ready together. Run consumes it.
 type Job struct {
 	Targets []*Target

@@ -32,6 +32,8 @@ type SnapshotOptions struct {
 	ReceiveBufferBytes int64
 	// WaitsForBaseline may delay the snapshot until the health throttle has a baseline, so that reads need not stop for one.
 	WaitsForBaseline bool
+	// IsApproximate starts the transactions without delaying any write. They may then see later transactions than GTIDSet, and different ones.
+	IsApproximate bool
 	// Feed, if set, shows the DDL after the snapshot. The snapshot then opens a binlog connection only if Feed falls behind.
 	Feed *Feed
 	// UnwatchedUUID is a server whose transactions the source may apply without logging them. The caller detects their DDL.

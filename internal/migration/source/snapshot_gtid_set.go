@@ -46,6 +46,8 @@ type snapshotStarter struct {
 func (s *snapshotStarter) start(ctx context.Context) error {
 	if !s.locker.Profile().HasMetadataLocks {
 		return s.startWithEqualSets(ctx)
+	} else if s.options.IsApproximate {
+		return s.startAtFixedSet(ctx)
 	}
 	err := s.startWithoutLock(ctx, lockFreeTimeout)
 	if s.stopBaseline(); !errors.Is(err, ErrNoPosition) {
