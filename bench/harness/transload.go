@@ -102,6 +102,15 @@ func (t *TransloadTarget) StartDumpLoad(ctx context.Context, origin sqlclient.En
 	return err
 }
 
+// EstimateTakeover returns the seconds that `migrate check` expects.
+func (t *TransloadTarget) EstimateTakeover(ctx context.Context, origin sqlclient.Endpoint, database string) (float64, error) {
+	report, err := admin.CheckMigration.Call(ctx, t.Admin, migration.StartRequest{SourceURL: formatSourceURL(origin), Databases: []string{database}})
+	if err != nil {
+		return 0, err
+	}
+	return report.EstimatedSeconds, nil
+}
+
 func (t *TransloadTarget) SetFollowing(ctx context.Context, isFollowing bool) (err error) {
 	if isFollowing {
 		_, err = admin.ResumeMigration.Call(ctx, t.Admin, migration.ResumeRequest{})

@@ -84,11 +84,19 @@ func (b *benchmark) separateCores(ctx context.Context, t harness.Target) error {
 		return nil
 	}
 	firstNodeCore := b.sourceCoreCount + b.clientCoreCount
-	cores, err := harness.FormatCores(firstNodeCore, runtime.NumCPU())
-	if err == nil {
-		err = local.RestartConfined(ctx, slices.Repeat([][]string{{"taskset", "--cpu-list", cores}}, b.NodeCount))
+	var prefixes [][]string
+	for index := range b.NodeCount {
+		first, end := firstNodeCore, runtime.NumCPU()
+		if share := max(1, (end-first)/b.NodeCount); b.slowNode != "" {
+			first, end = first+index*share, first+(index+1)*share
+		}
+		cores, err := harness.FormatCores(first, end)
+		if err != nil {
+			return err
+		}
+		prefixes = append(prefixes, []string{"taskset", "--cpu-list", cores})
 	}
-	if err != nil || b.clientCoreCount == 0 {
+	if err := local.RestartConfined(ctx, prefixes); err != nil || b.clientCoreCount == 0 {
 		return err
 	}
 	return harness.SetAffinity(os.Getpid(), b.sourceCoreCount, firstNodeCore)
@@ -157,6 +165,19 @@ func (r *takeoverRun) timeSteps(ctx context.Context) (err error) {
 	}
 	r.endPhase("application alone")
 	r.addApplicationResults("before the takeover", r.baseline)
+	if cluster := harness.FindTransload(r.target); cluster != nil && r.runsCheck {
+		seconds, err := cluster.EstimateTakeover(ctx, r.origin.Endpoint, workload.Database)
+		if err != nil {
+			return err
+		}
+		r.addCost("takeover, estimate", "s", seconds)
+		r.endPhase("check")
+	}
+	stopSlowNode, err := r.startSlowNode(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopSlowNode()
 	takeoverContext, cancel := context.WithTimeoutCause(ctx, r.takeoverTimeout, errTakeoverTimeout)
 	defer cancel()
 	if err := r.timeStep(ctx, "takeover", func() error { return r.runTakeover(takeoverContext) }); err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 // dataToBufferPoolRatio keeps most of a takeover's data out of the source's cache.
-const dataToBufferPoolRatio = 8
+const dataToBufferPoolRatio = 10
 
 // templateOptions speed up a server that is shut down cleanly before its data is used.
 var templateOptions = []string{"--sync-binlog=0", "--innodb-flush-log-at-trx-commit=0", "--innodb-doublewrite=OFF", "--innodb-flush-method=fsync"}

@@ -19,10 +19,11 @@ type benchmark struct {
 	*harness.Benchmark
 	scaleSettings
 	schemas, sourceOptions                                  []string
-	sourceHost, templateDirectory                           string
+	sourceHost, templateDirectory, slowNode                 string
 	sourceCoreCount, clientCoreCount, backlog, takeoverRate int
 	reportDuration, takeoverTimeout                         time.Duration
 	skipsVerification, skipsLeaderKill, skipsNodeComparison bool
+	runsCheck                                               bool
 
 	// schema is the one of schemas that is being measured.
 	schema string
@@ -65,6 +66,8 @@ func (b *benchmark) RegisterFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&b.skipsVerification, "skip-verification", false, "do not time Transload's own verification after a takeover")
 	flags.BoolVar(&b.skipsNodeComparison, "skip-node-comparison", false, "do not compare every node with the source through SQL after a takeover")
 	flags.BoolVar(&b.skipsLeaderKill, "skip-leader-kill", false, "do not kill the leader during a takeover")
+	flags.BoolVar(&b.runsCheck, "check", false, "report the estimate of `migrate check`, which then precedes each takeover")
+	flags.StringVar(&b.slowNode, "slow-node", "", "give each node its own cores, and run one at a quarter of its speed during a takeover: leader, follower or none")
 	flags.IntVar(&b.backlog, "backlog", 100_000, "transactions to catch up on")
 	flags.IntVar(&b.takeoverRate, "takeover-rate", 0, "transactions per second on the source during a takeover; the default is 60% of its capacity")
 	b.registerScaleFlags(flags)
@@ -82,6 +85,9 @@ func (b *benchmark) Validate(shared *harness.Benchmark) error {
 	}
 	if len(b.schemas) > 1 && shared.RunningSource != nil {
 		return errors.New("with --running source, --schemas takes one name, because the source is empty only once")
+	}
+	if !slices.Contains([]string{"", slowNone, slowLeader, slowFollower}, b.slowNode) {
+		return fmt.Errorf("--slow-node is %q; expected leader, follower or none", b.slowNode)
 	}
 	if min(b.backlog, b.sourceCoreCount) < 1 {
 		return errors.New("--backlog and --source-cores must be positive")
