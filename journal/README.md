@@ -18,7 +18,8 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Loading a table without a key](keyless-load.md)
 - [Copying and streaming at the same time](load-overlap.md)
 - [Checking for DDL without making reads wait](deferred-ddl-check.md)
-- [One binlog receiver, and reading on every node](one-binlog-receiver.md)
+- [One binlog receiver](one-binlog-receiver.md)
+- [Using every node in a load and a comparison](every-node-works.md)
 - [The load's progress](load-progress.md)
 - [Loading from a replica](load-from-replica.md)
 - [MyISAM and MEMORY tables](tables-without-snapshots.md)

@@ -65,7 +65,7 @@ func newLeaderController(ctx context.Context, manager *Manager, epoch *commit.Ep
 	c.identity = identity.New(c.store, &c.streamProgress)
 	c.lag = lag.New(c.store, &c.streamProgress, c.identity)
 	c.copier = copier.New(c.store, copier.Config{
-		Engine: config.Engine, Evaluator: config.Evaluator, MemoryBudget: config.MemoryBudget, DataDirectory: config.DataDirectory, Throttle: throttle,
+		Engine: config.Engine, Evaluator: config.Evaluator, Members: config.Members, MemoryBudget: config.MemoryBudget, DataDirectory: config.DataDirectory, Throttle: throttle,
 		Progress: &c.streamProgress, Identity: c.identity, ProbeConnections: c.lag.ProbeConnections, NewPreflightOptions: manager.newPreflightOptions,
 		ReportRetry: c.copyTask.setRetryError,
 	})

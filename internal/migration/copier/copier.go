@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/migration/confirm"
 	"github.com/transload/transload/internal/migration/identity"
 	"github.com/transload/transload/internal/migration/load"
+	"github.com/transload/transload/internal/migration/offload"
 	"github.com/transload/transload/internal/migration/preflight"
 	"github.com/transload/transload/internal/migration/recordstore"
 	"github.com/transload/transload/internal/migration/source"
@@ -36,6 +37,7 @@ var errStreamNotRunning = fmt.Errorf("the stream is not running: %w", source.Err
 type Config struct {
 	Engine        *engine.Engine
 	Evaluator     schemachange.Evaluator
+	Members       offload.Members
 	MemoryBudget  int64
 	DataDirectory string
 	// Throttle limits the reads of snapshots. SetThrottle changes it.
@@ -135,7 +137,7 @@ func (c *Copier) loadAndFollow(ctx context.Context, current state.Record) error 
 	}
 	err := load.Run(ctx, c.store.Epoch, load.Options{
 		Source: current.Source, Selection: current.Selection, DumpPath: current.DumpPath, Throttle: c.config.Throttle,
-		ReadCounts: &c.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator,
+		ReadCounts: &c.readCounts, Replica: current.Replica, Received: options.Received, Evaluator: options.Evaluator, Members: c.config.Members,
 		CheckTable: checks.CheckRecopiedTable, CheckPrivileges: checks.CheckRecopyPrivileges, ReportRetry: c.config.ReportRetry, Logger: c.store.Logger,
 		CheckSource: stream.New(c.store.Epoch, options).CheckSource,
 		CatchUp: func(ctx context.Context, until gtid.Set, filter stream.Filter) error {

@@ -42,7 +42,7 @@ func (l *loader) copyJobs(ctx context.Context, r *round, jobs []*scan.Job, maxim
 	startTime := time.Now()
 	readError := scan.Run(ctx, snapshot, jobs, scan.Options{
 		Limiter: l.options.Throttle, MaximumAge: maximumAge, RangeQueryBytes: l.options.RangeQueryBytes, StalledRunCount: l.stalls.stalledRoundCount,
-		WorkerCount: l.options.ConnectionCount, Evaluator: l.options.Evaluator,
+		WorkerCount: l.options.ConnectionCount, Evaluator: l.options.Evaluator, Members: l.options.Members,
 		ShouldEndEarly: func() bool {
 			return r.queue.getRejection() != nil || (time.Since(startTime) >= maximumAge/earlyEndDivisor && snapshot.IsReceiveBufferNearlyFull())
 		},

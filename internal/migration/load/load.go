@@ -22,6 +22,7 @@ import (
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/base/scale"
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/offload"
 	"github.com/transload/transload/internal/migration/scan"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/migration/stream"
@@ -60,8 +61,9 @@ type Options struct {
 	CheckPrivileges func(ctx context.Context, conn *source.Conn, database string) (string, error)
 	// CheckTable returns what keeps table, which replaces an invalid one, from being copied, or "".
 	CheckTable func(ctx context.Context, conn *source.Conn, table *catalog.Table, summary source.TableSummary) (string, error)
-	// Evaluator is scan.Options.Evaluator.
+	// Evaluator and Members are those of scan.Options.
 	Evaluator schemachange.Evaluator
+	Members   offload.Members
 	// Received, if set, gets the transactions that a snapshot has received, for CatchUp and for the stream after Run.
 	Received *source.TransactionCache
 	// ReadCounts, if set, is kept current for ReadProgress.

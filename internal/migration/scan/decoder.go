@@ -90,6 +90,14 @@ func newRowDecoder(table *catalog.Table, server *profile.Profile, samplers sampl
 	return d
 }
 
+// countCells returns the number of cells in a result row.
+func (d *decoder) countCells() (cellCount int) {
+	for _, count := range d.cellCounts {
+		cellCount += count
+	}
+	return cellCount
+}
+
 // decode returns a row that is valid until the next call, and as long as cells are.
 func (d *decoder) decode(cells [][]byte) (rowcodec.Row, error) {
 	// Earlier values stay valid when the buffer grows, because they keep the old array.

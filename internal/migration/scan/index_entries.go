@@ -93,7 +93,7 @@ func (p *RangeQuery) readVirtualValues(ctx context.Context, index InferredIndex,
 		query := newQuery(decoder.selectList)
 		query.HasTimeLimit, query.AfterRow = false, counter.throttleLargeTable
 		_, err := p.snapshot.Read(ctx, conn, query, func(cells [][]byte) error {
-			counter.countRow(cells)
+			counter.countRow(countSentBytes(cells))
 			entry, err := decoder.decode(cells)
 			if err == nil {
 				visit(entry)

@@ -57,6 +57,11 @@ func (paths pathsByColumn) countValues() (valueCount float64) {
 	return valueCount
 }
 
+func (p *jsonPaths) addPath(text string, parsed jsonpath.Path) {
+	p.indexByText[text] = len(p.texts)
+	p.texts, p.parsed = append(p.texts, text), append(p.parsed, parsed)
+}
+
 func (p *jsonPaths) isUsed() bool { return p != nil && p.isProfitable }
 
 // formatTypes returns an expression for each path. It is NULL if the document lacks the path.
@@ -87,18 +92,41 @@ func isDecimal(node *binaryjson.Node) bool {
 	return node.Kind == binaryjson.KindOpaque && node.FieldType == binaryjson.FieldTypeDecimal
 }
 
+// pathStatistics summarize the documents that a pathSampler has seen.
+type pathStatistics struct {
+	// HitCounts has the number of documents that needed each known path.
+	HitCounts []int `json:"hit_counts"`
+	// Savings has, for paths that are not known, the cost that knowing them would have avoided.
+	Savings map[string]float64 `json:"savings"`
+	// TotalCost is that of listing the types of all documents, and MissedCost of those that needed an unknown path.
+	TotalCost      float64 `json:"total_cost"`
+	MissedCost     float64 `json:"missed_cost"`
+	TotalNodeCount int     `json:"total_node_count"`
+}
+
+// addStatistics takes those of a sampler with the same known paths.
+func (s *pathStatistics) addStatistics(other pathStatistics) {
+	for index := range min(len(s.HitCounts), len(other.HitCounts)) {
+		s.HitCounts[index] += other.HitCounts[index]
+	}
+	for path, cost := range other.Savings {
+		s.addSaving(path, cost)
+	}
+	s.TotalCost, s.MissedCost, s.TotalNodeCount = s.TotalCost+other.TotalCost, s.MissedCost+other.MissedCost, s.TotalNodeCount+other.TotalNodeCount
+}
+
+func (s *pathStatistics) addSaving(path string, cost float64) {
+	if len(s.Savings) < maximumCandidateCount || s.Savings[path] > 0 {
+		s.Savings[path] += cost
+	}
+}
+
 // pathSampler matches the documents of one column in one range query against the known paths, and derives the paths for later range queries.
 type pathSampler struct {
 	known *jsonPaths
 	// needsAllStrings keeps the paths that digests need while a range query is read instead.
 	needsAllStrings bool
-	// hitCounts has the number of documents that needed each known path.
-	hitCounts []int
-	// savings has, for paths that are not known, the cost that knowing them would have avoided.
-	savings map[string]float64
-	// totalCost is that of listing the types of all documents, and missedCost of those that needed an unknown path.
-	totalCost, missedCost float64
-	totalNodeCount        int
+	pathStatistics
 
 	// The remaining fields describe the current document.
 	path         []byte
@@ -108,7 +136,8 @@ type pathSampler struct {
 
 func newPathSampler(known *jsonPaths, needsAllStrings bool) *pathSampler {
 	known = cmp.Or(known, &jsonPaths{})
-	return &pathSampler{known: known, needsAllStrings: needsAllStrings, hitCounts: make([]int, len(known.texts)), savings: map[string]float64{}, path: []byte("$")}
+	return &pathSampler{known: known, needsAllStrings: needsAllStrings, path: []byte("$"),
+		pathStatistics: pathStatistics{HitCounts: make([]int, len(known.texts)), Savings: map[string]float64{}}}
 }
 
 // samplersByColumn has an entry for the position of each JSON column.
@@ -139,7 +168,7 @@ func (samplers samplersByColumn) derivePaths(rowCount int64) pathsByColumn {
 func (s *pathSampler) matchNodes(node *binaryjson.Node, isSelected func(*binaryjson.Node) bool, visit func(node *binaryjson.Node, pathIndex int)) {
 	if isSelected(node) {
 		if index, isKnown := s.known.indexByText[string(s.path)]; isKnown {
-			s.hitCounts[index]++
+			s.HitCounts[index]++
 			visit(node, index)
 		} else if s.missingCount++; s.missingCount <= maximumPathCount && len(s.path) <= maximumPathLength {
 			s.missingPaths = append(s.missingPaths, string(s.path))
@@ -168,20 +197,18 @@ func ignoreMatch(*binaryjson.Node, int) {}
 func (s *pathSampler) finishDocument(root *binaryjson.Node) bool {
 	nodeCount := countNodes(root, func(*binaryjson.Node) bool { return true })
 	cost := listingCost + listingCostPerValue*float64(nodeCount)
-	s.totalCost, s.totalNodeCount = s.totalCost+cost, s.totalNodeCount+nodeCount
+	s.TotalCost, s.TotalNodeCount = s.TotalCost+cost, s.TotalNodeCount+nodeCount
 	if s.missingCount == 0 {
 		return true
 	}
-	s.missedCost += cost
+	s.MissedCost += cost
 	// A path with an escape, invalid text or an empty key, which MySQL 5.7 rejects, is never sent, so that no document can make a query fail.
 	isUnsafe := func(path string) bool {
 		return !utf8.ValidString(path) || strings.Contains(path, `\`) || strings.Contains(path, `.""`)
 	}
 	if len(s.missingPaths) == s.missingCount && !slices.ContainsFunc(s.missingPaths, isUnsafe) {
 		for _, path := range s.missingPaths {
-			if len(s.savings) < maximumCandidateCount || s.savings[path] > 0 {
-				s.savings[path] += cost / float64(s.missingCount)
-			}
+			s.addSaving(path, cost/float64(s.missingCount))
 		}
 	}
 	s.missingPaths, s.missingCount = s.missingPaths[:0], 0
@@ -201,28 +228,27 @@ func countNodes(node *binaryjson.Node, isCounted func(*binaryjson.Node) bool) (c
 // derivePaths returns up to maximumCount paths that each save more than they cost.
 func (s *pathSampler) derivePaths(rowCount int64, maximumCount int) *jsonPaths {
 	costPerPath := pathCost * float64(rowCount)
-	derived := &jsonPaths{indexByText: map[string]int{}, valueCount: float64(s.totalNodeCount) / float64(rowCount)}
+	derived := &jsonPaths{indexByText: map[string]int{}, valueCount: float64(s.TotalNodeCount) / float64(rowCount)}
 	addPath := func(text string) bool {
 		parsed, err := jsonpath.Parse([]byte(text))
 		if err != nil || len(derived.texts) >= maximumCount {
 			return false
 		}
-		derived.indexByText[text] = len(derived.texts)
-		derived.texts, derived.parsed = append(derived.texts, text), append(derived.parsed, parsed)
+		derived.addPath(text, parsed)
 		return true
 	}
 	for index, text := range s.known.texts {
 		// A small range query is no evidence that a path has become rare.
-		if rowCount < sampleRowCount || float64(s.hitCounts[index])*rereadFactor*s.totalCost/float64(rowCount) >= costPerPath {
+		if rowCount < sampleRowCount || float64(s.HitCounts[index])*rereadFactor*s.TotalCost/float64(rowCount) >= costPerPath {
 			addPath(text)
 		}
 	}
-	missedCost := s.missedCost
-	for _, text := range slices.Sorted(maps.Keys(s.savings)) {
-		if rereadFactor*s.savings[text] > costPerPath && addPath(text) {
-			missedCost -= s.savings[text]
+	missedCost := s.MissedCost
+	for _, text := range slices.Sorted(maps.Keys(s.Savings)) {
+		if rereadFactor*s.Savings[text] > costPerPath && addPath(text) {
+			missedCost -= s.Savings[text]
 		}
 	}
-	derived.isProfitable = costPerPath*float64(len(derived.texts))+rereadFactor*missedCost < s.totalCost
+	derived.isProfitable = costPerPath*float64(len(derived.texts))+rereadFactor*missedCost < s.TotalCost
 	return derived
 }

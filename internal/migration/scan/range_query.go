@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/offload"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -30,6 +32,8 @@ type RangeQuery struct {
 
 	snapshot *source.Snapshot
 	conns    *connPool
+	// pool may be nil.
+	pool *offload.Pool
 	// ddlCheck covers the reads so far. It is nil after TakeDDLCheck.
 	ddlCheck *source.DDLCheck
 	// onConfirmed may be nil.
@@ -136,14 +140,9 @@ func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit row
 	var key []byte
 	var deferredRows []deferredRow
 	var deferredBytes int64
-	visitCells := func(cells [][]byte) error {
-		defer p.outlier.release()
+	rows := p.newRowPipeline(decoder, conn.ServerVersion(), func(row rowcodec.Row, isExact bool, rowBytes int64) error {
 		if p.remainder != nil {
 			return nil
-		}
-		row, err := decoder.decode(cells)
-		if err != nil {
-			return err
 		}
 		key = rowcodec.AppendPrimaryKey(key[:0], table, row)
 		order := bytes.Compare(key, previousKey)
@@ -157,30 +156,38 @@ func (p *RangeQuery) readRange(ctx context.Context, conn *source.Conn, visit row
 			p.Range.Upper = p.remainder.Lower
 			return nil
 		}
-		rowBytes := p.countRow(cells)
-		if !decoder.isExact || p.hasDeferredRows {
-			deferredRows = append(deferredRows, deferredRow{key: bytes.Clone(key), row: row.Clone(), isExact: decoder.isExact})
+		if p.countRow(rowBytes); !isExact || p.hasDeferredRows {
+			deferredRows = append(deferredRows, deferredRow{key: bytes.Clone(key), row: row.Clone(), isExact: isExact})
 			p.hasDeferredRows, deferredBytes = true, deferredBytes+rowBytes+int64(len(row))*valueOverheadBytes
 			return nil
 		}
 		return visit(key, row)
-	}
+	})
 	for _, clauses := range indexRanges {
-		if err := p.readIndexRange(ctx, conn, decoder.selectList, clauses, visitCells); err != nil {
+		if err := p.readIndexRange(ctx, conn, clauses, rows); err != nil {
 			return err
 		}
 	}
 	return p.visitDeferredRows(ctx, conn, deferredRows, visit)
 }
 
-// readIndexRange passes the rows that clauses select to visitCells, until that sets the remainder.
-func (p *RangeQuery) readIndexRange(ctx context.Context, conn *source.Conn, selectList, clauses string, visitCells func(cells [][]byte) error) error {
+// readIndexRange passes the rows that clauses select to rows, until its visitor sets the remainder.
+func (p *RangeQuery) readIndexRange(ctx context.Context, conn *source.Conn, clauses string, rows *rowPipeline) error {
 	initialRowCount, query := p.rowCount, p.newQuery("")
 	query.BeforeLargeRow = p.outlier.reserve
 	for p.remainder == nil {
 		// The extra row is the first of the remainder. A repeated query has the same rows, so the source can skip those that have arrived.
-		query.Text = fmt.Sprintf("%s%s LIMIT %d OFFSET %d", selectList, clauses, int64(p.rowLimit)+1-p.rowCount, p.rowCount-initialRowCount)
-		duration, err := p.snapshot.Read(ctx, conn, query, visitCells)
+		query.Text = fmt.Sprintf("%s%s LIMIT %d OFFSET %d", rows.decoder.selectList, clauses, int64(p.rowLimit)+1-p.rowCount, p.rowCount-initialRowCount)
+		duration, err := p.snapshot.Read(ctx, conn, query, func(cells [][]byte) error {
+			defer p.outlier.release()
+			if p.remainder != nil {
+				return nil
+			}
+			return rows.addRow(cells)
+		})
+		if err == nil || source.IsQueryTimeout(err) {
+			err = cmp.Or(rows.flush(), err)
+		}
 		if p.readDuration += duration; source.IsQueryTimeout(err) && query.HasTimeLimit {
 			if query.HasTimeLimit = false; p.remainder == nil {
 				continue
@@ -198,12 +205,8 @@ func (p *RangeQuery) readIndexRange(ctx context.Context, conn *source.Conn, sele
 	return nil
 }
 
-func (p *RangeQuery) countRow(cells [][]byte) (rowBytes int64) {
-	for _, cell := range cells {
-		rowBytes += int64(len(cell)) + 1
-	}
+func (p *RangeQuery) countRow(rowBytes int64) {
 	p.rowCount, p.byteCount = p.rowCount+1, p.byteCount+rowBytes
-	return rowBytes
 }
 
 // throttle waits until the limiter has granted the bytes read so far.

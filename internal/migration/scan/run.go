@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/migration/offload"
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/sql/schemachange"
 )
@@ -30,6 +31,8 @@ const (
 	defaultRowBytes           = 1024
 	// maximumRangeQueryShift limits the effect of Options.StalledRunCount to a 256th.
 	maximumRangeQueryShift = 8
+	// minimumOffloadedBytes take even a slow node only a few seconds.
+	minimumOffloadedBytes = 64 << 20
 )
 
 // Options configures Run.
@@ -49,6 +52,8 @@ type Options struct {
 	StalledRunCount int
 	// Evaluator serves to find the indexed values of virtual columns. Without it, they have the values that a source.Conn computes.
 	Evaluator schemachange.Evaluator
+	// Members, if set, decode rows of large jobs while this node is short of processor time.
+	Members offload.Members
 	// FindSplitBounds, if set, replaces the source in dividing keys among workers. It returns ascending bounds strictly inside keys,
 	// or none if that has at most rowLimit rows.
 	FindSplitBounds func(table *catalog.Table, keys Range, rowLimit int) ([]Bound, error)
@@ -58,6 +63,7 @@ type scheduler struct {
 	snapshot              *source.Snapshot
 	conns                 *connPool
 	options               Options
+	pool                  *offload.Pool
 	workerCount           int
 	getGlobalTimeZone     func() (*time.Location, error)
 	memory, outlierMemory rowMemory
@@ -97,6 +103,10 @@ func Run(ctx context.Context, snapshot *source.Snapshot, jobs []*Job, options Op
 	s.options.RangeQueryBytes = selectRangeQueryBytes(jobs, options.RangeQueryBytes, s.workerCount)
 	s.rangeQueryShift = min(2*options.StalledRunCount, maximumRangeQueryShift)
 
+	if options.Members != nil && (estimateTotalBytes(jobs) >= minimumOffloadedBytes || offload.IsForced()) {
+		s.pool = offload.NewPool(ctx, options.Members)
+		defer s.pool.Close()
+	}
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	defer stopMonitor()
 	if options.Limiter != nil {
@@ -141,13 +151,14 @@ func selectRangeQueryBytes(jobs []*Job, configured int64, workerCount int) int64
 	if configured > 0 {
 		return configured
 	}
-	var totalBytes int64
+	return min(DefaultRangeQueryBytes, max(minimumRangeQueryBytes, estimateTotalBytes(jobs)/int64(4*workerCount)))
+}
+
+func estimateTotalBytes(jobs []*Job) (totalBytes int64) {
 	for _, job := range jobs {
-		for _, target := range job.Targets {
-			totalBytes += target.EstimatedBytes
-		}
+		totalBytes += SumEstimatedBytes(job.Targets)
 	}
-	return min(DefaultRangeQueryBytes, max(minimumRangeQueryBytes, totalBytes/int64(4*workerCount)))
+	return totalBytes
 }
 
 func (s *scheduler) runWorker(ctx context.Context, process func(context.Context, *RangeQuery) error) error {
@@ -157,7 +168,7 @@ func (s *scheduler) runWorker(ctx context.Context, process func(context.Context,
 			break
 		}
 		rangeQuery.snapshot, rangeQuery.conns, rangeQuery.ddlCheck = s.snapshot, s.conns, s.snapshot.NewDDLCheck(rangeQuery.Table)
-		rangeQuery.evaluator, rangeQuery.getGlobalTimeZone = s.options.Evaluator, s.getGlobalTimeZone
+		rangeQuery.evaluator, rangeQuery.getGlobalTimeZone, rangeQuery.pool = s.options.Evaluator, s.getGlobalTimeZone, s.pool
 		rangeQuery.outlier = outlierReservation{memory: s.outlierMemory, meanRowBytes: rangeQuery.estimatedRowBytes}
 		err := s.splitRangeQuery(ctx, target, rangeQuery, idleCount)
 		if err == nil {

@@ -29,7 +29,7 @@ func (p *RangeQuery) readWholeTable(ctx context.Context, conn *source.Conn, visi
 		query.BeforeLargeRow, query.AfterRow = p.outlier.reserve, p.throttleLargeTable
 		duration, err := p.snapshot.Read(ctx, conn, query, func(cells [][]byte) error {
 			defer p.outlier.release()
-			p.countRow(cells)
+			p.countRow(countSentBytes(cells))
 			return visitCells(cells)
 		})
 		p.readDuration += duration

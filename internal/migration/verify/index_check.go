@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/transload/transload/internal/base/scale"
+	"github.com/transload/transload/internal/migration/offload"
 )
 
 const (
@@ -23,8 +24,7 @@ const (
 
 // Members reaches the IndexService of each member of the cluster.
 type Members interface {
-	// ListMemberIDs returns the reachable followers and this node.
-	ListMemberIDs() (followerIDs []uint64, ownID uint64)
+	offload.Members
 	CheckIndexes(ctx context.Context, memberID uint64, request IndexRequest) (IndexResponse, error)
 }
 

@@ -276,7 +276,7 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 	jobs := slices.Concat(jobsByIsOrdered[false], jobsByIsOrdered[true])
 	scanOptions := scan.Options{
 		Limiter: v.options.Throttle, StalledRunCount: v.stalledAttemptCount, WorkerCount: v.workerCount, Evaluator: v.options.Evaluator,
-		MaximumAge: cmp.Or(v.options.SnapshotAge, defaultSnapshotAge),
+		MaximumAge: cmp.Or(v.options.SnapshotAge, defaultSnapshotAge), Members: v.options.Members,
 		FindSplitBounds: func(table *catalog.Table, keys scan.Range, rowLimit int) ([]scan.Bound, error) {
 			return findSplitBounds(view, table, keys, rowLimit)
 		},

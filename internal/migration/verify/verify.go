@@ -73,7 +73,7 @@ type Options struct {
 	IdentifyServer func(context.Context, *source.Conn) error
 	// ReadFreeBytes, if set, returns the free space of the disk that a view keeps rows on.
 	ReadFreeBytes func() (uint64, error)
-	// Members, if set, check the indexes of large tables.
+	// Members, if set, check the indexes of large tables, and are scan.Options.Members.
 	Members Members
 	// Feed is source.SnapshotOptions.Feed.
 	Feed *source.Feed
