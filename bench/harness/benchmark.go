@@ -17,6 +17,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/mysql/sqlclient"
+	"github.com/transload/transload/internal/testenv/mysqltest"
 	"github.com/transload/transload/internal/testenv/tabledigest"
 )
 
@@ -211,7 +212,7 @@ func WaitForOrigin(ctx context.Context, t Target, origin sqlclient.Endpoint) err
 	const pollInterval, pollsPerFailureCheck = 10 * time.Millisecond, 100
 	originPool := origin.Open("")
 	defer originPool.Close()
-	expected, err := sqlclient.ReadGTIDSet(ctx, originPool, "gtid_executed")
+	expected, err := mysqltest.ReadExecutedGTIDSet(ctx, originPool)
 	if err != nil {
 		return err
 	}

@@ -55,5 +55,9 @@ func (s Settings) listServerOptions(options ...string) []string {
 
 // LaunchServer starts a tuned server in directory, which may hold the data of an earlier one.
 func (b *Benchmark) LaunchServer(ctx context.Context, directory string, options ...string) (*mysqltest.Server, error) {
+	if slices.Contains(options, mysqltest.MariaDB) {
+		return mysqltest.Launch(ctx, directory, append([]string{"--innodb-buffer-pool-size=" + b.bufferPoolSize, "--innodb-log-file-size=" + b.redoLogCapacity,
+			"--max-binlog-size=256M", "--binlog-cache-size=1M", "--character-set-server=utf8mb4"}, options...)...)
+	}
 	return mysqltest.Launch(ctx, directory, append(b.listServerOptions(options...), "--report-host=127.0.0.1")...)
 }

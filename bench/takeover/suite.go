@@ -58,7 +58,7 @@ func (b *benchmark) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&b.schemas, "schemas", []string{freightSchemaName}, "databases to take over: some of "+strings.Join(schemaNames, ", "))
 	flags.StringVar(&b.sourceHost, "source-host", "", "name by which the servers of --running reach the sources that are started on this machine")
 	flags.StringVar(&b.templateDirectory, "template-directory", "", "directory that keeps the data of a takeover's source for later calls with the same --seed and --source-mb")
-	flags.StringArrayVar(&b.sourceOptions, "source-option", nil, "an option for the source's `mysqld`, such as --binlog-row-image=MINIMAL; may be repeated")
+	flags.StringArrayVar(&b.sourceOptions, "source-option", nil, "an option for the source's `mysqld`, such as --binlog-row-image=MINIMAL, or --mariadb for that server; may be repeated")
 	flags.IntVar(&b.clientCoreCount, "client-cores", runtime.NumCPU()/16, "cores that only the application's clients use in a takeover; 0 shares those of the nodes")
 	flags.IntVar(&b.sourceCoreCount, "source-cores", min(4, runtime.NumCPU()/2), "cores that only the source uses")
 	flags.DurationVar(&b.reportDuration, "report-duration", time.Hour, "length of each statement of the report that runs on the source throughout a takeover; 0 runs no report")

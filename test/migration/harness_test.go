@@ -24,11 +24,10 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/cli/localcluster"
 	"github.com/transload/transload/internal/migration"
-	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/mysql/sqlclient"
-	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/testenv/clustertest"
+	"github.com/transload/transload/internal/testenv/mysqltest"
 	"github.com/transload/transload/internal/testenv/proxy"
 )
 
@@ -213,10 +212,7 @@ func queryValue(t *testing.T, queryer sqlclient.Queryer, query string) string {
 
 func readExecutedSet(t *testing.T, queryer sqlclient.Queryer) gtid.Set {
 	t.Helper()
-	set, err := sqlclient.ReadGTIDSet(clustertest.NewContext(t), queryer, "gtid_executed")
-	if sqlclient.GetErrorNumber(err) == sqlerror.UnknownVariable {
-		set, err = binlog.ParseMariaDBPosition(queryValue(t, queryer, "SELECT @@gtid_binlog_pos"))
-	}
+	set, err := mysqltest.ReadExecutedGTIDSet(clustertest.NewContext(t), queryer)
 	require.NoError(t, err)
 	return set
 }

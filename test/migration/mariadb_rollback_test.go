@@ -3,6 +3,8 @@
 package migration_test
 
 import (
+	"database/sql"
+	"fmt"
 	"math"
 	"strings"
 	"sync/atomic"
@@ -218,4 +220,9 @@ func TestMariaDBDifferentialReverseStream(t *testing.T) {
 	require.NoError(t, generator.Run(t.Context(), concurrentSessionCount, func() bool { return remainingCount.Add(-1) >= 0 }))
 	k.RunCLI("migrate", "rollback", "--timeout", "2m")
 	k.requireSameData()
+	// The source's binlog would otherwise grow with the square of a batch's size.
+	require.NoError(t, sqlclient.VisitRows(t.Context(), k.source, "SHOW BINLOG EVENTS", func(values []sql.RawBytes) error {
+		require.NotRegexp(t, "^BINLOG", fmt.Sprintf("%.20s", values[len(values)-1]))
+		return nil
+	}))
 }

@@ -200,7 +200,9 @@ func prepareReplaySession(ctx context.Context, conn *source.Conn, lockName strin
 	if err != nil || row[0] != "1" {
 		return cmp.Or(err, fmt.Errorf("another session holds the lock %s: %w", lockName, source.ErrRetry))
 	}
+	// An annotation would repeat the whole batch before each rows event.
 	return conn.Execute(ctx, fmt.Sprintf("SET server_id = %d, gtid_domain_id = %[1]d, %s = ON, binlog_format = ROW, binlog_row_image = FULL, binlog_alter_two_phase = OFF, "+
+		"binlog_annotate_row_events = OFF, "+
 		"sql_mode = 'NO_AUTO_VALUE_ON_ZERO,ALLOW_INVALID_DATES', explicit_defaults_for_timestamp = ON, lock_wait_timeout = 3600, innodb_lock_wait_timeout = 3600, "+
 		"idle_transaction_timeout = 0, idle_write_transaction_timeout = 0, tx_read_only = OFF", serverID, source.LogBinVariable))
 }
