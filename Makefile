@@ -12,7 +12,7 @@ TEST_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 ))
 # EXTRA_TEST_FLAGS go to each `go test`, and REPRO_FLAGS to the scripts' runner.
 TEST_FLAGS := -trimpath -timeout 60m -p $(TEST_PARALLELISM) -parallel $(TEST_PARALLELISM) $(EXTRA_TEST_FLAGS)
 
-.PHONY: build install dist demo test test-race test-mysql test-mysql-faults test-mysql-migration test-mysql-other test-repro test-faults compile-tests lint bench bench-full-size clean
+.PHONY: build install dist demo test test-race test-mysql test-mysql-faults test-mysql-migration test-mysql-other test-repro test-faults test-planted-sources compile-tests lint bench bench-full-size clean
 
 build:
 	go build $(BUILD_FLAGS) -o bin/transload ./cmd/transload
@@ -70,6 +70,10 @@ SEEDS ?= 200
 EXTENDED_SEEDS ?= 12
 test-faults:
 	go test $(TEST_FLAGS) -timeout 0 -v -tags plantedbugs,$(if $(MYSQL_PREFIX),mysql) ./test/faults -seeds $(SEEDS) -extended-seeds $(EXTENDED_SEEDS)
+
+# The planted bugs that are specific to MariaDB and managed sources. They need one build.
+test-planted-sources:
+	go test $(TEST_FLAGS) -count 1 -tags plantedbugs,$(MYSQL_TAGS) -run '^TestPlantedBugsOfOtherSources$$' ./test/faults
 
 lint:
 	go vet -tags $(MYSQL_TAGS),failpoints,plantedbugs,repro ./...

@@ -18,7 +18,11 @@ func TestPlantedFlushWaitsForLongQuery(t *testing.T) {
 	require.ErrorContains(t, runTakeover(t, 1, selectFault("slow links"), startMySQLSource(t)), "the source blocked a write to table customers")
 }
 
+var sqlLiftsTheFence = mutation{"internal/sql/engine/set.go", "CheckReadOnlyChange; check != nil {", "CheckReadOnlyChange; false {"}
+
+const liftedFencePattern = `is missing, but|accepted transaction \d+ after|is not fenced`
+
 func TestPlantedSQLLiftsTheFence(t *testing.T) {
-	useMutatedBinary(t, mutation{"internal/sql/engine/set.go", "CheckReadOnlyChange; check != nil {", "CheckReadOnlyChange; false {"})
-	require.Regexp(t, `is missing, but|accepted transaction \d+ after|is not fenced`, runTakeover(t, 1, selectFault("slow links"), startMySQLSource(t)))
+	useMutatedBinary(t, sqlLiftsTheFence)
+	require.Regexp(t, liftedFencePattern, runTakeover(t, 1, selectFault("slow links"), startMySQLSource(t)))
 }
