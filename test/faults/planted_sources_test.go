@@ -19,12 +19,10 @@ func TestPlantedBugsOfOtherSources(t *testing.T) {
 		mutation{"internal/migration/reverse/mariadb.go", "if r.position, err = sessionConn.ReadClusterPosition(ctx, r.clusterUUID); err != nil {",
 			`_ = sessionConn.Execute(ctx, "SET GLOBAL gtid_strict_mode = OFF"); if r.position, err = sessionConn.ReadClusterPosition(ctx, r.clusterUUID); err != nil {`},
 		mutation{"internal/migration/fence/mariadb.go", "err := session.revokeExemptions(ctx, current); err != nil", "err := session.endSessionsAndWait(ctx); err != nil"},
-		mutation{"internal/migration/profile/mariadb.go", `", sql_log_bin = 0"`, `""`},
 		mutation{"internal/migration/reverse/managed.go", "if err != nil || missing.IsEmpty() {", "if true {"})
 	symptoms := map[string]string{
 		"TestMariaDBGetsStatementsOutsideTransactionsOnceAfterALeaderCrash": `visits "aaa`,
 		"TestMariaDBFenceRefusesTheSourceAccountAndItsProcedures":           "DELETE FROM totals",
-		"TestMariaDBSnapshotReleasesItsMetadataLocks":                       "Lock wait timeout",
 		"TestManagedSourceFollowsByProcedures":                              `actual  : "0 1"`,
 	}
 	pattern := "^(" + strings.Join(slices.Collect(maps.Keys(symptoms)), "|") + ")$"

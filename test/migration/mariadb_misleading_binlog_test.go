@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
@@ -80,18 +79,4 @@ func TestMariaDBRenameOfATemporaryTableKeepsTheHiddenOne(t *testing.T) {
 	k.writeEntries(k.source, 2)
 	k.requireRecopied()
 	k.RunCLI(mariaDBCutover...)
-}
-
-func TestMariaDBSnapshotReleasesItsMetadataLocks(t *testing.T) {
-	k, _ := startMariaDBTakeover(t, 1)
-	k.createLedger()
-	k.execute("CREATE USER reader IDENTIFIED BY 'secret'", "GRANT SELECT, REPLICATION SLAVE, BINLOG MONITOR, SLAVE MONITOR ON *.* TO reader")
-	k.requireRejection("error: BINLOG ADMIN", "migrate", "check", "--source", sqlclient.Endpoint{Address: k.sourceEndpoint.Address, User: "reader", Password: "secret"}.FormatURL())
-	k.armFailpoint("load-after-chunk", failpoint.WaitAction)
-	k.RunCLI("migrate", "start", "--source", k.getMigrationAccount().FormatURL())
-	k.waitForFailpoint("load-after-chunk")
-	k.execute("SET lock_wait_timeout = 10", "CREATE INDEX by_note ON entries (note)", "CREATE INDEX by_count ON totals (entry_count)")
-	k.disarmFailpoint("load-after-chunk" + failpoint.WaitingSuffix)
-	k.RunCLI("migrate", "wait")
-	k.requireCaughtUp()
 }

@@ -226,3 +226,32 @@ func TestMariaDBDifferentialReverseStream(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestMariaDBGetsItsMemoryTablesAgainAfterARestartAndStaysFencedAfterFinish(t *testing.T) {
+	k, server := startMariaDBTakeover(t, 1)
+	k.createLedger()
+	k.execute("CREATE TABLE cache (id INT PRIMARY KEY AUTO_INCREMENT) ENGINE = MEMORY", "INSERT INTO cache VALUES (1)")
+	k.followAsMigrationAccount()
+	k.RunCLI(mariaDBReversibleCutover...)
+	cluster := k.connect(k.Leader())
+	clustertest.Execute(t, cluster, "INSERT INTO cache VALUES (2)")
+	clustertest.Execute(t, clustertest.Connect(t, k.Leader().Endpoint, ""), "CREATE INDEX by_note ON shop.entries (note)")
+	k.waitForReverseCatchUp()
+	server.AddOptions("--read-only")
+	require.NoError(t, server.Restart(t.Context()))
+	clustertest.WaitUntil(t, k.source.Ping)
+	clustertest.Execute(t, cluster, "DELETE FROM cache WHERE id = 1")
+	k.RunCLI("migrate", "rollback")
+	k.requireSameData()
+
+	k.RunCLI("migrate", "pause")
+	k.writeEntries(k.source, 2)
+	k.RunCLI("migrate", "resume", "--source", k.getMigrationAccount().FormatURL())
+	k.requireRecopiedAfterRollback()
+	k.RunCLI(mariaDBReversibleCutover...)
+	k.writeEntries(cluster, 2)
+	require.NotContains(t, k.RunCLI("migrate", "finish"), "warning")
+	own := clustertest.Connect(t, k.getMigrationAccount(), database)
+	require.Equal(t, "1", queryValue(t, own, "SELECT IS_FREE_LOCK('transload.replay')"))
+	require.EqualValues(t, errorReadOnly, tryWrite(t, own))
+}

@@ -132,6 +132,8 @@ func TestMariaDBTablesThatTheClusterCannotHoldAreRefusedOrBlocked(t *testing.T) 
 		k.execute(statement)
 		names = append(names, name)
 	}
+	k.execute("CREATE USER reader IDENTIFIED BY 'secret'", "GRANT SELECT, REPLICATION SLAVE, BINLOG MONITOR, SLAVE MONITOR ON *.* TO reader")
+	k.requireRejection("error: BINLOG ADMIN", "migrate", "check", "--source", sqlclient.Endpoint{Address: k.sourceEndpoint.Address, User: "reader", Password: "secret"}.FormatURL())
 	k.execute("SET GLOBAL gtid_strict_mode = OFF, log_bin_compress = ON", "GRANT SELECT ON shop.* TO PUBLIC")
 	report := k.requireRejection("error: gtid_strict_mode", "migrate", "check", "--source", k.sourceEndpoint.FormatURL())
 	require.Contains(t, report, "error: log_bin_compress")

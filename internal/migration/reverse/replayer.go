@@ -155,12 +155,12 @@ func (r *replayer) executeDDL(ctx context.Context, step binlog.ReplayStep) error
 	if id := statement.ClientCollation; id != 0 && id < firstUTF8MB4V9Collation {
 		characterSet = fmt.Sprint(id)
 	}
-	var preparation []string
-	if statement.Database != "" {
-		preparation = append(preparation, "USE "+catalog.QuoteIdentifier(statement.Database))
+	// The source may lack the client's default database. A name without a database must then fail.
+	if err := r.conn.Execute(ctx, "USE information_schema", "USE "+catalog.QuoteIdentifier(statement.Database)); err != nil && !source.IsRejection(err) {
+		return err
 	}
-	if err := r.conn.Execute(ctx, append(preparation, r.formatPosition(binlog.ClusterPosition{Number: step.Number}),
-		fmt.Sprintf("SET foreign_key_checks = %t, character_set_client = %s", !statement.DisableForeignKeyChecks, characterSet), statement.SQL)...); err != nil {
+	if err := r.conn.Execute(ctx, r.formatPosition(binlog.ClusterPosition{Number: step.Number}),
+		fmt.Sprintf("SET foreign_key_checks = %t, character_set_client = %s", !statement.DisableForeignKeyChecks, characterSet), statement.SQL); err != nil {
 		return err
 	}
 	failpoint.Trigger("reverse-after-ddl")
