@@ -26,10 +26,24 @@ MySQL GTIDs, and the cluster's file offsets mean nothing to a server that has cr
   on its control session after it has the lock.
 - **Comparisons** use the replicated limit of [managed sources](managed-sources.md), since the leader reads the binlog with the reverse stream's account.
 
+## Results
+
+With 64 sysbench clients (`oltp_write_only`) on three nodes of one busy host, the cluster committed 5,022 tx/s for 15 s. MariaDB, with both syncs on, stayed at most
+1,148 transactions behind. It used 0.12 ms of CPU for each transaction, which bounds one session at about 8,600 tx/s of that kind. The rollback then took 0.36 s. This is one run.
+
+WordPress 6.1 and MediaWiki 1.39, whose `searchindex` is MyISAM, were taken over under their writes, ran on a follower, and were rolled back. A leader was killed after the
+start, in the stream, and under the cluster's traffic. A separate comparison of the 70 tables found every node equal to the source after the cutover, after the rollback,
+and after further writes. Each of the 344 acknowledged posts and 62 pages existed once. That script is not in the repository.
+
+The fault suite passes on MariaDB and on the managed profile. One rollback from MariaDB took 105 s there, before the fixes of the annotations and of the
+[metadata locks](mariadb.md#what-the-tests-found). Its log was not kept, and it has not recurred.
+
 ## Wrong guesses
 
 - The first feed left the gaps of the cluster's domain unfilled, because the stream omits those transactions anyway. A comparison's watch for DDL waits
   for every number, so `migrate verify` never ended once two transactions had shared a commit.
+- `binlog_annotate_row_events` is on by default, and logged the whole statement before each of its rows events. Every test passed, but under load the source applied about
+  100 tx/s and wrote 29 GB in 45 s. The session turns it off.
 
 ## Not done
 

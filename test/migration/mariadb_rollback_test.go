@@ -171,11 +171,16 @@ func TestMariaDBGetsStatementsOutsideTransactionsOnceAfterALeaderCrash(t *testin
 }
 
 func TestMariaDBRollbackRefusesASourceWithOtherRows(t *testing.T) {
-	k, _ := startMariaDBTakeover(t, 1)
+	k, server := startMariaDBTakeover(t, 1)
 	k.createLedger()
 	k.execute("GRANT UPDATE ON *.* TO migration")
 	k.followAsMigrationAccount()
 	k.RunCLI(mariaDBReversibleCutover...)
+	// A restart starts the search for overwritten rows.
+	require.NoError(t, server.Restart(t.Context()))
+	clustertest.WaitUntil(t, k.source.Ping)
+	clustertest.Execute(t, k.connect(k.Leader()), "UPDATE totals SET entry_count = 1")
+	k.waitForReverseCatchUp()
 	cluster, unlogged := k.connect(k.Leader()), k.openSession(clustertest.Connect(t, k.getMigrationAccount(), database))
 	clustertest.Execute(t, unlogged, "SET ROLE transload_fence", "SET sql_log_bin = 0", "INSERT INTO entries VALUES (2, 'own')")
 	clustertest.Execute(t, cluster, "INSERT INTO entries VALUES (1, 'a'), (2, 'b')")
@@ -199,12 +204,12 @@ func TestMariaDBRollbackRefusesASourceWithOtherRows(t *testing.T) {
 	k.RunCLI("migrate", "verify")
 	k.RunCLI("migrate", "rollback")
 	k.requireSameData()
-	var savedNotes []string
+	savedNotes := map[bool][]string{}
 	for _, saved := range k.Status().Migration.SavedTables {
-		savedNotes = append(savedNotes, queryValue(t, k.source, "SELECT GROUP_CONCAT(note ORDER BY id) FROM "+saved.SavedName+" WHERE id <= 2"))
+		savedNotes[saved.HasOnlyOverwrittenRows] = append(savedNotes[saved.HasOnlyOverwrittenRows], queryValue(t, k.source, "SELECT GROUP_CONCAT(note ORDER BY id) FROM "+saved.SavedName+" WHERE id <= 2"))
 	}
-	// The resend has overwritten the first of these values.
-	require.ElementsMatch(t, []string{"a,own", "own,own"}, savedNotes)
+	require.Contains(t, savedNotes[false], "a,own")
+	require.Equal(t, "own,own", strings.Join(savedNotes[true], ",")) // The resend has overwritten the first of these values.
 }
 
 func TestMariaDBDifferentialReverseStream(t *testing.T) {
@@ -243,6 +248,7 @@ func TestMariaDBGetsItsMemoryTablesAgainAfterARestartAndStaysFencedAfterFinish(t
 	clustertest.Execute(t, cluster, "DELETE FROM cache WHERE id = 1")
 	k.RunCLI("migrate", "rollback")
 	k.requireSameData()
+	require.NotContains(t, k.Leader().ReadLogTail(), "cannot be checked")
 
 	k.RunCLI("migrate", "pause")
 	k.writeEntries(k.source, 2)

@@ -230,7 +230,7 @@ func (s *Stream) startImageTransaction(ctx context.Context, current state.Record
 	}
 	lastNumber := id.Number
 	if current.Fence.IsMariaDB { // One commit there has all transactions since the previous one, which the stream shows as empty.
-		if c.onSource.part.Size == 0 {
+		if part := c.onSource.part; len(part.RowsEvents) == 0 && part.Statement == nil {
 			return nil
 		}
 		for _, interval := range unchecked.Subtract(c.checked).Intervals() {
