@@ -53,6 +53,8 @@ func (k *takeover) waitForReverseCatchUp() {
 	k.waitForStatus(func(migration.Status) bool {
 		return strings.Contains(queryValue(k.t, k.source, "SELECT @@gtid_binlog_pos"), expected)
 	})
+	// The position precedes the visibility of the rows.
+	k.waitForCondition(k.source, "COUNT(*) = 0 FROM information_schema.PROCESSLIST WHERE ID = IS_USED_LOCK('transload.replay') AND COMMAND <> 'Sleep'")
 }
 
 func TestMariaDBRollbackKeepsEachTransactionOnceThroughCrashes(t *testing.T) {

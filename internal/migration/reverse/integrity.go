@@ -136,8 +136,8 @@ func (s *Stream) confirmReverseStreamEnd(ctx context.Context, session fence.Sess
 	if err != nil {
 		return err
 	}
-	// A write to such a table records the GTID, and the applier may fail only afterward.
-	if s.hasNontransactionalTables() {
+	// A write to such a table records the GTID, and the applier may fail only afterward. MariaDB shows any GTID before its rows.
+	if s.hasNontransactionalTables() || session.Profile().NeedsReplay {
 		if err := s.getApplier(session).waitUntilIdle(ctx); err != nil {
 			return err
 		}

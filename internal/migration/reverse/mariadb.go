@@ -60,8 +60,9 @@ func (a mariaDBApplier) connect(ctx context.Context, current state.Record) error
 	return s.startApplier(ctx, channel, fence.AllThreads)
 }
 
-// waitUntilIdle has nothing to wait for, because a position follows the rows of every table.
-func (mariaDBApplier) waitUntilIdle(context.Context) error { return nil }
+func (a mariaDBApplier) waitUntilIdle(ctx context.Context) error {
+	return a.session.WaitForVisibleCommits(ctx)
+}
 
 // readChannelState is fence.Channel.ReadState with the failure of a replayer, which only the leader knows.
 func (s *Stream) readChannelState(ctx context.Context, channel fence.Channel) (fence.ChannelState, error) {

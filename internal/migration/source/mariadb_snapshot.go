@@ -46,6 +46,12 @@ func (c *Conn) readVisibleGTIDSet(ctx context.Context, timeout time.Duration) (g
 	}
 }
 
+// WaitForVisibleCommits returns once MariaDB shows the rows of each transaction that its binlog has at the call.
+func (c *Conn) WaitForVisibleCommits(ctx context.Context) error {
+	_, err := c.readVisibleGTIDSet(ctx, commitWaitTimeout)
+	return err
+}
+
 // waitForUnacknowledgedCommits returns once the commits that wait for a semisynchronous replica at the call are visible, or ErrNoPosition
 // after deadline. A rotation or a checkpoint event moves Binlog_snapshot_position past such a commit.
 func (c *Conn) waitForUnacknowledgedCommits(ctx context.Context, deadline time.Time) error {
