@@ -51,8 +51,18 @@ Virtual columns are refused because a comparison does not cover them, so another
 WordPress 6.1 and MediaWiki 1.39 were taken over together with two sysbench tables, under writes of all three, with the manual's grant and two leader kills.
 A separate comparison of the 72 tables found no difference. Both then wrote to the cluster and ran their schema upgrades. That script is not in the repository.
 
-Loading 1,000,000 sysbench rows into three nodes took 1.2 and 1.5 s from MariaDB, and 1.3 and 1.9 s from MySQL 8.4. `migrate wait` returned after
-1.9 and 2.2 s, against 1.4 and 2.1 s. These runs are too short to compare the speeds.
+## Speed
+
+`make bench` with `--measures takeover --source-mb 1000 --nodes 3 --takeover-rate 1000 --report-duration 0 --source-cores 2 --threads 16`, with and without `--source-option=--mariadb`.
+Both had the same `freight` rows on tmpfs, and a leader was killed in the load. The runs alternated on eight reserved cores of a busy host.
+
+| | MySQL 8.4 | MariaDB 10.11 |
+|---|---|---|
+| Until a cutover may begin | 15.1, 16.8 and 26.9 s | 14.5, 13.6 and 13.6 s |
+| The source's CPU for each GB | 10.1, 9.0 and 12.5 s | 8.0, 7.6 and 6.6 s |
+| The application's p99 meanwhile | 137, 89 and 89 ms | 24, 27 and 31 ms |
+
+MariaDB's slowest run was faster than MySQL's fastest. Data beyond the page cache, other schemas and a backlog were not compared; MariaDB's stream uses one connection.
 
 ## The fence
 

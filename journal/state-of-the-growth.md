@@ -12,7 +12,7 @@ Two were silent losses: a replay from a truncated compressed binlog file, and a 
 | Placeholders, variables and `JSON_VALUE` | A non-strict `date > ?` with a value that is no date selects other rows. `JSON_VALUE` drops a fraction in virtual columns and [a few other positions](bug-json-value-rounds-and-parses-differently.md). A rollback can retype a variable of a `PREPARE` from before the cutover. |
 | New errors 1235 | They hit 16 of 18,000 generated executions that were right, each with a placeholder as a whole select item |
 | `sql_log_bin = 0` | Missed in a prepared statement whose session has ended, and on MariaDB. [No default can detect that](unstreamed-writes.md#what-no-default-can-detect); `migrate verify` finds it. |
-| MariaDB | Renaming a temporary table that hides a migrated one is applied to the latter; the comparison refuses the cutover. Nested `SET STATEMENT` and `TRUNCATE ... REUSE STORAGE` stop the stream. |
+| MariaDB | A swap of the names of temporary tables that hide migrated ones is applied to the latter; the comparison refuses the cutover. |
 | A rebuild that outlasts the pin's budget | It no longer throttles the majority, so under peak load it may never finish |
 | P10 | A node that is paused within a proxied transaction [keeps its row locks](check-of-cluster-changes.md#recorded-histories) on the source. That may explain two waits of 3.2 and 4.5 s in a fault run. |
 | Unexplained: a start | Three times, a single node did not answer within 60 s, and its log was lost. Concurrent test runs did not share their port locks then. 4,400 further starts did not show it; the harness now prints the log. |
@@ -114,14 +114,16 @@ A history checker that compares binlog files must now decompress them.
 
 ## Sources
 
-Landed: [the profile](source-profile.md), [managed sources](managed-sources.md) with a rollback, and [MariaDB](mariadb.md) in one direction. No real managed service was tried.
+Landed: [the profile](source-profile.md), [managed sources](managed-sources.md), and [MariaDB](mariadb.md), each with a rollback; [MariaDB's](mariadb-rollback.md) has had no independent check. No real managed service was tried.
 
 | Must show | State |
 |---|---|
-| 1. Applications | WordPress and MediaWiki were taken over from MariaDB with equal rows. There is no rollback yet. |
-| 2. CI | The differential migration runs on MariaDB. The fault suite and the planted bugs run on neither new profile. |
-| 3. Speed | Runs of seconds gave 74% and 95% of MySQL's, which decides nothing |
-| 4. Documents | Only the author has read those of AWS |
+| 1. Applications | Met: WordPress and MediaWiki, with equal rows after the cutover and after the rollback |
+| 2. CI | The differential migration and the fault suite run on both profiles. `make test-planted-sources` has three bugs in their paths. |
+| 3. Speed | Met for 1 GB of `freight`, in runs of about 15 s: MariaDB's median was 13.6 s, and MySQL's 16.8 s. Not run on a disk. |
+| 4. Documents | Not met. Only the author has read those of AWS, and nobody has compared the code with MariaDB's. |
+
+Next: DDL and account statements while MariaDB follows, a rebuild of a table there, and a way back for a managed MariaDB.
 
 ## Applications
 

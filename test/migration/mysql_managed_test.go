@@ -122,6 +122,17 @@ func TestManagedSourceFollowsByStatementsOfTheOperator(t *testing.T) {
 	k.requireCaughtUp()
 }
 
+// The account cannot set a variable or start a channel, and the server has no Performance Schema.
+func TestManagedDifferentialMigration(t *testing.T) {
+	k, waitForTransactions, stopTraffic := startRandomTraffic(t, *firstSeed, concurrentSessionCount, "--performance-schema=OFF")
+	k.execute(append(mysqltest.ListManagedAccountStatements("master"), "GRANT XA_RECOVER_ADMIN ON *.* TO master")...)
+	k.sourceEndpoint.User = "master"
+	k.migrateWithLeaderCrashes(waitForTransactions, nil, func() {})
+	stopTraffic()
+	k.requireRecopied()
+	k.RunCLI("migrate", "verify")
+}
+
 func TestCheckSaysWhetherRollbackIsPossible(t *testing.T) {
 	k := newMySQLTakeover(t, 1)
 	require.Contains(t, k.RunCLI("migrate", "check", "--source", k.sourceEndpoint.FormatURL()), "A rollback will be possible.\n")
