@@ -28,8 +28,7 @@ func (m *Manager) SetProxy(ctx context.Context, request ProxyRequest) (Status, e
 	if request.DrainTimeout < 0 || request.DrainTimeout > maximumDrainTimeout {
 		return m.Status(), fmt.Errorf("the drain timeout must be between 0 and %s, got %s", maximumDrainTimeout, request.DrainTimeout)
 	}
-	var warnings []string
-	status, err := m.runAndGetStatus(ctx, func(ctx context.Context, c *leaderController) error {
+	return m.runAndGetWarnings(ctx, func(ctx context.Context, c *leaderController) (warnings []string, _ error) {
 		checked, err := c.store.Read()
 		changed := state.ProxyChanged{CheckedAddress: checked.Source.Address}
 		if err == nil && request.IsEnabled {
@@ -37,7 +36,7 @@ func (m *Manager) SetProxy(ctx context.Context, request ProxyRequest) (Status, e
 			warnings, err = c.proxies.CheckEnabling(ctx, checked)
 		}
 		if err != nil {
-			return err
+			return warnings, err
 		}
 		err = c.store.CommitEvent(&checked, changed)
 		if err == nil && request.IsEnabled {
@@ -45,8 +44,6 @@ func (m *Manager) SetProxy(ctx context.Context, request ProxyRequest) (Status, e
 			c.reconcileTasks()
 			c.proxies.Poll(ctx, proxying.StatusInterval) // The nodes begin to sample.
 		}
-		return err
+		return warnings, err
 	})
-	status.Warnings = warnings
-	return status, err
 }

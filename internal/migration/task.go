@@ -28,14 +28,7 @@ func (k *task) ensure(c *leaderController, key state.TaskKey, run func(context.C
 	if key == (state.TaskKey{}) {
 		return
 	}
-	ctx, cancel := context.WithCancel(c.ctx)
-	done := make(chan struct{})
-	k.stop = func() {
-		cancel()
-		<-done
-	}
-	go func() {
-		defer close(done)
+	k.stop = poll.StartGoroutine(c.ctx, func(ctx context.Context) {
 		_ = poll.Retry(ctx, func(err error) bool {
 			if errors.Is(err, state.ErrSuperseded) {
 				return false
@@ -46,7 +39,7 @@ func (k *task) ensure(c *leaderController, key state.TaskKey, run func(context.C
 			}
 			return true
 		}, run)
-	}()
+	})
 }
 
 func (k *task) setRetryError(err error) {

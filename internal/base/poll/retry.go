@@ -3,6 +3,7 @@ package poll
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 )
 
@@ -42,4 +43,15 @@ func CancelWhen(ctx context.Context, cause error, isMet func() bool) (context.Co
 		}
 	}()
 	return ctx, func() { cancel(nil) }
+}
+
+// StartGoroutine calls run in the background. stop cancels its context, and waits for it.
+func StartGoroutine(ctx context.Context, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() { run(ctx) })
+	return func() {
+		cancel()
+		goroutine.Wait()
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -41,9 +40,6 @@ func (c *Comparer) RequestNontransactionalChecks(ctx context.Context, conn *sour
 				transaction.Records = append(transaction.Records, comparisonstate.RequestComparison(table, request))
 			}
 		}
-		if len(transaction.Records) == 0 {
-			return state.ErrNoChange
-		}
 		return nil
 	})
 }
@@ -51,9 +47,7 @@ func (c *Comparer) RequestNontransactionalChecks(ctx context.Context, conn *sour
 // startFirstNontransactionalCheck runs checkUncomparedNontransactionalTables until stop is called. It delays no other comparison, since its lock may keep timing out.
 func (c *Comparer) startFirstNontransactionalCheck(ctx context.Context, current state.Record) (stop func()) {
 	const maxRetryDelay = 30 * time.Second
-	ctx, cancel := context.WithCancel(ctx)
-	var group sync.WaitGroup
-	group.Go(func() {
+	return poll.StartGoroutine(ctx, func(ctx context.Context) {
 		for backoff := (poll.Backoff{Minimum: checkInterval, Maximum: maxRetryDelay}); ; {
 			if err := c.checkUncomparedNontransactionalTables(ctx, current); err == nil {
 				backoff.Reset()
@@ -65,10 +59,6 @@ func (c *Comparer) startFirstNontransactionalCheck(ctx context.Context, current 
 			}
 		}
 	})
-	return func() {
-		cancel()
-		group.Wait()
-	}
 }
 
 // checkUncomparedNontransactionalTables makes the equal tables from a replica readable, for which other rounds wait for the freeze.
@@ -107,9 +97,6 @@ func (c *Comparer) checkUncomparedNontransactionalTables(ctx context.Context, cu
 				}
 				transaction.Records = append(transaction.Records, write)
 			}
-		}
-		if len(transaction.Records) == 0 {
-			return state.ErrNoChange
 		}
 		return nil
 	})

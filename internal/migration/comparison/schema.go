@@ -95,9 +95,6 @@ func (c *Comparer) recordMismatches(report *verify.Report) error {
 				transaction.Records = append(transaction.Records, comparisonstate.RequestComparison(table, request))
 			}
 		}
-		if len(transaction.Records) == 0 {
-			return state.ErrNoChange
-		}
 		return nil
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/base/failpoint"
@@ -104,13 +103,7 @@ func StartDuringRecopy(ctx context.Context, epoch *commit.Epoch, config source.C
 
 // Start calls Run in the background. stop returns when that has ended.
 func Start(ctx context.Context, epoch *commit.Epoch, options Options) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var group sync.WaitGroup
-	group.Go(func() { Run(ctx, epoch, options) })
-	return func() {
-		cancel()
-		group.Wait()
-	}
+	return poll.StartGoroutine(ctx, func(ctx context.Context) { Run(ctx, epoch, options) })
 }
 
 func (c *confirmer) closeConnection() {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -93,15 +92,12 @@ func (c *Copier) SetThrottle(current *state.Record) {
 
 // Run loads and follows. An error that a retry cannot repair stops the migration on every leader.
 func (c *Copier) Run(ctx context.Context, current state.Record) error {
-	detectorContext, stopDetector := context.WithCancel(ctx)
-	var detector sync.WaitGroup
-	detector.Go(func() { c.Unstreamed.Run(detectorContext, c.config.ProbeConnections) })
+	stopDetector := poll.StartGoroutine(ctx, func(ctx context.Context) { c.Unstreamed.Run(ctx, c.config.ProbeConnections) })
 	var cause error
 	for cause == nil {
 		cause = c.loadAndFollow(ctx, current)
 	}
 	stopDetector()
-	detector.Wait()
 	if ctx.Err() != nil || stream.IsTransient(cause) {
 		return cause
 	}
@@ -164,11 +160,7 @@ func (c *Copier) loadAndFollow(ctx context.Context, current state.Record) error 
 		return err
 	}
 	c.config.ReportRetry(nil)
-	repairContext, cancel := context.WithCancel(ctx)
-	var repair sync.WaitGroup
-	defer repair.Wait()
-	defer cancel()
-	repair.Go(func() { c.repairStaleAccounts(repairContext) })
+	defer poll.StartGoroutine(ctx, c.repairStaleAccounts)()
 	return c.followUntilRecopy(ctx, follower, nextRecopyTime)
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -90,9 +89,7 @@ func (c *Copier) waitForSourceGTIDSet(ctx context.Context, executed gtid.Set) er
 
 // repairStaleAccounts copies the accounts again whenever the stream has marked them as stale, until ctx ends.
 func (c *Copier) repairStaleAccounts(ctx context.Context) {
-	var watcher sync.WaitGroup
-	defer watcher.Wait()
-	watcher.Go(func() { c.monitorSourceAccounts(ctx) })
+	defer poll.StartGoroutine(ctx, c.monitorSourceAccounts)()
 	for poll.Sleep(ctx, staleAccountsInterval) == nil {
 		_ = poll.Retry(ctx, func(err error) bool { // Only the end of ctx stops the retries.
 			c.store.Logger.Warn("cannot copy the source's accounts again; retrying", "error", err)

@@ -3,7 +3,6 @@ package cutover
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -63,10 +62,7 @@ func (l *switchLeader) RetryUntilTimeout(ctx context.Context, attempt *state.Att
 	ctx, cancel := context.WithTimeoutCause(ctx, min(time.Until(attempt.Deadline), attempt.Timeout), fmt.Errorf("timeout of %s expired", attempt.Timeout))
 	defer cancel()
 	if current, err := l.Read(); err == nil {
-		var monitor sync.WaitGroup
-		monitor.Go(func() { l.coordinator.monitorFreezeStall(ctx, current.Source) })
-		defer monitor.Wait()
-		defer cancel()
+		defer poll.StartGoroutine(ctx, func(ctx context.Context) { l.coordinator.monitorFreezeStall(ctx, current.Source) })()
 	}
 	return poll.Retry(ctx, func(err error) bool {
 		l.Logger.Warn("a step of the attempt has failed", "error", err)

@@ -40,19 +40,12 @@ func (m *Monitor) recordMissingGTIDs(ctx context.Context) {
 
 // startRecordingMissingGTIDs calls recordMissingGTIDs and recordClockOffset periodically, and once more in stop.
 func (m *Monitor) startRecordingMissingGTIDs(ctx context.Context) (stop func()) {
-	sleepContext, cancel := context.WithCancel(ctx)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+	return poll.StartGoroutine(ctx, func(sleepContext context.Context) {
 		for isLast := false; !isLast; m.recordMissingGTIDs(ctx) {
 			isLast = poll.Sleep(sleepContext, missingRecordInterval) != nil
 			m.recordClockOffset(ctx)
 		}
-	}()
-	return func() {
-		cancel()
-		<-done
-	}
+	})
 }
 
 // recordLoginFailure notes whether err shows that the source was running while the leader could not see its transactions.

@@ -105,10 +105,13 @@ func (s *Store) CommitEvent(expected *state.Record, event state.Event, writes ..
 	})
 }
 
-// CommitWrites is CommitRecord for writes that depend on the record and do not change it.
+// CommitWrites is CommitRecord for writes that depend on the record and do not change it. It commits nothing if build adds no record.
 func (s *Store) CommitWrites(expected *state.Record, build func(state.Record, *logentry.Transaction) error) error {
 	return s.CommitRecord(expected, func(current state.Record, _ *statemachine.State, transaction *logentry.Transaction) (state.Event, error) {
-		return state.RecordKept{}, build(current, transaction)
+		if err := build(current, transaction); err != nil || len(transaction.Records) == 0 {
+			return nil, cmp.Or(err, state.ErrNoChange)
+		}
+		return state.RecordKept{}, nil
 	})
 }
 

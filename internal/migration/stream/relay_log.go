@@ -296,13 +296,7 @@ func (f *Follower) startRelayWriter(ctx context.Context, server serverProcess, s
 		Address: f.options.Source.Address, ServerUUID: server.uuid, StartTime: server.startTime, ZoneChangeTime: server.zoneChangeTime,
 		IsMySQL: server.isMySQL, IsMySQL57: server.lacksCommitTimes, IsCluster: server.isCluster, ServerVersion: serverVersion,
 	}}
-	ctx, cancel := context.WithCancel(ctx)
-	var goroutine sync.WaitGroup
-	goroutine.Go(func() { writer.run(ctx) })
-	return writer.queue, func() {
-		cancel()
-		goroutine.Wait()
-	}
+	return writer.queue, poll.StartGoroutine(ctx, writer.run)
 }
 
 func (w *relayWriter) run(ctx context.Context) {

@@ -3,7 +3,6 @@ package verify
 import (
 	"context"
 	"encoding/json"
-	"sync"
 	"time"
 
 	"github.com/transload/transload/internal/base/poll"
@@ -103,18 +102,7 @@ func (v *verifier) encodeProgress() (_ []byte, err error) {
 
 // startSavingProgress returns a function that ends the saves. v.comparisons must not change before its call.
 func (v *verifier) startSavingProgress(ctx context.Context) (stop func()) {
-	return startGoroutine(ctx, v.saveProgressPeriodically)
-}
-
-// startGoroutine returns a function that cancels the context of run, and waits for it.
-func startGoroutine(ctx context.Context, run func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var goroutine sync.WaitGroup
-	goroutine.Go(func() { run(ctx) })
-	return func() {
-		cancel()
-		goroutine.Wait()
-	}
+	return poll.StartGoroutine(ctx, v.saveProgressPeriodically)
 }
 
 func (v *verifier) saveProgressPeriodically(ctx context.Context) {

@@ -284,7 +284,7 @@ func (v *verifier) compareTables(ctx context.Context, snapshot *source.Snapshot,
 	defer v.startSavingProgress(ctx)()
 	local, delegated := v.listUncheckedTables()
 	// runRounds repeats the call, and reports a lasting error.
-	defer startGoroutine(ctx, func(ctx context.Context) { _ = v.delegateIndexChecks(ctx, delegated) })()
+	defer poll.StartGoroutine(ctx, func(ctx context.Context) { _ = v.delegateIndexChecks(ctx, delegated) })()
 	group, ctx := errgroup.WithContext(ctx)
 	var differingIndexes [][]string
 	group.Go(func() (err error) {
