@@ -62,7 +62,11 @@ func TestRollingUpgradeLosesNoComparisonRequest(t *testing.T) {
 					m.runCommands("wait")
 				}
 				transferLeadership(1 - requesterIndex)
-				output, err := m.TryCLI("migrate", command)
+				arguments := []string{"migrate", command}
+				if command == "cutover" { // Otherwise the difference itself would cause a request.
+					arguments = append(arguments, "--accept-unlogged-writes")
+				}
+				output, err := m.TryCLI(arguments...)
 				require.Error(t, err)
 				require.Contains(t, output+err.Error(), "the source and the cluster differ: `shop`.`"+table+"`")
 			})
