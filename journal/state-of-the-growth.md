@@ -16,6 +16,7 @@ Two were silent losses: a replay from a truncated compressed binlog file, and a 
 | A rebuild that outlasts the pin's budget | It no longer throttles the majority, so under peak load it may never finish |
 | P10 | A node that is paused within a proxied transaction [keeps its row locks](check-of-cluster-changes.md#recorded-histories) on the source. That may explain two waits of 3.2 and 4.5 s in a fault run. |
 | Unexplained: a start | Three times, a single node did not answer within 60 s, and its log was lost. Concurrent test runs did not share their port locks then. 4,400 further starts did not show it; the harness now prints the log. |
+| Unexplained: a rollback | Once, [its freeze timed out](one-comparison-state.md#tests) beside an idle transaction on the old source |
 | Unexplained: a full disk | Once, inserts were still refused 12 s after a `DROP` |
 
 [The state of the bugs](state-of-the-bugs.md) has the earlier ones.
@@ -136,6 +137,7 @@ Not started: full-text search, multi-valued indexes, PrestaShop's assignments, c
 
 The gates are deleted, the renames are applied, and old releases are fixtures. Scripts that upgraded three nodes of those releases now open one. CI [schedules by load](ci-cost.md).
 It took 1,099 s beside other load, so it misses 15 minutes; the race tests of `sql/schemachange` and `sql/engine` end last. Of three complete runs, the first failed at the unexplained start above. The third failed because the random workload did not expect MariaDB's error for a cascade that is too deep; it now does, as for MySQL.
-`internal/migration` grew from 51,930 to 57,098 lines.
+The root of `internal/migration` is split into packages, and tables have [one comparison state](one-comparison-state.md). With 20,000 tables that halves the freeze, but it has 289 more lines, not fewer.
+`internal/migration` grew from 51,930 to 59,845 lines. `refill`, `resync` and `resend` still name one operation.
 
-Not started: one comparison state, the packages of `bench/` other than the full-size run, transcripts, virtual time, and the manual.
+Not started: the packages of `bench/` other than the full-size run, transcripts, virtual time, and the manual.
