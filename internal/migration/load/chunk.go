@@ -51,6 +51,8 @@ type chunk struct {
 	replicationError error
 	replication      sync.WaitGroup
 	entrySorter
+	// stagesIndexes is the result of isStagedTable.
+	stagesIndexes bool
 	// inlineWrites has all keys until inlineBytes exceeds maximumInlineBytes, and is nil afterward.
 	inlineWrites []logentry.Write
 	inlineBytes  int
@@ -68,11 +70,16 @@ type chunk struct {
 
 // newChunk returns an empty chunk, which the caller must close. isSorted promises ascending keys.
 func newChunk(epoch *commit.Epoch, table *catalog.Table, isSorted bool) *chunk {
-	return &chunk{
+	c := &chunk{
 		epoch: epoch, table: table, autoIncrementColumn: table.FindAutoIncrementColumn(), startTime: time.Now(),
 		isSorted: isSorted || table.HasRowID(), sortedRows: epoch.NewSplitWriter(),
-		entrySorter: newEntrySorter(),
+		entrySorter: newEntrySorter(), stagesIndexes: isStagedTable(epoch, table),
 	}
+	// Storage would put the merged index above any entries that it has by then, and compact it again.
+	if c.stagesIndexes {
+		c.disableInlining()
+	}
+	return c
 }
 
 // getFillRatio returns 1 or more for a full chunk.

@@ -79,20 +79,24 @@ func (l *loader) commitChunks(ctx context.Context, chunks []*chunk, gtidSet *gti
 		}
 		// An entry has either writes or files, and its files must not overlap, which only a covered range or row IDs guarantee.
 		// Other rows need no index entries yet, because a load that resumes deletes them.
-		future, err := l.submitChunks(ctx, []*chunk{c}, nil, gtidSet)
+		future, err := l.submitChunks(ctx, []*chunk{c}, nil, nil, gtidSet)
 		if err != nil {
 			return err
 		}
 		futures = append(futures, future)
 	}
-	indexFiles, err := replicateIndexFiles(ctx, l.epoch, chunks)
+	staged, err := l.planStagedRuns(chunks)
+	if err != nil {
+		return err
+	}
+	indexFiles, err := replicateIndexFiles(ctx, l.epoch, chunks, staged)
 	defer l.epoch.DiscardFiles(indexFiles...)
 	if err != nil {
 		return err
 	}
 	mergeDuration := time.Since(startTime)
 	if len(covering)+len(indexFiles) > 0 {
-		future, err := l.submitChunks(ctx, covering, indexFiles, gtidSet)
+		future, err := l.submitChunks(ctx, covering, indexFiles, staged, gtidSet)
 		if err != nil {
 			return err
 		}
@@ -109,8 +113,8 @@ func (l *loader) commitChunks(ctx context.Context, chunks []*chunk, gtidSet *gti
 	return nil
 }
 
-// submitChunks submits one transaction with the rows and the progress of chunks, and with indexFiles.
-func (l *loader) submitChunks(ctx context.Context, chunks []*chunk, indexFiles []logentry.FileReference, gtidSet *gtid.Set) (*commit.Future, error) {
+// submitChunks submits one transaction with the rows and the progress of chunks, and with indexFiles, whose staged runs staged counts.
+func (l *loader) submitChunks(ctx context.Context, chunks []*chunk, indexFiles []logentry.FileReference, staged stagedRecords, gtidSet *gtid.Set) (*commit.Future, error) {
 	transaction := &logentry.Transaction{Conditions: logentry.Conditions{SourceGTIDs: gtidSet}}
 	records := map[*catalog.Table]*tableRecord{}
 	for _, c := range chunks {
@@ -135,6 +139,9 @@ func (l *loader) submitChunks(ctx context.Context, chunks []*chunk, indexFiles [
 	}
 	for table, record := range records {
 		transaction.Records = append(transaction.Records, record.encode(table))
+	}
+	for indexID, record := range staged {
+		transaction.Records = append(transaction.Records, record.encode(indexID))
 	}
 	transaction.Files = append(transaction.Files, indexFiles...)
 	return l.epoch.Submit(ctx, transaction)

@@ -132,6 +132,9 @@ func discardTable(ctx context.Context, epoch *commit.Epoch, table *catalog.Table
 	for _, index := range table.ListStoredIndexes() {
 		start, end := rowcodec.IndexBounds(index.ID)
 		transaction.DeleteSpans = append(transaction.DeleteSpans, logentry.Span{Start: start, End: end})
+		if commit.IsStagedIndex(epoch.State(), index.ID) {
+			transaction.Records = append(transaction.Records, logentry.RecordWrite{Name: commit.FormatStagedIndexRecordName(index.ID)})
+		}
 	}
 	return record, epoch.Commit(ctx, transaction)
 }

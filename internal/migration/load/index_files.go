@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -40,10 +41,14 @@ type indexRange struct {
 	Upper   []byte `json:"upper"`
 	// OmitsFilter is set for a secondary index.
 	OmitsFilter bool `json:"omits_filter,omitempty"`
+	// RunNumber is that of the staged run that gets the entries, or zero.
+	RunNumber uint32 `json:"run_number,omitempty"`
 }
 
 // indexDerivation has the parameters of DeriveIndexFiles.
 type indexDerivation struct {
+	// Step, if set, replaces the other fields.
+	Step *mergeStep `json:"step,omitempty"`
 	// Tables are by the ID of their primary index.
 	Tables   map[uint32]*catalog.Table `json:"tables"`
 	Ranges   []indexRange              `json:"ranges"`
@@ -51,25 +56,33 @@ type indexDerivation struct {
 }
 
 // replicateIndexFiles merges the runs of chunks into files that do not overlap. It returns those that exist after an error too.
-func replicateIndexFiles(ctx context.Context, epoch *commit.Epoch, chunks []*chunk) ([]logentry.FileReference, error) {
-	runs, ranges := planMerges(chunks)
-	if len(ranges) == 0 {
-		return nil, nil
+func replicateIndexFiles(ctx context.Context, epoch *commit.Epoch, chunks []*chunk, staged stagedRecords) ([]logentry.FileReference, error) {
+	runs, ranges := planMerges(chunks, staged)
+	if slices.ContainsFunc(ranges, func(r indexRange) bool { return r.RunNumber == 0 }) {
+		if err := epoch.WaitForRunCapacity(ctx); err != nil {
+			return nil, err
+		}
 	}
-	if err := epoch.WaitForRunCapacity(ctx); err != nil {
-		return nil, err
-	}
+	derivation, inputs := planDerivation(chunks, ranges)
+	return replicateDerivedFiles(ctx, epoch, inputs, &derivation, func(ctx context.Context) ([]*storage.SplitWriter, error) {
+		return mergeRanges(ctx, runs, ranges, epoch.SupportsFeature(logentry.FeatureLargeCellKeys), epoch.NewFilePath)
+	})
+}
+
+// replicateDerivedFiles replicates the results of write, while the followers compute those of derivation. It returns the files that exist after an error too.
+func replicateDerivedFiles(ctx context.Context, epoch *commit.Epoch, inputs []logentry.FileReference, derivation *indexDerivation,
+	write func(context.Context) ([]*storage.SplitWriter, error)) ([]logentry.FileReference, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var followers sync.WaitGroup
-	if derivation, inputs := planDerivation(chunks, ranges); len(inputs) > 0 {
+	if len(inputs) > 0 || derivation.Step != nil {
 		parameters, err := json.Marshal(derivation)
 		if err != nil {
 			return nil, err
 		}
 		followers.Go(func() { epoch.DeriveFiles(ctx, inputs, parameters) })
 	}
-	outputs, err := mergeRanges(ctx, runs, ranges, epoch.SupportsFeature(logentry.FeatureLargeCellKeys), epoch.NewFilePath)
+	outputs, err := write(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +105,11 @@ func runInParallel(count int, run func(index int) error) error {
 	return group.Wait()
 }
 
-func planMerges(chunks []*chunk) (runs runsByIndex, ranges []indexRange) {
+func selectRangeBytes(totalBytes int) int {
+	return min(max(totalBytes/(2*maximumReplicationCount), minimumMergeRangeBytes), scale.Divide(maximumMergeRangeBytes))
+}
+
+func planMerges(chunks []*chunk, staged stagedRecords) (runs runsByIndex, ranges []indexRange) {
 	runs = runsByIndex{}
 	isPrimary := map[uint32]bool{}
 	totalBytes := 0
@@ -100,11 +117,10 @@ func planMerges(chunks []*chunk) (runs runsByIndex, ranges []indexRange) {
 		isPrimary[c.table.Primary.ID], totalBytes = true, totalBytes+c.runBytes
 		runs.addRuns(c.runs)
 	}
-	rangeBytes := min(max(totalBytes/(2*maximumReplicationCount), minimumMergeRangeBytes), scale.Divide(maximumMergeRangeBytes))
 	for _, indexID := range slices.Sorted(maps.Keys(runs)) {
-		bounds := storage.SplitRuns(runs[indexID], rangeBytes)
+		bounds := storage.SplitRuns(runs[indexID], selectRangeBytes(totalBytes))
 		for i := range len(bounds) - 1 {
-			ranges = append(ranges, indexRange{indexID, bounds[i], bounds[i+1], !isPrimary[indexID]})
+			ranges = append(ranges, indexRange{indexID, bounds[i], bounds[i+1], !isPrimary[indexID], staged[indexID].RunCount})
 		}
 	}
 	return runs, ranges
@@ -139,32 +155,63 @@ func planDerivation(chunks []*chunk, ranges []indexRange) (derivation indexDeriv
 // mergeRanges returns a finished writer for each of ranges. The bytes of its files depend only on the entries in that range.
 func mergeRanges(ctx context.Context, runs runsByIndex, ranges []indexRange, separatesRows bool, newPath func() string) ([]*storage.SplitWriter, error) {
 	outputs := make([]*storage.SplitWriter, len(ranges))
-	err := runInParallel(len(ranges), func(i int) error {
-		outputs[i] = storage.NewSplitWriter(func() (string, error) { return newPath(), nil })
-		outputs[i].OmitsFilters, outputs[i].SeparatesRows = ranges[i].OmitsFilter, separatesRows
-		err := storage.MergeRuns(ctx, outputs[i], ranges[i].Lower, ranges[i].Upper, runs[ranges[i].IndexID])
+	err := runInParallel(len(ranges), func(i int) (err error) {
+		r := ranges[i]
+		if outputs[i] = newIndexWriter(newPath, r.OmitsFilter); r.RunNumber == 0 {
+			outputs[i].SeparatesRows = separatesRows
+			err = storage.MergeRuns(ctx, outputs[i], r.Lower, r.Upper, runs[r.IndexID])
+		} else {
+			blocks := &storage.RunBlockWriter{Output: outputs[i], Prefix: rowcodec.StagedRunPrefix(r.IndexID, r.RunNumber)}
+			if err = storage.MergeRuns(ctx, blocks, r.Lower, r.Upper, runs[r.IndexID]); err == nil {
+				err = blocks.Flush()
+			}
+		}
 		if err == nil {
 			_, err = outputs[i].Finish()
 		}
 		return err
 	})
 	if err != nil {
-		for _, output := range outputs {
-			output.Abort()
-		}
+		abortOutputs(outputs)
 		return nil, err
 	}
 	return outputs, nil
 }
 
-// DeriveIndexFiles is the bulk.DeriveFunc that writes index files from the row files at inputPaths.
-func DeriveIndexFiles(ctx context.Context, parameters []byte, inputPaths []string, newPath func() string) ([]diskfile.WrittenFile, error) {
+func newIndexWriter(newPath func() string, omitsFilters bool) *storage.SplitWriter {
+	output := storage.NewSplitWriter(func() (string, error) { return newPath(), nil })
+	output.OmitsFilters = omitsFilters
+	return output
+}
+
+func abortOutputs(outputs []*storage.SplitWriter) {
+	for _, output := range outputs {
+		output.Abort()
+	}
+}
+
+// DeriveIndexFiles is the bulk.DeriveFunc, given machine, that writes index files from the row files at inputPaths or from staged runs.
+func DeriveIndexFiles(ctx context.Context, machine *statemachine.Machine, parameters []byte, inputPaths []string, newPath func() string) (files []diskfile.WrittenFile, err error) {
 	var derivation indexDerivation
 	if err := json.Unmarshal(parameters, &derivation); err != nil {
 		return nil, err
 	}
-	if budget := getQueueMemoryBytes(); derivation.RunBytes > budget {
-		return nil, fmt.Errorf("the index entries have %d bytes, and this node's memory allows %d", derivation.RunBytes, budget)
+	var outputs []*storage.SplitWriter
+	if derivation.Step != nil {
+		outputs, err = derivation.Step.deriveFiles(ctx, machine, newPath)
+	} else {
+		outputs, err = derivation.mergeRowFiles(ctx, inputPaths, newPath)
+	}
+	for _, output := range outputs {
+		finished, _ := output.Finish() // It has succeeded before.
+		files = append(files, finished...)
+	}
+	return files, err
+}
+
+func (d *indexDerivation) mergeRowFiles(ctx context.Context, inputPaths []string, newPath func() string) ([]*storage.SplitWriter, error) {
+	if budget := getQueueMemoryBytes(); d.RunBytes > budget {
+		return nil, fmt.Errorf("the index entries have %d bytes, and this node's memory allows %d", d.RunBytes, budget)
 	}
 	sorters := make([]entrySorter, len(inputPaths))
 	err := runInParallel(len(inputPaths), func(i int) error {
@@ -172,7 +219,7 @@ func DeriveIndexFiles(ctx context.Context, parameters []byte, inputPaths []strin
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		return sorters[i].addRowFile(derivation.Tables, inputPaths[i])
+		return sorters[i].addRowFile(d.Tables, inputPaths[i])
 	})
 	if err != nil {
 		return nil, err
@@ -181,13 +228,7 @@ func DeriveIndexFiles(ctx context.Context, parameters []byte, inputPaths []strin
 	for _, sorter := range sorters {
 		runs.addRuns(sorter.runs)
 	}
-	outputs, err := mergeRanges(ctx, runs, derivation.Ranges, false, newPath)
-	var files []diskfile.WrittenFile
-	for _, output := range outputs {
-		finished, _ := output.Finish() // It has succeeded before.
-		files = append(files, finished...)
-	}
-	return files, err
+	return mergeRanges(ctx, runs, d.Ranges, false, newPath)
 }
 
 // addRowFile sorts the index entries of the rows in the sstable at path, which belong to one of tables.

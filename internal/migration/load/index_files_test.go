@@ -36,7 +36,8 @@ func TestDerivedIndexFilesEqualTheLeaders(t *testing.T) {
 		require.NoError(t, c.replicationError)
 		chunks = append(chunks, c)
 	}
-	_, ranges := planMerges(chunks)
+	staged := stagedRecords{tables[0].Indexes[0].ID: {RunCount: 1}}
+	_, ranges := planMerges(chunks, staged)
 	derivation, inputs := planDerivation(chunks, ranges)
 	require.Len(t, derivation.Tables, 2, "the index of the wide table is sent")
 	parameters, err := json.Marshal(derivation)
@@ -45,11 +46,11 @@ func TestDerivedIndexFilesEqualTheLeaders(t *testing.T) {
 	for _, input := range inputs {
 		paths = append(paths, input.ID)
 	}
-	derived, err := DeriveIndexFiles(t.Context(), parameters, paths, epoch.NewFilePath)
+	derived, err := DeriveIndexFiles(t.Context(), nil, parameters, paths, epoch.NewFilePath)
 	require.NoError(t, err)
 	require.Len(t, derived, 4)
 
-	replicated, err := replicateIndexFiles(t.Context(), epoch, chunks)
+	replicated, err := replicateIndexFiles(t.Context(), epoch, chunks, staged)
 	require.NoError(t, err)
 	require.Len(t, replicated, 5, "one file for each index")
 	for i, file := range derived {

@@ -259,7 +259,10 @@ func (l *loader) runAttempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.publishIfComplete(ctx, l.epoch.State().SourceGTIDSet())
+	if isPublishable, err := l.mergeAllIndexes(ctx, conn, snapshotAge); !isPublishable {
+		return err
+	}
+	return l.publish(ctx)
 }
 
 func (l *loader) openSnapshot(ctx context.Context, currentStage stage) (*source.Snapshot, error) {
@@ -306,16 +309,21 @@ func (l *loader) reduceLag(ctx context.Context, conn *source.Conn, snapshotAge t
 	// Each pass is shorter than the last unless the stream is outrun, and then more do not help.
 	const maximumPassCount = 4
 	for range maximumPassCount {
-		executed, err := conn.ReadExecutedGTIDSet(ctx)
-		if err != nil {
-			return err
-		}
 		startTime := time.Now()
-		if err := l.catchUp(ctx, executed); err != nil || time.Since(startTime) < snapshotAge/4 {
+		if err := l.catchUpWith(ctx, conn); err != nil || time.Since(startTime) < snapshotAge/4 {
 			return err
 		}
 	}
 	return nil
+}
+
+// catchUpWith applies the transactions that the server of conn has now.
+func (l *loader) catchUpWith(ctx context.Context, conn *source.Conn) error {
+	executed, err := conn.ReadExecutedGTIDSet(ctx)
+	if err != nil {
+		return err
+	}
+	return l.catchUp(ctx, executed)
 }
 
 func (l *loader) catchUp(ctx context.Context, until gtid.Set) error {
@@ -346,11 +354,9 @@ func (l *loader) advanceToSnapshot(ctx context.Context, snapshotSet gtid.Set) er
 		gtidSet.Subtract(snapshotSet), source.ErrRetry)
 }
 
-func (l *loader) publishIfComplete(ctx context.Context, gtidSet gtid.Set) error {
+func (l *loader) publish(ctx context.Context) error {
 	state := l.epoch.State()
-	if jobs, err := planJobs(state); err != nil || len(jobs) > 0 || needsDefinitions(state) || state.AccessPolicy.Mode != logentry.AccessLoading {
-		return err
-	}
+	gtidSet := state.SourceGTIDSet()
 	var record stageRecord
 	if err := decodeRecord(state, stageRecordName, &record, &record.Version); err != nil || !gtidSet.ContainsSet(record.MinimumPosition) {
 		return cmp.Or(err, errPlanOutdated)

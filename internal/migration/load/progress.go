@@ -76,7 +76,7 @@ type tableRecord struct {
 }
 
 type storedRecord interface {
-	stageRecord | tableRecord | migratedAccountsRecord | stream.AccountDigests
+	stageRecord | tableRecord | stagedIndexRecord | migratedAccountsRecord | stream.AccountDigests
 }
 
 // isLoaded reports whether the load owns a database. Clients may use the others meanwhile.

@@ -64,6 +64,9 @@ func (l *loader) runRounds(ctx context.Context, snapshot *source.Snapshot, jobs 
 		if writeError == nil {
 			writeError = l.writeRound(ctx, next)
 		}
+		if writeError == nil {
+			writeError = l.mergeDueIndexes(ctx, snapshotAge/2)
+		}
 		if writeError != nil {
 			cancel(writeError)
 			abandoned = append(abandoned, next.queue)

@@ -80,10 +80,7 @@ func (l *loader) copyBesideStream(ctx context.Context, conn *source.Conn, snapsh
 	defer l.options.ReadCounts.reset(nil, nil)
 	l.options.ReportRetry(nil)
 	advanceStream := func(ctx context.Context) error {
-		executed, err := conn.ReadExecutedGTIDSet(ctx)
-		if err == nil {
-			err = l.catchUp(ctx, executed)
-		}
+		err := l.catchUpWith(ctx, conn)
 		if state := l.epoch.State(); err == nil && hasChangedTables(tables, state, state) {
 			return errPlanOutdated
 		}

@@ -23,7 +23,7 @@ func moveRowsToFiles(ctx context.Context, epoch *commit.Epoch, schema *catalog.C
 	// Only the index entries are copied for sorting. The rows, which are most of the bytes, are merged in from where they are.
 	entries := epoch.NewSorter(size)
 	defer entries.Close()
-	var indexes commit.RowResolver
+	indexes := commit.RowResolver{State: epoch.State()}
 	for index := range transaction.Rows {
 		change := &transaction.Rows[index]
 		if err := indexes.WriteIndexChanges(entries, schema.TableByID(change.TableID), change); err != nil {

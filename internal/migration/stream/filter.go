@@ -37,6 +37,9 @@ type Filter interface {
 	// Invalidate deletes the rows and index entries of table and durably marks it as not copied.
 	// The stream has no uncommitted change in flight during the call.
 	Invalidate(ctx context.Context, table *catalog.Table) error
+	// MergeIndex makes the entries of index readable, if the load has staged them. With isSearched they stay so.
+	// The stream has no uncommitted change in flight during the call.
+	MergeIndex(ctx context.Context, index *catalog.Index, isSearched bool) error
 	// CanTransferRanges reports whether the copied ranges of work.Old are still valid after work has rewritten its rows.
 	CanTransferRanges(work *ddl.Work) bool
 	// TransferRanges returns the writes that record those ranges for work.New. They commit with the schema change.

@@ -74,7 +74,7 @@ func (r *resolver) startLargeTransaction(ctx context.Context, first *decodedTran
 		}
 		r.rows.catalog = created
 	}
-	rows, err := openSpilledRows(r.epoch.NewFilePath(), r.options.getSpillMemoryBudget())
+	rows, err := openSpilledRows(r.epoch, r.options.getSpillMemoryBudget())
 	if err != nil {
 		return err
 	}

@@ -343,11 +343,14 @@ func (r *resolver) resolveIntoBatch(transaction *decodedTransaction, records []l
 	return nil
 }
 
-// handleInvalidation returns cause unless it is an Invalidation or a partialCopyError, which it carries out.
+// handleInvalidation returns cause unless it is an Invalidation, a stagedIndexError or a partialCopyError, which it carries out.
 func (r *resolver) handleInvalidation(ctx context.Context, id gtid.GTID, cause error) error {
 	r.discardLargeTransaction()
 	if invalid, isInvalidation := errors.AsType[*statement.Invalidation](cause); isInvalidation {
 		return r.commitInvalidation(ctx, id, *invalid)
+	}
+	if staged, isStaged := errors.AsType[*stagedIndexError](cause); isStaged {
+		return r.mergeSearchedIndex(ctx, staged)
 	}
 	partial, isPartial := errors.AsType[*partialCopyError](cause)
 	if !isPartial {

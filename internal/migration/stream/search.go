@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/store/commit"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -120,6 +121,9 @@ func (r *rowResolver) readIfEqual(key []byte, row, prefetched *decodedRow) ([]by
 // entry in searched. A row may be visited twice, and visit may change rows. searched.skipsApplied
 // becomes true when the view's entries are exhausted.
 func (r *rowResolver) visitCandidateRows(searched *indexRange, visit func(key, row []byte) error) error {
+	if commit.IsStagedIndex(r.view.State, searched.index.ID) {
+		return &stagedIndexError{searched.table, searched.index}
+	}
 	visitKey := func(key []byte) error {
 		if !r.isCopied(searched.table, key) {
 			return nil

@@ -15,9 +15,9 @@ type spilledRows struct {
 	tableIDs tableIDSet
 }
 
-func openSpilledRows(directory string, memoryBudget int64) (*spilledRows, error) {
-	db, err := storage.OpenScratch(directory, memoryBudget)
-	return &spilledRows{db: db, tableIDs: tableIDSet{}}, err
+func openSpilledRows(epoch *commit.Epoch, memoryBudget int64) (*spilledRows, error) {
+	db, err := storage.OpenScratch(epoch.NewFilePath(), memoryBudget)
+	return &spilledRows{db: db, indexes: commit.RowResolver{State: epoch.State()}, tableIDs: tableIDSet{}}, err
 }
 
 // close discards the data, so errors do not matter.

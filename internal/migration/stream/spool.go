@@ -152,7 +152,7 @@ func (s *Spool) Apply(ctx context.Context, epoch *commit.Epoch, duration time.Du
 	if s.appliedSize == s.committedSize {
 		return true, nil
 	}
-	changes, err := openSpilledRows(epoch.NewFilePath(), s.options.getSpillMemoryBudget())
+	changes, err := openSpilledRows(epoch, s.options.getSpillMemoryBudget())
 	if err != nil {
 		return false, err
 	}

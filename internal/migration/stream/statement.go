@@ -353,6 +353,9 @@ func (r *resolver) executeDDL(ctx context.Context, transaction *binlog.Transacti
 	if err := r.rows.spool.rejectChange(plan.Change); err != nil {
 		return err
 	}
+	if err := r.mergeReadIndexes(ctx, plan.Work); err != nil {
+		return err
+	}
 	encryptedNames, err := r.listEncryptedRenameTargets(ctx, statement.Classification)
 	if err != nil {
 		return err

@@ -98,7 +98,7 @@ func isDataKey(key []byte) bool { return len(key) > 0 && key[0] >= storage.First
 
 // resolveRows returns the final change of every key that rows touch, sorted.
 func (e *Epoch) resolveRows(schema *catalog.Catalog, rows []logentry.RowChange) ([]logentry.Write, error) {
-	var resolver RowResolver
+	resolver := RowResolver{State: e.State()}
 	var table *catalog.Table
 	list := logentry.WriteList{Writes: make([]logentry.Write, 0, 2*len(rows))}
 	for i := range rows {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine"
 	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
@@ -13,6 +14,9 @@ import (
 // RowResolver derives from row changes the changes of index entries and of AUTO_INCREMENT counters.
 // The zero value is ready. It is not safe for concurrent use.
 type RowResolver struct {
+	// State tells which indexes are staged. It may be nil for the rows of clients, which cannot write to those.
+	State *statemachine.State
+
 	before, after  rowcodec.Row
 	oldKey, newKey []byte
 	// table and autoIncrementColumn cache the last lookup.
@@ -58,6 +62,10 @@ func (r *RowResolver) WriteIndexChanges(output storage.Writer, table *catalog.Ta
 		}
 		if bytes.Equal(r.oldKey, r.newKey) {
 			continue
+		}
+		output := output
+		if IsStagedIndex(r.State, index.ID) {
+			output = stagedChangeWriter{output, rowcodec.StagedChangePrefix(index.ID)}
 		}
 		if hasBefore {
 			err = output.Delete(r.oldKey)

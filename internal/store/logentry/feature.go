@@ -23,6 +23,8 @@ const (
 	FeatureAccountRecords Feature = 12
 	// FeatureSchemaBatches: every leader discards the definitions of a load that was interrupted between their batches.
 	FeatureSchemaBatches Feature = 12
+	// FeatureStagedIndexes: every leader maintains and merges the staged indexes of a load.
+	FeatureStagedIndexes Feature = 12
 	// FeatureGTIDSetDigests: every member checks Conditions.SourceGTIDsDigest, and stores the recent GTIDs of a large set apart.
 	FeatureGTIDSetDigests Feature = 12
 	// FeatureMinimumRate: every leader keeps and obeys the minimum rate in the migration's record.

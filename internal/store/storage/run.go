@@ -14,6 +14,8 @@ import (
 // restartIntervalBytes is the distance between the keys of a Run that are stored whole.
 const restartIntervalBytes = 16 << 10
 
+func getRestartInterval() int { return max(scale.Divide(restartIntervalBytes), 128) }
+
 // Run is an immutable sequence of changes in memory, in ascending key order.
 type Run struct {
 	// content has, for each change, three uvarints: the length of the prefix that its key shares with the previous key,
@@ -34,13 +36,9 @@ func (s *Sorter) TakeRun() *Run {
 	nextRestart := 0
 	_ = s.visitBuffer(func(key, value []byte) error {
 		if len(content) >= nextRestart {
-			run.restarts, nextRestart, previous = append(run.restarts, len(content)), len(content)+max(scale.Divide(restartIntervalBytes), 128), nil
+			run.restarts, nextRestart, previous = append(run.restarts, len(content)), len(content)+getRestartInterval(), nil
 		}
-		sharedLength := countSharedBytes(previous, key)
-		content = binary.AppendUvarint(content, uint64(sharedLength))
-		content = binary.AppendUvarint(content, uint64(len(key)-sharedLength))
-		content = binary.AppendUvarint(content, uint64(len(value)))
-		content, previous = append(append(content, key[sharedLength:]...), value...), key
+		content, previous = append(appendRunKey(content, previous, key, len(value)), value...), key
 		return nil
 	})
 	run.content, run.lastKey, s.runBuffer = bytes.Clone(content), bytes.Clone(previous), content
