@@ -2,25 +2,49 @@ package load
 
 import (
 	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/scan"
+	"github.com/transload/transload/internal/store/commit"
+	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-// BenchmarkRowsWithRandomIndexes loads b.N generated rows into one node. Compare -benchtime 20000000x with ten times that.
+// BenchmarkRowsWithRandomIndexes loads b.N generated rows into one node, and waits for its compactions. Compare -benchtime 20000000x with ten times that.
 func BenchmarkRowsWithRandomIndexes(b *testing.B) {
-	epoch, tables := startWithTables(b, "id BIGINT PRIMARY KEY, a BIGINT NOT NULL, b BIGINT NOT NULL, KEY (a), KEY (b)")
+	for _, indexCount := range []int{2, 6} {
+		for _, isStaged := range []bool{false, true} {
+			b.Run(fmt.Sprintf("indexes=%d/staged=%t", indexCount, isStaged), func(b *testing.B) { measureLoad(b, indexCount, isStaged) })
+		}
+	}
+}
+
+func readProcessorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func measureLoad(b *testing.B, indexCount int, isStaged bool) {
+	body := "id BIGINT PRIMARY KEY"
+	for i := range indexCount {
+		body += fmt.Sprintf(", c%d BIGINT NOT NULL, KEY (c%[1]d)", i)
+	}
+	epoch, tables := startWithTables(b, body)
 	table, workerCount := tables[0], runtime.GOMAXPROCS(0)
+	require.NoError(b, epoch.Commit(b.Context(), &logentry.Transaction{Records: []logentry.RecordWrite{tableRecord{EstimatedRows: int64(b.N)}.encode(table)}}))
 	l := &loader{epoch: epoch, options: Options{Logger: slog.New(slog.DiscardHandler)}, startTime: time.Now(), memory: newQueueMemory()}
-	queue := l.newChunkQueue(b.Context(), nil)
+	queue, startProcessorTime := l.newChunkQueue(b.Context(), nil), readProcessorTime()
 	b.ResetTimer()
 	var committer, workers errgroup.Group
 	committer.Go(func() error { return queue.commitAll(b.Context()) })
@@ -34,12 +58,14 @@ func BenchmarkRowsWithRandomIndexes(b *testing.B) {
 					c.covered = &scan.Range{Lower: scan.NewBound(table, row)}
 				}
 				if full := c; id == end || c.getFillRatio() >= 1 {
-					c = full.split(row)
+					c, full.stagesIndexes = full.split(row), isStaged
 					if err := queue.add(b.Context(), full); err != nil || id == end {
 						return err
 					}
 				}
-				row[1], row[2] = binary.BigEndian.AppendUint64(row[1][:0], random.Uint64()), binary.BigEndian.AppendUint64(row[2][:0], random.Uint64())
+				for i := 1; i < len(row); i++ {
+					row[i] = binary.LittleEndian.AppendUint64(row[i][:0], random.Uint64()>>32)
+				}
 				key = rowcodec.AppendPrimaryKey(key[:0], table, row)
 				if err := c.addRow(key, row); err != nil {
 					return err
@@ -50,8 +76,23 @@ func BenchmarkRowsWithRandomIndexes(b *testing.B) {
 	require.NoError(b, workers.Wait())
 	queue.end()
 	require.NoError(b, committer.Wait())
+	_, err := l.mergeStagedIndexes(b.Context(), time.Hour, func(*catalog.Table, stagedIndexRecord) bool { return true })
+	require.NoError(b, err)
+	require.NoError(b, epoch.Commit(b.Context(), &logentry.Transaction{AccessPolicy: &logentry.AccessPolicy{Mode: logentry.AccessFollowing}}))
+	b.ReportMetric(b.Elapsed().Seconds(), "load-s")
+	b.ReportMetric(float64(epoch.Machine().GetStatistics().ReadAmplification), "sorted-runs")
+	waitForCompactions(epoch)
 	statistics := epoch.Machine().GetStatistics()
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "rows/s")
-	b.ReportMetric(float64(statistics.ReadAmplification), "sorted-runs")
+	b.ReportMetric(b.Elapsed().Seconds(), "compacted-s")
+	b.ReportMetric(float64(readProcessorTime()-startProcessorTime)/float64(b.N), "processor-ns/row")
 	b.ReportMetric(float64(statistics.WrittenBytes)/float64(max(statistics.TableBytes, 1)), "rewritten-bytes/byte")
+	b.ReportMetric(float64(statistics.TableBytes)/float64(b.N), "bytes/row")
+}
+
+func waitForCompactions(epoch *commit.Epoch) {
+	for idleCount := 0; idleCount < 5; time.Sleep(100 * time.Millisecond) {
+		if idleCount++; epoch.Machine().GetStatistics().RunningCompactionCount > 0 {
+			idleCount = 0
+		}
+	}
 }

@@ -16,9 +16,13 @@ import (
 )
 
 const (
-	// A chunk ends when its rows have maximumChunkBytes, or its runs maximumChunkRunBytes.
-	maximumChunkBytes    = 48 << 20
-	maximumChunkRunBytes = 16 << 20
+	// A chunk ends when its files have maximumChunkFileBytes, its rows maximumChunkRowBytes, or its runs maximumChunkRunBytes.
+	// Smaller files would exceed the limit on open files sooner, and a lookup in a closed file costs ten times as much.
+	maximumChunkFileBytes = 48 << 20
+	maximumChunkRowBytes  = 384 << 20
+	maximumChunkRunBytes  = 16 << 20
+	// fileEstimateInterval is the number of rows after which the size of the files is estimated again, unless one is that many KiB.
+	fileEstimateInterval = 64
 	// largeRowBytes is the size of a row that ends its sstable, because the writer would keep buffers of that size.
 	largeRowBytes  = 4 << 20
 	rowIDBlockSize = 1024
@@ -46,6 +50,8 @@ type chunk struct {
 	// isSorted means that the rows arrive in key order and go to sortedRows. Otherwise they are sorted like index entries.
 	isSorted   bool
 	sortedRows *storage.SplitWriter
+	// fileBytes is a recent size of sortedRows.
+	fileBytes int64
 	// files replace sortedRows once a quorum has them. They and replicationError are set when replication ends.
 	files            []logentry.FileReference
 	replicationError error
@@ -84,7 +90,8 @@ func newChunk(epoch *commit.Epoch, table *catalog.Table, isSorted bool) *chunk {
 
 // getFillRatio returns 1 or more for a full chunk.
 func (c *chunk) getFillRatio() float64 {
-	return max(float64(c.byteCount)/float64(scale.Divide(maximumChunkBytes)), float64(c.runBytes)/float64(scale.Divide(maximumChunkRunBytes)))
+	return max(float64(c.fileBytes)/float64(scale.Divide(maximumChunkFileBytes)), float64(c.byteCount)/float64(scale.Divide(maximumChunkRowBytes)),
+		float64(c.runBytes)/float64(scale.Divide(maximumChunkRunBytes)))
 }
 
 func (c *chunk) isInline() bool { return c.inlineBytes <= scale.Divide(maximumInlineBytes) }
@@ -140,6 +147,9 @@ func (c *chunk) addPair(pair scan.RowPair) error {
 	}
 	c.rowCount++
 	c.byteCount += int64(len(c.encodedRow))
+	if c.rowCount%fileEstimateInterval == 0 || len(c.encodedRow) >= fileEstimateInterval<<10 {
+		c.fileBytes = c.sortedRows.EstimateSize()
+	}
 	if len(c.encodedRow) < largeRowBytes {
 		return nil
 	}

@@ -17,7 +17,7 @@ const (
 	// The rows of one chunk are buffered in 1/rowBufferDivisor of the memory for a commit, within these bounds.
 	rowBufferDivisor      = 8
 	minimumRowBufferBytes = 1 << 20
-	maximumRowBufferBytes = maximumChunkBytes / 2
+	maximumRowBufferBytes = maximumChunkFileBytes / 2
 )
 
 // rowBuffer holds encoded rows. Each ends at its offset in ends.

@@ -27,8 +27,6 @@ const (
 	maxInFlightBatchCount    = 6
 	// maxRetainedBatchCount bounds the pending rows when a few logged bytes change many stored ones.
 	maxRetainedBatchCount = 14
-	// runCheckInterval bounds the cost of counting the sorted runs, which visits every file.
-	runCheckInterval = time.Second
 )
 
 // batch is a run of whole transactions that commits atomically. It has one change for each key.
@@ -128,7 +126,7 @@ func (f *Follower) submitBatch(ctx context.Context, schema *catalog.Catalog, kno
 	if previous != nil {
 		<-previous.recorded
 	}
-	f.runCheck.Do(func() { f.avoidsFiles.Store(f.epoch.Machine().AvoidsSortedRuns()) })
+	f.avoidsFiles.Store(f.epoch.Machine().AvoidsSortedRuns())
 	earlierLastKeys := known.recordBatch(closed.changes)
 	close(closed.recorded)
 	transaction.Rows = closed.changes

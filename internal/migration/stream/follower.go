@@ -20,8 +20,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/transload/transload/internal/base/diskfile"
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/migration/confirm"
@@ -86,7 +84,6 @@ type Follower struct {
 	// avoidsFiles is Machine.AvoidsSortedRuns at a recent batch. The file of a batch adds a sorted run to every index, whereas
 	// batches in the log share the run of one memtable.
 	avoidsFiles atomic.Bool
-	runCheck    rate.Sometimes
 
 	epoch        *commit.Epoch
 	options      Options
@@ -100,7 +97,7 @@ type Follower struct {
 
 // New returns a Follower. At most one may run at a time.
 func New(epoch *commit.Epoch, options Options) *Follower {
-	return &Follower{runCheck: rate.Sometimes{Interval: runCheckInterval},
+	return &Follower{
 		epoch: epoch, options: options, viewRequests: make(chan *viewRequest), stopped: make(chan struct{}),
 		invalidationRequests: make(chan invalidationRequest), timeZones: map[string]*time.Location{},
 	}

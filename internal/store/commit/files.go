@@ -105,7 +105,7 @@ func (e *Epoch) replicateFile(ctx context.Context, admit admitFunc, written disk
 func (e *Epoch) waitForCompaction(ctx context.Context, admit admitFunc, maximumRunCount int) error {
 	var rejection error
 	err := e.waitUntil(ctx, func() bool {
-		if rejection = admit(ctx); rejection != nil || e.pipeline.machine.GetStatistics().ReadAmplification <= maximumRunCount {
+		if rejection = admit(ctx); rejection != nil || e.pipeline.machine.GetShape().ReadAmplification <= maximumRunCount {
 			return true
 		}
 		e.pipeline.compactionWaitCount.Add(1)

@@ -78,7 +78,7 @@ func (a *applier) applyPrefix(entries []logentry.Entry) (entryCount int, err err
 	}
 	m.publish(a.state)
 	if a.state.AccessPolicy.Mode != before.AccessPolicy.Mode {
-		m.generation.db.ResumeCompactions()
+		m.generation.db.EndBulkLoad()
 	}
 	if a.state.HashRequestCount != before.HashRequestCount {
 		m.startHash(before.HashRequestCount + 1)
@@ -291,7 +291,7 @@ func (a *applier) ingestEntry(entry logentry.Entry) error {
 		}
 	}
 	if a.state.AccessPolicy.Mode == logentry.AccessLoading {
-		m.generation.db.DeferCompactions()
+		m.generation.db.ContinueBulkLoad()
 	}
 	return m.generation.db.Ingest(paths)
 }

@@ -111,7 +111,7 @@ func (m *Machine) activateGeneration(number int, mustExist bool) error {
 		return errors.Join(err, db.Close())
 	}
 	if state.AccessPolicy.Mode == logentry.AccessLoading {
-		db.DeferCompactions()
+		db.ContinueBulkLoad()
 	}
 	previous := m.generation
 	m.generation = &generation{machine: m, number: number, db: db}

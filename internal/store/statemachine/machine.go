@@ -246,13 +246,22 @@ func (m *Machine) GetStatistics() (statistics storage.Statistics) {
 }
 
 // Size returns the bytes that the state occupies on disk.
-func (m *Machine) Size() int64 { return m.GetStatistics().TableBytes }
+func (m *Machine) Size() int64 { return m.GetShape().TableBytes }
+
+// GetShape is a cheap GetStatistics for the size and the sorted runs.
+func (m *Machine) GetShape() (shape storage.Shape) {
+	_ = m.useDatabase(func(db *storage.DB) error {
+		shape = db.GetShape()
+		return nil
+	})
+	return shape
+}
 
 // AvoidsSortedRuns reports whether optional sorted runs, such as early flushes and the files of the stream's batches, are to be omitted.
-// The first load defers compactions, so it needs the runs for itself. See journal/sorted-run-stall.md.
+// The first load needs the runs for itself. See journal/sorted-run-stall.md.
 func (m *Machine) AvoidsSortedRuns() bool {
 	const maxOptionalRunCount = 32
-	return m.State().AccessPolicy.Mode == logentry.AccessLoading || m.GetStatistics().ReadAmplification > maxOptionalRunCount
+	return m.State().AccessPolicy.Mode == logentry.AccessLoading || m.GetShape().ReadAmplification > maxOptionalRunCount
 }
 
 // EstimateSize returns the approximate compressed bytes of the keys from start to end. It omits

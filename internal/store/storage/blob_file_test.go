@@ -231,7 +231,7 @@ func TestBlobGarbageIsReclaimedAndAnAbandonedRewriteLeavesNoFile(t *testing.T) {
 	table.writeRows(1, 2400, 1, false)
 	table.writeRows(1, 2400, 10, true)
 	blobCount := len(table.listBlobPaths())
-	table.reclaimUntil(func() bool { return rewriteCount.Load() > 0 && table.compactions.runningCount.Load() == 0 })
+	table.reclaimUntil(func() bool { return rewriteCount.Load() > 0 && table.GetStatistics().RunningCompactionCount == 0 })
 	require.Len(t, table.listBlobPaths(), blobCount)
 	require.Greater(t, table.GetStatistics().TableBytes, int64(3.6e6))
 

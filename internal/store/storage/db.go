@@ -24,7 +24,8 @@ type DB struct {
 	blockCache  *pebble.Cache
 	// stopCacheLimiter is nil without Options.ShrinksCache.
 	stopCacheLimiter func()
-	compactions      *compactionScheduler
+	bulkLoad         *bulkLoad
+	shapes           *shapeCache
 	pacer            *pacer
 	blobs            *blobPolicy
 	separation       separationRegistry
@@ -51,12 +52,12 @@ func Open(directory string, options Options) (*DB, error) {
 	if err == nil && options.MustExist {
 		err = validateFormatMarker(options.FS, directory)
 	}
-	pebbleOptions, compactions := newPebbleOptions(options), newCompactionScheduler()
-	pebbleOptions.Experimental.CompactionScheduler = compactions
-	boundaries := &indexBoundaries{isBulkLoading: compactions.isBulkLoading}
+	pebbleOptions, load, shapes := newPebbleOptions(options), &bulkLoad{}, &shapeCache{}
+	pebbleOptions.AddEventListener(shapes.newEventListener())
+	boundaries := &indexBoundaries{isBulkLoading: load.isRunning}
 	pebbleOptions.Experimental.SpanPolicyFunc = boundaries.findSpanPolicy
 	pacer := &pebbleOptions.FS.(*orderingFS).pacer
-	pacer.isBulkLoading = compactions.isBulkLoading
+	pacer.isBulkLoading = load.isRunning
 	pebbleOptions.AddEventListener(pacer.newEventListener())
 	isOpening := &pebbleOptions.FS.(*orderingFS).isOpening
 	blobs := &blobPolicy{canRewrite: func() bool {
@@ -78,7 +79,7 @@ func Open(directory string, options Options) (*DB, error) {
 		return nil, fmt.Errorf("open storage in %s: %w", directory, classifyError(directory, err))
 	}
 	opened := &DB{pebbleReader: pebbleReader{reader: db}, db: db, emptyRanges: newEmptyRangeCache(db), filesystem: options.FS, directory: directory, failure: failure, blockCache: pebbleOptions.Cache}
-	opened.compactions, opened.blobs, opened.separation.db = compactions, blobs, db
+	opened.bulkLoad, opened.shapes, opened.blobs, opened.separation.db = load, shapes, blobs, db
 	if !options.mayLackTables {
 		err = opened.checkBlobSizes()
 	}

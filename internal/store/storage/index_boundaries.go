@@ -60,7 +60,7 @@ func (b *indexBoundaries) findSpanPolicy(startKey []byte) (pebble.SpanPolicy, []
 		if err != nil {
 			return pebble.SpanPolicy{}, nil, err
 		}
-		// A bulk load defers compactions, so a file from before an index has grown would still join it to its neighbors.
+		// In a bulk load, a file from before an index has grown would still join it to its neighbors.
 		if b.isBulkLoading() {
 			b.keys = selectBoundaryKeys(slices.Concat(levels...), 0)
 		} else {

@@ -28,7 +28,7 @@ func TestFlushSeparatesTheLargestIndexesOfABulkLoad(t *testing.T) {
 			}
 			require.NoError(t, writer.Close())
 			if isLoading {
-				db.DeferCompactions()
+				db.ContinueBulkLoad()
 			}
 			require.NoError(t, db.Ingest([]string{"run.sst"}))
 			require.NoError(t, batch.Set(getKey(indexID, 0), []byte("changed")))

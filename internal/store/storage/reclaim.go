@@ -55,8 +55,6 @@ func (f *compactionFile) abandon() error {
 // ReclaimSpace compacts the key ranges that have deletions, which Pebble otherwise does only as further writes arrive. It skips
 // the compactions that lack disk space. Rows that an open Snapshot can read stay. Blob files are rewritten in the background.
 func (d *DB) ReclaimSpace(ctx context.Context) error {
-	d.compactions.manualCount.Add(1)
-	defer d.compactions.manualCount.Add(-1)
 	defer d.pacer.suspend()()
 	d.blobs.reclaimEnd.Store(time.Now().Add(reclaimPeriod).UnixNano())
 	if err := d.FlushConcurrently(); err != nil {

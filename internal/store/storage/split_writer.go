@@ -90,6 +90,21 @@ func (w *SplitWriter) closeFiles() error {
 	return w.largeCells.closeFile()
 }
 
+// EstimateSize returns the approximate size of all files if Finish were called now.
+func (w *SplitWriter) EstimateSize() int64 {
+	return w.rows.estimateSize() + w.largeCells.estimateSize()
+}
+
+func (s *fileSeries) estimateSize() (size int64) {
+	if s.current != nil {
+		size = s.current.EstimateSize()
+	}
+	for _, file := range s.files {
+		size += file.Size
+	}
+	return size
+}
+
 // Finish completes the last files and returns all files, in key order.
 func (w *SplitWriter) Finish() ([]diskfile.WrittenFile, error) {
 	// The separator may hold a large row.
