@@ -170,3 +170,8 @@ A run before these stopped with a malformed packet. The snapshot of a Transload 
 4. Pebble opens every file beneath a new one with deletions, to estimate their size. That took half a core.
 
 Wrong guess: that a study on one node had found all causes of the stall, and that 18 cores would do for four servers.
+
+## The second question for separate machines
+
+Do the [choice of the faster transport](load-network.md#when-the-sources-cores-limit-the-reads), the [cheaper digests](upstream-cost.md) and the [single merge](single-index-merge.md) bring the same job within an hour, with all defaults?
+On loopback nothing is compressed, so only separate machines can tell. A rehearsal of 150 GB on the same six machines precedes the full run.
