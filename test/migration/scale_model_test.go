@@ -62,6 +62,17 @@ func TestScaleModelSurvivesALeaderKillAndALostDisk(t *testing.T) {
 	require.Greater(t, len(paths), 15)
 }
 
+func TestUpdatedComputedRowKeepsItsLargeValue(t *testing.T) {
+	t.Parallel()
+	upstream := clustertest.StartUpstream(t)
+	upstream.Environment = []string{synthetic.RowCountVariable + "=10"}
+	clustertest.Restart(t, upstream)
+	pool := clustertest.Connect(t, upstream.Endpoint, "")
+	clustertest.Execute(t, pool, "CREATE DATABASE d", "CREATE TABLE d.t (id BIGINT PRIMARY KEY, version BIGINT, content VARCHAR(2000)) COMMENT '"+synthetic.TableComment+"'",
+		"INSERT INTO d.t VALUES (10, 0, REPEAT('a', 2000))", "UPDATE d.t SET version = 1 WHERE id = 3")
+	require.Equal(t, "22000", queryValue(t, pool, "SELECT SUM(LENGTH(content)) FROM d.t"))
+}
+
 // A load stalled at 678 GB, because the stream added sorted runs faster than compaction removed them. See journal/sorted-run-stall.md.
 func TestScaleModelStreamAddsNoSortedRunsToALoad(t *testing.T) {
 	t.Parallel()

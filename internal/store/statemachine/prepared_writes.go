@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/statemachine/synthetic"
 	"github.com/transload/transload/internal/store/storage"
 )
 
@@ -55,7 +56,8 @@ func (a *applier) addStoredWrites(entry logentry.Entry, rejectedPositions []int)
 // writeRows passes the Rows and Writes of t to output.
 func writeRows(output *storage.RowWriter, t *logentry.Transaction) (err error) {
 	for i := range t.Rows {
-		if row := &t.Rows[i]; t.HasExactBeforeImages {
+		// The large cells of a computed row are not stored, so an update must write them.
+		if row := &t.Rows[i]; t.HasExactBeforeImages && !synthetic.IsEnabled() {
 			err = output.Replace(row.Key, row.Before, row.After)
 		} else {
 			err = writeKey(output, row.Key, row.After)

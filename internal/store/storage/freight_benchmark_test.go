@@ -203,7 +203,7 @@ func (r *freightReplay) writeTransaction(id uint64) {
 
 // waitForCompactions models a disk that keeps up.
 func (r *freightReplay) waitForCompactions() {
-	for r.db.compactions.runningCount.Load() > 0 || len(r.db.compactions.changed) > 0 {
+	for r.db.GetStatistics().RunningCompactionCount > 0 {
 		time.Sleep(100 * time.Microsecond)
 	}
 }
