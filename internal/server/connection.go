@@ -12,6 +12,7 @@ import (
 
 	"github.com/go-mysql-org/go-mysql/mysql"
 
+	"github.com/transload/transload/internal/base/admission"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/consensus"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -102,6 +103,7 @@ func (s *Server) serveClient(socket net.Conn) {
 	}
 	c.prepared.server = s
 	c.ctx, c.cancel = context.WithCancel(s.config.Scheduler.WithTask(s.ctx))
+	c.socket.BeforeBlockedWrite = func() { admission.ReleaseSlot(c.ctx) }
 	defer c.close()
 	defer context.AfterFunc(s.ctx, c.close)()
 	defer c.closeSession()

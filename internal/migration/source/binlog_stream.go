@@ -40,7 +40,7 @@ func OpenBinlogStream(ctx context.Context, config Config, gtidSet gtid.Set) (*Bi
 	if err != nil {
 		return nil, err
 	}
-	isCompressed, err := selectCompression(ctx, config, linkRate < streamCompressionThreshold)
+	isCompressed, err := selectCompression(ctx, config, linkRate < streamCompressionThreshold || getUsage(config).link.prefersCompression())
 	if err != nil {
 		return nil, err
 	}

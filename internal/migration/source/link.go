@@ -34,6 +34,8 @@ type link struct {
 	costs           transportCosts
 	// compressionCredit is the sum of those shares over all reads, less the number of compressed ones.
 	compressionCredit float64
+	// recentShare is a moving average of those shares over about recentReadCount reads of rows.
+	recentShare float64
 }
 
 // getLinkRate measures the link unless it has a recent measurement.

@@ -20,6 +20,8 @@ const (
 	// shareAdaptationTime is how long the share takes to rise by 1 while all reads wait. A congested link delays the samples.
 	shareAdaptationTime = time.Second
 
+	recentReadCount = 32
+
 	stateSending = "Sending to client"
 )
 
@@ -119,5 +121,14 @@ func (l *link) selectsCompression() bool {
 func (l *link) addRead(tableID uint32, read timedRead, allowsCompression bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.costs.addRead(tableID, read, allowsCompression)
+	if l.costs.addRead(tableID, read, allowsCompression); read.byteCount >= minimumComparedBytes {
+		l.recentShare += (max(l.compressedShare, l.costs.getCompressedShare()) - l.recentShare) / recentReadCount
+	}
+}
+
+// prefersCompression reports whether most recent reads of rows were to be compressed. The binlog shares their link and the source's cores.
+func (l *link) prefersCompression() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.recentShare > 0.5
 }

@@ -60,6 +60,8 @@ type Snapshot struct {
 	stopBaseline func()
 	lockedCopy   lockedCopy
 	lockWaiters  lockWaiterCache
+	// mayCompressBinlog means that the watcher's connection is plain only because the link seemed fast.
+	mayCompressBinlog bool
 	// incompleteTableIDs is a comma-separated list; see startAndListRebuilds.
 	incompleteTableIDs string
 }
@@ -118,7 +120,8 @@ func (s *Snapshot) open(ctx context.Context) error {
 	if err := s.startReaders(ctx, connector); err != nil {
 		return err
 	}
-	isCompressed = isCompressed && (!hasCompressedConnections || linkRate < watcherCompressionThreshold)
+	s.mayCompressBinlog = isCompressed && linkRate >= watcherCompressionThreshold && hasCompressedConnections && !s.usage.link.prefersCompression()
+	isCompressed = isCompressed && !s.mayCompressBinlog
 	if s.watcher, err = startDefinitionWatcher(ctx, s.config, s.GTIDSet, isCompressed, s.options, subscription); err == nil {
 		s.releaseWatcher = s.watcher.retain()
 	}
@@ -201,7 +204,7 @@ const maximumRenewalDelay = 500 * time.Millisecond
 // ShouldRenew reports whether Renew would be quick. It would wait for a watcher that is behind the source, whereas
 // the watcher of a new snapshot receives the later binlog meanwhile, on a connection of its own.
 func (s *Snapshot) ShouldRenew(ctx context.Context) bool {
-	if !s.isRenewable() {
+	if !s.isRenewable() || (s.mayCompressBinlog && s.usage.link.prefersCompression()) {
 		return false
 	}
 	executed, err := s.watcher.readExecuted(ctx)

@@ -15,14 +15,15 @@ const (
 	minimumCompressedSpeedup = 1.3
 	// The odds of a compressed read range from 2^-maximumOddsExponent to 2^maximumOddsExponent.
 	maximumOddsExponent = 6
+	initialOddsExponent = -2
 )
 
 // transportCosts compares compressed and plain reads. The zero value favors plain ones.
 type transportCosts struct {
 	// unpairedReads has, by table ID, the last read if no read on the other transport has been compared with it.
 	unpairedReads map[uint32]timedRead
-	// oddsLevel is from 0 to 2*maximumOddsExponent.
-	oddsLevel int
+	// oddsShift is added to initialOddsExponent.
+	oddsShift int
 }
 
 type timedRead struct {
@@ -52,14 +53,14 @@ func (c *transportCosts) addRead(tableID uint32, read timedRead, allowsCompressi
 		compressed, plain = other, read
 	}
 	if allowsCompression && compressed.getRate() > minimumCompressedSpeedup*plain.getRate() {
-		c.oddsLevel = min(c.oddsLevel+1, 2*maximumOddsExponent)
+		c.oddsShift = min(c.oddsShift+1, maximumOddsExponent-initialOddsExponent)
 	} else {
-		c.oddsLevel = max(c.oddsLevel-1, 0)
+		c.oddsShift = max(c.oddsShift-1, -maximumOddsExponent-initialOddsExponent)
 	}
 }
 
 // getCompressedShare is never 0 or 1, so that the comparison continues.
 func (c *transportCosts) getCompressedShare() float64 {
-	odds := math.Ldexp(1, c.oddsLevel-maximumOddsExponent)
+	odds := math.Ldexp(1, initialOddsExponent+c.oddsShift)
 	return odds / (1 + odds)
 }

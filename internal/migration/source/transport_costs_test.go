@@ -26,7 +26,9 @@ func TestReadsFollowTheFasterTransport(t *testing.T) {
 		return float64(compressedCount) / readCount
 	}
 	require.Less(t, measureShare(1, true), 0.03)
+	require.False(t, l.prefersCompression())
 	require.Greater(t, measureShare(3, true), 0.9)
+	require.True(t, l.prefersCompression())
 	require.Less(t, measureShare(0.5, true), 0.1)
 	require.Less(t, measureShare(3, false), 0.03)
 }

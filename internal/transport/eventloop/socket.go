@@ -39,6 +39,8 @@ type Socket struct {
 	localAddress, remoteAddress net.Addr
 	// IsNonblocking makes the operations of an attached socket fail with ErrWouldBlock instead of detaching it.
 	IsNonblocking bool
+	// BeforeBlockedWrite, if set, is called before a write of at least minObservedWriteSize bytes waits for the peer.
+	BeforeBlockedWrite func()
 
 	// mutex is held for reading during each use of descriptor, which is therefore not closed and reused meanwhile.
 	mutex sync.RWMutex
@@ -177,8 +179,30 @@ func (s *Socket) Write(data []byte) (count int, err error) {
 	if current == nil {
 		return count, net.ErrClosed
 	}
+	if s.BeforeBlockedWrite != nil && len(data) >= minObservedWriteSize {
+		if count += writeWithoutWaiting(current, data[count:]); count == len(data) {
+			return count, nil
+		}
+		s.BeforeBlockedWrite()
+	}
 	remainingCount, err := current.Write(data[count:])
 	return count + remainingCount, err
+}
+
+// minObservedWriteSize spares short replies the allocations of writeWithoutWaiting. It is below the size of a TLS record.
+const minObservedWriteSize = 1 << 10
+
+// writeWithoutWaiting returns the number of bytes that the socket's buffer has taken. The next write reports an error.
+func writeWithoutWaiting(output stream, data []byte) (count int) {
+	if conn, hasDescriptor := output.(syscall.Conn); hasDescriptor {
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Write(func(descriptor uintptr) bool {
+				count, _ = syscall.Write(int(descriptor), data)
+				return true
+			})
+		}
+	}
+	return max(count, 0)
 }
 
 // Close counts as an event, so the handler of a released socket runs and its Read fails.

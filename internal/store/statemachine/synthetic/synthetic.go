@@ -11,6 +11,7 @@ import (
 	"errors"
 	"os"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/catalog"
@@ -39,17 +40,30 @@ type Reader struct {
 	indexes map[uint32]index
 }
 
+// listedIndexes are the computed indexes of one catalog.
+type listedIndexes struct {
+	definitions *catalog.Catalog
+	indexes     map[uint32]index
+}
+
+// lastListed saves listing the tables for each statement.
+var lastListed atomic.Pointer[listedIndexes]
+
 // NewReader returns the union of stored and the computed keys of the tables of definitions.
 func NewReader(stored storage.Reader, definitions *catalog.Catalog) Reader {
-	indexes := map[uint32]index{}
-	for _, table := range definitions.AllTables() {
-		if table.Comment == TableComment {
-			for _, definition := range append([]*catalog.Index{table.Primary}, table.Indexes...) {
-				indexes[definition.ID] = index{table, definition, configuredRowCount}
+	listed := lastListed.Load()
+	if listed == nil || listed.definitions != definitions {
+		listed = &listedIndexes{definitions, map[uint32]index{}}
+		for _, table := range definitions.AllTables() {
+			if table.Comment == TableComment {
+				for _, definition := range table.ListStoredIndexes() {
+					listed.indexes[definition.ID] = index{table, definition, configuredRowCount}
+				}
 			}
 		}
+		lastListed.Store(listed)
 	}
-	return Reader{stored, indexes}
+	return Reader{stored, listed.indexes}
 }
 
 // openCursor returns nil unless key belongs to a synthetic table.
