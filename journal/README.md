@@ -14,6 +14,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Reading exact values from a snapshot](exact-snapshot-values.md)
 - [Load speed](load-speed.md)
 - [Indexes during the load](load-indexes.md)
+- [One merge for each index](single-index-merge.md)
 - [The links during a load](load-network.md)
 - [Loading a table without a key](keyless-load.md)
 - [Copying and streaming at the same time](load-overlap.md)

@@ -129,7 +129,7 @@ func (f *Follower) submitBatch(ctx context.Context, schema *catalog.Catalog, kno
 	f.avoidsFiles.Store(f.epoch.Machine().AvoidsSortedRuns())
 	earlierLastKeys := known.recordBatch(closed.changes)
 	close(closed.recorded)
-	transaction.Rows = closed.changes
+	transaction.Rows, transaction.HasExactBeforeImages = closed.changes, f.epoch.SupportsFeature(logentry.FeatureLargeCellKeys)
 	if isVoid := func(change logentry.RowChange) bool { return change.Before == nil && change.After == nil }; slices.ContainsFunc(closed.changes, isVoid) {
 		transaction.Rows = slices.DeleteFunc(slices.Clone(closed.changes), isVoid)
 	}

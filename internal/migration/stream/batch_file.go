@@ -175,18 +175,14 @@ func sortRows(changes []logentry.RowChange) []sortedRow {
 
 // rowMerger is a storage.Writer of ascending index entries that writes rows between them.
 type rowMerger struct {
-	output storage.Writer
+	output *storage.RowWriter
 	rows   []sortedRow
 }
 
 // writeRowsBefore writes all remaining rows if key is nil.
 func (m *rowMerger) writeRowsBefore(key []byte) (err error) {
 	for ; err == nil && len(m.rows) > 0 && (key == nil || bytes.Compare(m.rows[0].Key, key) < 0); m.rows = m.rows[1:] {
-		if row := m.rows[0]; row.After == nil {
-			err = m.output.Delete(row.Key)
-		} else {
-			err = m.output.Set(row.Key, row.After)
-		}
+		err = m.output.Replace(m.rows[0].Key, m.rows[0].Before, m.rows[0].After)
 	}
 	return err
 }

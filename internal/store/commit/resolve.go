@@ -66,6 +66,9 @@ func (e *Epoch) resolveTransaction(basis *statemachine.State, t *logentry.Transa
 			loggedWrites = removeRowWrites(schema, t.Rows, writes)
 		}
 	}
+	if t.Origin == logentry.OriginSource && t.HasExactBeforeImages && len(t.Writes) == 0 {
+		loggedRows, loggedWrites = extractWideUpdates(t.Rows, writes)
+	}
 	if len(changeLogWrites) > 0 {
 		loggedWrites = mergeWrites(loggedWrites, changeLogWrites)
 	}
@@ -136,6 +139,25 @@ func (e *Epoch) resolveRowsInParallel(schema *catalog.Catalog, rows []logentry.R
 		return nil, err
 	}
 	return mergeWrites(older, newer), nil
+}
+
+// extractWideUpdates returns the updates among rows that may keep their large cells, and writes without them. Apply needs their
+// before images to omit those cells. rows has each key once, and writes is sorted.
+func extractWideUpdates(rows []logentry.RowChange, writes []logentry.Write) (updates []logentry.RowChange, remaining []logentry.Write) {
+	for _, row := range rows {
+		if min(len(row.Before), len(row.After)) >= rowcodec.MinLargeCellSize {
+			updates = append(updates, row)
+		}
+	}
+	slices.SortFunc(updates, func(a, b logentry.RowChange) int { return bytes.Compare(a.Key, b.Key) })
+	extractedCount := 0
+	return updates, slices.DeleteFunc(writes, func(write logentry.Write) bool {
+		if extractedCount == len(updates) || !bytes.Equal(write.Key, updates[extractedCount].Key) {
+			return false
+		}
+		extractedCount++
+		return true
+	})
 }
 
 // removeRowWrites returns the index entries among writes, which were resolved from rows alone.

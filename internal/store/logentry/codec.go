@@ -72,7 +72,7 @@ func AppendHeader(dst []byte, t *Transaction) ([]byte, error) {
 		selectFlag(t.RequestHash, hasHashRequest) |
 		selectFlag(t.RowFiles != nil, hasRowFiles) |
 		selectFlag(t.Receipt.Sequence != 0, hasReceipt) |
-		selectFlag(t.HasExactBeforeImages && t.Origin == OriginClient, hasExactBeforeImages) |
+		selectFlag(t.HasExactBeforeImages, hasExactBeforeImages) |
 		selectFlag(t.Binlog != nil, hasBinlogDetails)
 	dst = binary.AppendUvarint(dst, uint64(t.Origin))
 	dst = binary.AppendUvarint(dst, flags)

@@ -45,9 +45,10 @@ type Transaction struct {
 	Receipt Receipt
 
 	// Rows are in execution order; a key may repeat. The leader derives the changes of index
-	// entries and of AUTO_INCREMENT counters from them. Only OriginClient keeps Before in the log.
+	// entries and of AUTO_INCREMENT counters from them. Only OriginClient keeps every Before in the log.
 	Rows []RowChange
 	// HasExactBeforeImages promises that each Before has the very bytes that it replaces. Apply then omits unchanged large cells.
+	// With OriginSource it also promises that no key repeats.
 	HasExactBeforeImages bool
 	// Writes change storage keys directly, without index maintenance; a key may repeat.
 	Writes      []Write

@@ -47,11 +47,11 @@ func (b *indexBoundaries) findSpanPolicy(startKey []byte) (pebble.SpanPolicy, []
 		return pebble.SpanPolicy{PreferFastCompression: true, ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, []byte{FirstDataByte}, nil
 	}
 	// Only large cells go to blob files.
-	inline := pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}
+	policy := pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}
 	if startKey[0] > LargeCellByte {
-		return inline, nil, nil
+		return policy, nil, nil
 	} else if startKey[0] == LargeCellByte {
-		return pebble.SpanPolicy{}, []byte{LargeCellByte + 1}, nil
+		policy = pebble.SpanPolicy{}
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -61,24 +61,26 @@ func (b *indexBoundaries) findSpanPolicy(startKey []byte) (pebble.SpanPolicy, []
 			return pebble.SpanPolicy{}, nil, err
 		}
 		// In a bulk load, a file from before an index has grown would still join it to its neighbors.
+		tables, rowTables, minimumBytes := slices.Concat(levels...), levels[0], uint64(scale.Divide[int64](minimumSeparatedBytes))
 		if b.isBulkLoading() {
-			b.keys = selectBoundaryKeys(slices.Concat(levels...), 0)
-		} else {
-			b.keys = selectBoundaryKeys(levels[0], uint64(scale.Divide[int64](minimumSeparatedBytes)))
+			rowTables, minimumBytes = tables, 0
 		}
+		// Large cells are mostly appended. A file with the ends of two tables would overlap all of the second, and have that rewritten.
+		b.keys = slices.Concat(selectBoundaryKeys(rowTables, FirstDataByte, minimumBytes), [][]byte{{LargeCellByte}},
+			selectBoundaryKeys(tables, LargeCellByte, minimumBytes), [][]byte{{LargeCellByte + 1}})
 		b.expiryTime = time.Now().Add(listingReuseFactor * time.Since(startTime))
 	}
 	if index := sort.Search(len(b.keys), func(i int) bool { return bytes.Compare(b.keys[i], startKey) > 0 }); index < len(b.keys) {
-		return inline, b.keys[index], nil
+		return policy, b.keys[index], nil
 	}
-	return inline, []byte{LargeCellByte}, nil
+	return policy, []byte{startKey[0] + 1}, nil
 }
 
-// selectBoundaryKeys returns the ascending bounds of the largest indexes that have at least minimumBytes in files of their own.
-func selectBoundaryKeys(tables []pebble.SSTableInfo, minimumBytes uint64) (keys [][]byte) {
+// selectBoundaryKeys returns the ascending bounds of the largest indexes that have at least minimumBytes in files of their own whose keys start with firstByte.
+func selectBoundaryKeys(tables []pebble.SSTableInfo, firstByte byte, minimumBytes uint64) (keys [][]byte) {
 	sizeByIndexID := map[uint32]uint64{}
 	for _, table := range tables {
-		if first := table.Smallest.UserKey; len(first) >= indexPrefixLength && first[0] == FirstDataByte && bytes.HasPrefix(table.Largest.UserKey, first[:indexPrefixLength]) {
+		if first := table.Smallest.UserKey; len(first) >= indexPrefixLength && first[0] == firstByte && bytes.HasPrefix(table.Largest.UserKey, first[:indexPrefixLength]) {
 			sizeByIndexID[binary.BigEndian.Uint32(first[1:])] += table.Size
 		}
 	}
@@ -87,7 +89,7 @@ func selectBoundaryKeys(tables []pebble.SSTableInfo, minimumBytes uint64) (keys 
 		return cmp.Or(cmp.Compare(sizeByIndexID[b], sizeByIndexID[a]), cmp.Compare(a, b))
 	})
 	for _, indexID := range indexIDs[:min(len(indexIDs), maximumSeparatedIndexCount)] {
-		keys = append(keys, binary.BigEndian.AppendUint32([]byte{FirstDataByte}, indexID), binary.BigEndian.AppendUint32([]byte{FirstDataByte}, indexID+1))
+		keys = append(keys, binary.BigEndian.AppendUint32([]byte{firstByte}, indexID), binary.BigEndian.AppendUint32([]byte{firstByte}, indexID+1))
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	return keys

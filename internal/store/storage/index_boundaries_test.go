@@ -39,3 +39,23 @@ func TestFlushSeparatesTheLargestIndexesOfABulkLoad(t *testing.T) {
 		require.NoError(t, db.Close())
 	}
 }
+
+func TestFlushedLargeCellsOfTwoTablesOverlapNoLoadedFile(t *testing.T) {
+	filesystem := vfs.NewMem()
+	db, err := Open("db", Options{FS: filesystem, MemoryBudget: 16 << 20, Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) }})
+	require.NoError(t, err)
+	defer db.Close()
+	batch := db.NewBatch(0)
+	for indexID := range byte(2) {
+		writer, err := NewTableWriterOn(filesystem, "cells.sst")
+		require.NoError(t, err)
+		require.NoError(t, writer.Set([]byte{LargeCellByte, 0, 0, 0, 2 * indexID, 1}, nil))
+		require.NoError(t, writer.Close())
+		db.ContinueBulkLoad()
+		require.NoError(t, db.Ingest([]string{"cells.sst"}))
+		require.NoError(t, batch.Set([]byte{LargeCellByte, 0, 0, 0, 2 * indexID, 2}, nil))
+	}
+	require.NoError(t, db.Commit(batch))
+	require.NoError(t, db.Flush())
+	require.EqualValues(t, 2, db.db.Metrics().Total().TablesFlushed)
+}

@@ -194,13 +194,11 @@ const minObservedWriteSize = 1 << 10
 
 // writeWithoutWaiting returns the number of bytes that the socket's buffer has taken. The next write reports an error.
 func writeWithoutWaiting(output stream, data []byte) (count int) {
-	if conn, hasDescriptor := output.(syscall.Conn); hasDescriptor {
-		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Write(func(descriptor uintptr) bool {
-				count, _ = syscall.Write(int(descriptor), data)
-				return true
-			})
-		}
+	if raw, err := output.SyscallConn(); err == nil {
+		_ = raw.Write(func(descriptor uintptr) bool {
+			count, _ = syscall.Write(int(descriptor), data)
+			return true
+		})
 	}
 	return max(count, 0)
 }
