@@ -77,6 +77,15 @@ The limit sees only its own process. Clients on the same machine, and cores that
 
 Wrong guesses: that turning admission control off was harmless for a source, and that the delay of `Gosched` measures the run queue. It misses every connection that no idle processor has polled yet.
 
+## A slot that was not used
+
+On separate machines, the upstream beside 6,000 tx/s always had the minimum of one slot, because threads that wait for a core count as running. Its reads then got 0.57 of a core while 1.1 to 1.6 idled.
+
+- A holder whose write waited for the link kept the slot for its 10 ms. It now releases it when the socket's buffer is full.
+- The next holder waits in the run queue before it runs. The minimum is now 3/16 of the processors, so that about an eighth is used. On 8 cores that is two slots.
+
+Neither was timed alone. [The runs](full-size.md) have their sum. Short statements beside reports on a saturated node were not measured again.
+
 ## Not covered
 
 Parsing, planning and index builds do not yield. Short statements are not limited, so their queue is bounded only by the number of

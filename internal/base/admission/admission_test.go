@@ -16,7 +16,7 @@ func TestSlotLimitFollowsTheIdleProcessors(t *testing.T) {
 		busyCounts               []int
 		processorCount, expected int
 	}{
-		{[]int{0}, 8, 7}, {[]int{3}, 8, 4}, {[]int{8}, 8, 1}, {[]int{32}, 32, 4}, {[]int{0}, 1, 1}, {[]int{0}, 2, 1},
+		{[]int{0}, 8, 7}, {[]int{3}, 8, 4}, {[]int{8}, 8, 2}, {[]int{32}, 32, 6}, {[]int{0}, 1, 1}, {[]int{0}, 2, 1},
 		// Group commits occupy every processor for a moment.
 		{[]int{8, 1, 1, 2}, 8, 4},
 	} {
