@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -58,7 +59,7 @@ func (v *verifier) checkIndexesInView(ctx context.Context, comparisons []*tableC
 	workers, names := semaphore.NewWeighted(int64(v.workerCount)), make([][]string, len(comparisons))
 	for index, c := range comparisons {
 		group.Go(func() (err error) {
-			names[index], err = listDifferingIndexes(ctx, c.reader, c.table, workers)
+			names[index], err = listDifferingIndexes(ctx, c.reader, c.table, workers, new(atomic.Int64))
 			return err
 		})
 	}
@@ -93,20 +94,6 @@ func (v *verifier) delegateIndexChecks(ctx context.Context, comparisons []*table
 		})
 	}
 	return group.Wait()
-}
-
-func (c *tableComparison) waitForIndexCheck(ctx context.Context, members Members) error {
-	for {
-		callContext, cancel := context.WithTimeout(ctx, indexCallTimeout)
-		response, err := members.CheckIndexes(callContext, c.Assignment.MemberID, c.Assignment.Request)
-		if cancel(); err != nil {
-			return err
-		}
-		if response.IsFinished {
-			c.setDifferingIndexes(response.DifferingIndexes)
-			return nil
-		}
-	}
 }
 
 func (c *tableComparison) setDifferingIndexes(names []string) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -26,12 +27,16 @@ type IndexRequest struct {
 	TableID uint32 `json:"table_id"`
 	// AppliedIndex is the earliest log index at which the member may read the table.
 	AppliedIndex uint64 `json:"applied_index"`
+	// IsCanceled ends the check instead.
+	IsCanceled bool `json:"is_canceled,omitempty"`
 }
 
 // IndexResponse is the state of a check. The request must be repeated until IsFinished.
 type IndexResponse struct {
 	IsFinished       bool     `json:"is_finished"`
 	DifferingIndexes []string `json:"differing_indexes,omitempty"`
+	// ScannedCount is the number of rows and entries that an unfinished check has read.
+	ScannedCount int64 `json:"scanned_count,omitempty"`
 }
 
 // IndexService checks indexes on the copy of one member. That needs neither the source nor the leader.
@@ -49,7 +54,8 @@ type IndexService struct {
 }
 
 type indexJob struct {
-	expiration *time.Timer
+	expiration   *time.Timer
+	scannedCount atomic.Int64
 	// done is closed once differingIndexes and err are set.
 	done             chan struct{}
 	differingIndexes []string
@@ -75,6 +81,10 @@ func (s *IndexService) Close() {
 
 // CheckIndexes starts the check of request unless it is running. The check outlasts ctx.
 func (s *IndexService) CheckIndexes(ctx context.Context, request IndexRequest) (IndexResponse, error) {
+	if request.IsCanceled {
+		s.cancelJob(request)
+		return IndexResponse{}, nil
+	}
 	job, err := s.startJob(request)
 	if err != nil {
 		return IndexResponse{}, err
@@ -83,9 +93,17 @@ func (s *IndexService) CheckIndexes(ctx context.Context, request IndexRequest) (
 	case <-job.done:
 		return IndexResponse{IsFinished: true, DifferingIndexes: job.differingIndexes}, job.err
 	case <-time.After(indexPollDuration):
-		return IndexResponse{}, nil
+		return IndexResponse{ScannedCount: job.scannedCount.Load()}, nil
 	case <-ctx.Done():
 		return IndexResponse{}, context.Cause(ctx)
+	}
+}
+
+func (s *IndexService) cancelJob(request IndexRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if request.IsCanceled = false; s.jobs[request] != nil {
+		s.jobs[request].expiration.Reset(0)
 	}
 }
 
@@ -111,12 +129,12 @@ func (s *IndexService) startJob(request IndexRequest) (*indexJob, error) {
 	s.goroutines.Go(func() {
 		defer close(job.done)
 		defer cancel(nil)
-		job.differingIndexes, job.err = s.runJob(ctx, request)
+		job.differingIndexes, job.err = s.runJob(ctx, request, &job.scannedCount)
 	})
 	return job, nil
 }
 
-func (s *IndexService) runJob(ctx context.Context, request IndexRequest) (_ []string, err error) {
+func (s *IndexService) runJob(ctx context.Context, request IndexRequest, scannedCount *atomic.Int64) (_ []string, err error) {
 	// A member that stays behind fails, so that another one takes the table.
 	applyContext, cancel := context.WithTimeout(ctx, indexCallTimeout)
 	defer cancel()
@@ -133,5 +151,5 @@ func (s *IndexService) runJob(ctx context.Context, request IndexRequest) (_ []st
 	if table == nil || table.Recopy != nil {
 		return nil, nil
 	}
-	return listDifferingIndexes(ctx, view, table, s.workers)
+	return listDifferingIndexes(ctx, view, table, s.workers, scannedCount)
 }

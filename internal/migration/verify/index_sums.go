@@ -29,14 +29,16 @@ type indexSums struct {
 	workers  *semaphore.Weighted
 	group    *errgroup.Group
 	balances []atomic.Uint64
+	// scannedCount grows by the entries of each splitIntervalBytes.
+	scannedCount *atomic.Int64
 }
 
 // listDifferingIndexes returns the names of the secondary indexes of table whose entries do not match its rows.
 // The balance of an index is the sum of the hashes of the entries that the rows imply, minus that of the stored entries.
 // Each of its goroutines holds one unit of workers.
-func listDifferingIndexes(ctx context.Context, view *statemachine.View, table *catalog.Table, workers *semaphore.Weighted) (names []string, _ error) {
+func listDifferingIndexes(ctx context.Context, view *statemachine.View, table *catalog.Table, workers *semaphore.Weighted, scannedCount *atomic.Int64) (names []string, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
-	s := &indexSums{reader: view, workers: workers, group: group, balances: make([]atomic.Uint64, len(table.Indexes))}
+	s := &indexSums{reader: view, workers: workers, group: group, balances: make([]atomic.Uint64, len(table.Indexes)), scannedCount: scannedCount}
 	s.startScan(ctx, table.Primary, func() entrySummer { return newRowSummer(table) })
 	for ordinal, index := range table.Indexes {
 		s.startScan(ctx, index, func() entrySummer {
@@ -98,7 +100,7 @@ func (s *indexSums) sumRange(ctx context.Context, lower, upper []byte, newSummer
 	}
 	defer func() { err = cmp.Or(iterator.Close(), err) }()
 	sumEntry, balances, byteCount := newSummer(), make([]uint64, len(s.balances)), 0
-	for iterator.Next() && bytes.Compare(iterator.Key(), upper) < 0 {
+	for entryCount := int64(1); iterator.Next() && bytes.Compare(iterator.Key(), upper) < 0; entryCount++ {
 		key, value := iterator.Key(), iterator.Value()
 		if err := sumEntry(balances, key, value); err != nil {
 			return err
@@ -107,7 +109,8 @@ func (s *indexSums) sumRange(ctx context.Context, lower, upper []byte, newSummer
 			if upper, err = s.splitRange(ctx, key, upper, newSummer); err != nil {
 				return err
 			}
-			byteCount = 0
+			s.scannedCount.Add(entryCount)
+			byteCount, entryCount = 0, 0
 		}
 	}
 	for ordinal, balance := range balances {

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,7 +41,7 @@ func TestSplitScansSumEachEntryOnce(t *testing.T) {
 		require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{Writes: writes}))
 		view := node.Machine.View()
 		defer view.Close()
-		names, err := listDifferingIndexes(t.Context(), view, table, semaphore.NewWeighted(16))
+		names, err := listDifferingIndexes(t.Context(), view, table, semaphore.NewWeighted(16), new(atomic.Int64))
 		require.NoError(t, err)
 		return names
 	}

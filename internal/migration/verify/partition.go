@@ -102,7 +102,7 @@ func (c *rangeQueryComparison) sumPartitions(ctx context.Context, expression str
 	const rowCountOffset, hashSumOffset, byteCountOffset, balancesPerPartition = 0, 1, 2, 3
 	group, ctx := errgroup.WithContext(ctx)
 	s := &indexSums{
-		reader: c.reader, workers: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2), group: group,
+		reader: c.reader, workers: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2), group: group, scannedCount: new(atomic.Int64),
 		balances: make([]atomic.Uint64, balancesPerPartition*(partitionCount+1)),
 	}
 	s.startScan(ctx, c.table.Primary, func() entrySummer {

@@ -25,6 +25,8 @@ type tableComparison struct {
 	tableProgress
 	// compared is the union of Segments.
 	compared scan.RangeSet
+	// backup is a second check of the indexes beside Assignment, or zero. Only waitForIndexCheck uses it.
+	backup indexAssignment
 }
 
 // beginSnapshot continues the comparison in a later view, in which table has the same primary index.
