@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/transload/transload/internal/base/diskspace"
 	"github.com/transload/transload/internal/base/poll"
 )
 
@@ -28,15 +29,22 @@ const (
 	capacityRetryDelay relativeDuration = 120
 )
 
+// capacityLimit bounds the capacity that a member reports until endTime.
+type capacityLimit struct {
+	capacity uint64
+	endTime  time.Time
+}
+
 func (r *replica) monitorLeaderCapacity() error {
 	node, timeout := r.node, r.node.config.ElectionTimeout
-	var leadingCapacity uint64
-	var retentionEnd, retryTime time.Time
+	var retryTime time.Time
 	for confirmationCount, commitIndex := 0, uint64(0); poll.Sleep(r.ctx, timeout) == nil; commitIndex = node.reads.loadCommitIndex() {
 		estimate, current, now := node.config.MeasureCapacity(), node.views.load(), time.Now()
-		if node.capacity.Store(estimate.Capacity); now.Before(retentionEnd) {
-			node.capacity.Store(min(estimate.Capacity, leadingCapacity))
+		reportedCapacity := estimate.Capacity
+		if limit := node.capacityLimit.Load(); limit != nil && now.Before(limit.endTime) {
+			reportedCapacity = min(reportedCapacity, limit.capacity)
 		}
+		node.capacity.Store(reportedCapacity)
 		var successorIDs []uint64
 		if current.isEstablishedLeader() && estimate.Utilization >= saturatedUtilization {
 			successorIDs = node.listFasterVoterIDs(current, estimate.Capacity, commitIndex)
@@ -48,13 +56,27 @@ func (r *replica) monitorLeaderCapacity() error {
 			continue
 		}
 		retryTime = now.Add(capacityRetryDelay.scale(timeout))
-		if err := r.transferToFasterVoter(current, successorIDs); err != nil {
+		if err := r.transferToFasterVoter(current, successorIDs, estimate.Capacity); err != nil {
 			node.logger.Info("postponing the handover to a member with more processor capacity", "cause", err)
-		} else {
-			leadingCapacity, retentionEnd = estimate.Capacity, now.Add(capacityRetention.scale(timeout))
 		}
 	}
 	return nil
+}
+
+// HandOverToFasterVoter makes a planned transfer to a healthy one of memberIDs, which the caller has measured to be far faster
+// than this leader of term. The estimate has missed that, so this node reports no capacity for capacityRetention.
+func (n *Node) HandOverToFasterVoter(term uint64, memberIDs []uint64) error {
+	r, current := n.replica.Load(), n.views.load()
+	if r == nil || current.term != term || !current.isEstablishedLeader() {
+		return errors.New("this node no longer leads")
+	}
+	var successorIDs []uint64
+	for _, other := range n.listReachablePeers() {
+		if slices.Contains(memberIDs, other.ID) && other.health.level == healthNormal && other.diskLevel == diskspace.LevelUnconstrained {
+			successorIDs = append(successorIDs, other.ID)
+		}
+	}
+	return r.transferToFasterVoter(current, successorIDs, 0)
 }
 
 // listFasterVoterIDs returns the voters that have minimumCapacityRatio times ownCapacity and nearly the most, and that no other
@@ -77,7 +99,8 @@ func (n *Node) listFasterVoterIDs(current *view, ownCapacity, commitIndex uint64
 	return ids
 }
 
-func (r *replica) transferToFasterVoter(current *view, successorIDs []uint64) error {
+// transferToFasterVoter limits the reported capacity to leadingCapacity if it succeeds.
+func (r *replica) transferToFasterVoter(current *view, successorIDs []uint64, leadingCapacity uint64) error {
 	node, successorID := r.node, raft.None
 	err := r.runInLoop(current.leadership, func() {
 		successorID = r.selectSuccessor(func(voter Member) bool { return slices.Contains(successorIDs, voter.ID) })
@@ -92,5 +115,9 @@ func (r *replica) transferToFasterVoter(current *view, successorIDs []uint64) er
 		return err
 	}
 	node.logger.Info("handing leadership over to a member with more processor capacity", "successor", successor.PeerAddress)
-	return node.transferLeadership(ctx, successorID)
+	if err := node.transferLeadership(ctx, successorID); err != nil {
+		return err
+	}
+	node.capacityLimit.Store(&capacityLimit{leadingCapacity, time.Now().Add(capacityRetention.scale(node.config.ElectionTimeout))})
+	return nil
 }

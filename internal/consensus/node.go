@@ -89,7 +89,8 @@ type Node struct {
 	// health is nil before the first assessment.
 	health atomic.Pointer[healthAssessment]
 	// capacity is the published value of report.capacity.
-	capacity atomic.Uint64
+	capacity      atomic.Uint64
+	capacityLimit atomic.Pointer[capacityLimit]
 	// verification is nil unless the node is verifying its directory.
 	verification atomic.Pointer[pendingVerification]
 	waiver       atomic.Pointer[waiver]

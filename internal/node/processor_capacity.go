@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"net"
@@ -15,8 +14,8 @@ import (
 	"github.com/transload/transload/internal/transport"
 )
 
-// A load or a comparison keeps its leader busy, and consensus never deposes a busy leader for being slow. Such a leader
-// compares processor capacities instead. See journal/every-node-works.md.
+// The estimate of capacity in consensus misses other processes and pauses, and moves no leadership during a load. A leader whose
+// load or comparison waits for processors therefore measures the capacities. See journal/every-node-works.md.
 const (
 	capacityProbeService = "processor-capacity"
 	// A successor has minimumCapacityRatio times the leader's capacity in each of capacityProbeCount probes.
@@ -51,29 +50,19 @@ func (n *node) monitorProcessorCapacity(ctx context.Context) {
 }
 
 func (n *node) handOverToFasterMember(ctx context.Context) error {
-	ctx, endAttempt := context.WithCancel(ctx)
-	defer endAttempt()
 	term, self := n.consensus.Term(), n.consensus.Self()
 	// A member of another zone may be distant, or may return the leadership to a preferred zone.
 	candidates := slices.DeleteFunc(slices.Clone(n.consensus.Members()), func(member consensus.Member) bool {
 		return member.Learner || member.ID == self.ID || member.Zone != self.Zone
 	})
-	successor, isFound := selectFasterMember(ctx, self, candidates, n.probeCapacity)
-	if !isFound || n.consensus.Term() != term {
-		return nil
+	if successorIDs := listFasterMemberIDs(ctx, self, candidates, n.probeCapacity); len(successorIDs) > 0 {
+		return n.consensus.HandOverToFasterVoter(term, successorIDs)
 	}
-	if err := n.prepareOptionalTransfer(ctx, successor); err != nil {
-		return err
-	}
-	n.Logger.Warn("handing leadership over, because the migration waits for this node's processors and another member has far more", "successor", successor.PeerAddress)
-	return n.consensus.TransferLeadership(ctx, successor.PeerAddress)
+	return nil
 }
 
-// selectFasterMember returns the one of candidates whose lowest capacity is highest, if that is far above the highest of self.
-// probe returns zero after a failure.
-func selectFasterMember(ctx context.Context, self consensus.Member, candidates []consensus.Member,
-	probe func(context.Context, consensus.Member) float64,
-) (successor consensus.Member, isFound bool) {
+// listFasterMemberIDs returns those of candidates whose lowest capacity is far above the highest of self. probe returns zero after a failure.
+func listFasterMemberIDs(ctx context.Context, self consensus.Member, candidates []consensus.Member, probe func(context.Context, consensus.Member) float64) (ids []uint64) {
 	var ownCapacity float64
 	capacities := map[uint64]float64{}
 	for _, candidate := range candidates {
@@ -94,10 +83,10 @@ func selectFasterMember(ctx context.Context, self consensus.Member, candidates [
 			return capacities[candidate.ID] < minimumCapacityRatio*ownCapacity
 		})
 	}
-	if len(candidates) == 0 {
-		return successor, false
+	for _, candidate := range candidates {
+		ids = append(ids, candidate.ID)
 	}
-	return slices.MaxFunc(candidates, func(a, b consensus.Member) int { return cmp.Compare(capacities[a.ID], capacities[b.ID]) }), true
+	return ids
 }
 
 func (n *node) probeCapacity(ctx context.Context, member consensus.Member) float64 {

@@ -12,7 +12,7 @@ import (
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
-func planTable(t *testing.T, body string) *catalog.Table {
+func planTable(t testing.TB, body string) *catalog.Table {
 	schema, err := catalog.New().Apply(&catalog.Change{PutDatabases: []*catalog.Database{{Name: "d", Collation: catalog.CollationDefault}}})
 	require.NoError(t, err)
 	result, err := ddl.Plan(schema, ddl.Session{Database: "d"}, "CREATE TABLE t ("+body+")")

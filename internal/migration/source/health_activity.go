@@ -16,7 +16,7 @@ const (
 	// toleratedRunningCount absorbs the sampling error of an application that is nearly idle.
 	toleratedRunningCount = 0.2
 	// toleratedRateRatio protects an application whose clients wait for each reply. The snapshot and the binlog cost it some more.
-	toleratedRateRatio = 0.95
+	toleratedRateRatio = 0.96
 )
 
 // activity is the application's traffic on the source during some interval.

@@ -9,7 +9,7 @@ import (
 // A read limit is the mean number of queries of Snapshot.Read that the source executes at once.
 const (
 	minimumReadLimit = 0.02
-	initialReadLimit = 2
+	initialReadLimit = 1
 	// maximumReadLimit exceeds the connections of a snapshot.
 	maximumReadLimit = 32
 	// The limit settles where half of the intervals are unhealthy, so their sampling error does not lower it.

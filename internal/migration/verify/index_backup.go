@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/transload/transload/internal/base/poll"
 )
 
 // The sums of a table's indexes belong to one view, so one member computes them all, and a slow one would delay the whole comparison.
@@ -54,7 +56,7 @@ func (c *tableComparison) waitForIndexCheck(ctx context.Context, members Members
 	defer stopAssigned()
 	var assignedCount atomic.Int64
 	var backupResponse IndexResponse
-	stopBackup := startGoroutine(ctx, func(ctx context.Context) {
+	stopBackup := poll.StartGoroutine(ctx, func(ctx context.Context) {
 		if backupResponse = c.runBackupCheck(ctx, members, assigned, &assignedCount); backupResponse.IsFinished {
 			stopAssigned()
 		}
