@@ -52,4 +52,6 @@ that backups ended only every 25 to 35 s.
 
 **What stands in the way of 1 s.** The proof that the accounts are unchanged reads all grant tables in the freeze. The commit compares 50,000 records.
 
-**Not done.** The cutover still requires a backup of at most 15 s, and pruning still delays backups. With the file count of 1.5 TB, that is untested.
+The cutover then required a whole backup within 15 s, of which the checkpoint of 30,000 files alone took 7. No waiting could reduce that part.
+It now bounds the upload of the new files to 30 s. The running backup is cancelled at the cutover, so one backup separates it from the first restorable write, not two.
+Pruning has a goroutine of its own, and spares the timeline of the running backup. With the file count of 1.5 TB, that is untested.

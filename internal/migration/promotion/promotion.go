@@ -141,7 +141,7 @@ func (p *Promoter) hasRelayedTransactions() bool {
 	return err == nil && current.IsFollowing() && !current.Paused && current.Failure == "" && stream.HasRelayedTransactions(applied, current.Source.Address)
 }
 
-// waitForArchiveBeforePromotion allows for a running backup and one more. A promotion ends an outage, so it waits no longer.
+// waitForArchiveBeforePromotion allows for a running backup and one more, if both are short. A promotion ends an outage, so it waits no longer.
 func (p *Promoter) waitForArchiveBeforePromotion(ctx context.Context) error {
 	const timeout = 30 * time.Second
 	if p.config.WaitForArchive == nil {

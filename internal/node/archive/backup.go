@@ -22,17 +22,21 @@ import (
 
 const maxPruneInterval = 15 * time.Minute
 
-// maintainBackups takes backups and prunes, one at a time.
 func (w *writer) maintainBackups(ctx context.Context) {
 	for backoff := (poll.Backoff{Minimum: settingCheckInterval, Maximum: 6 * w.setting.ShipInterval}); backoff.Wait(ctx) == nil; {
 		progress := decodeRecord[progressRecord](w.GetState(), progressRecordName)
-		hasSucceeded := !w.isBackupDue(progress) || w.recordResult(ctx, "take a backup", w.takeBackup(ctx))
-		// Pruning follows a failed backup too, since the store may be full.
-		if time.Since(w.lastPruneTime) >= min(w.setting.Retention/4, maxPruneInterval) {
-			hasSucceeded = w.recordResult(ctx, "prune", w.pruneArchive(ctx)) && hasSucceeded
-		}
-		if hasSucceeded {
+		if !w.isBackupDue(progress) || w.recordResult(ctx, "take a backup", w.takeBackup(ctx)) {
 			backoff.Reset()
+		}
+	}
+}
+
+// pruneContinuously runs beside the backups, because it reads every retained manifest.
+func (w *writer) pruneContinuously(ctx context.Context) {
+	for backoff := (poll.Backoff{Minimum: settingCheckInterval, Maximum: 6 * w.setting.ShipInterval}); backoff.Wait(ctx) == nil; {
+		if w.recordResult(ctx, "prune", w.pruneArchive(ctx)) {
+			backoff.Reset()
+			_ = poll.Sleep(ctx, min(w.setting.Retention/4, maxPruneInterval)) // The loop checks ctx.
 		}
 	}
 }
@@ -49,14 +53,17 @@ func (w *writer) prepareTask(ctx context.Context) (progress progressRecord, err 
 }
 
 func (w *writer) pruneArchive(ctx context.Context) error {
+	w.pruneMutex.Lock()
+	defer w.pruneMutex.Unlock()
 	progress, err := w.prepareTask(ctx)
-	if err == nil {
-		err = pruneStore(ctx, w.store, progress, w.setting.Retention, progress.UpdateTime)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		w.lastPruneTime = time.Now()
+	// The running backup needs the segments of its timeline, even if that has ended. One that starts later finds it ended.
+	if timeline := w.backupTimeline.Load(); timeline != 0 {
+		progress.Timeline = min(progress.Timeline, timeline)
 	}
-	return err
+	return pruneStore(ctx, w.store, progress, w.setting.Retention, progress.UpdateTime)
 }
 
 func (w *writer) takeBackup(ctx context.Context) (err error) {
@@ -66,6 +73,8 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	w.backupTimeline.Store(progress.getBackupTimeline())
+	defer w.backupTimeline.Store(0)
 	destination, err := newUploader(ctx, w.store, progress)
 	if err != nil {
 		return err
@@ -88,8 +97,14 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 		Timeline: progress.getBackupTimeline(), LastNumber: state.ClientTransactionCount,
 	}
 	export.Manifest.CreatedAt = id.Time
-	copied, err := w.copyExport(ctx, export, destination)
-	if err != nil {
+	uploadContext, release := w.cancelAfterFollowing(ctx, progress)
+	defer release()
+	uploadStartTime := time.Now()
+	copied, err := w.copyExport(uploadContext, export, destination)
+	finished := &finishedBackup{startTime, time.Since(uploadStartTime)}
+	if err != nil && errors.Is(context.Cause(uploadContext), errFollowingEnded) {
+		return nil
+	} else if err != nil {
 		return errors.Join(err, w.abandonIfOutdated(ctx, destination))
 	}
 	if err := w.updateProgress(ctx, func(*progressRecord) {}); err != nil { // It advances UpdateIndex beyond the checkpoint.
@@ -115,7 +130,7 @@ func (w *writer) takeBackup(ctx context.Context) (err error) {
 		}
 	})
 	if err = errors.Join(damage, err); err == nil {
-		w.lastBackup.Store(&backupPeriod{startTime, time.Now()})
+		w.lastBackup.Store(finished)
 	}
 	return err
 }
@@ -171,6 +186,9 @@ func (w *writer) copyExport(ctx context.Context, export backup.Export, destinati
 			return w.Exporter.CheckFile(backup.CheckRequest{ExportID: export.ID, File: file})
 		},
 	}.CopyFiles(ctx, export.Manifest, destination)
+	if errors.Is(err, context.Canceled) || errors.Is(err, errFollowingEnded) {
+		return copied, err
+	}
 	if w.checksums = map[fileVersion]string{}; err == nil {
 		for _, file := range copied.Files {
 			w.checksums[versions[file.Name]] = file.SHA256

@@ -26,15 +26,17 @@ type writer struct {
 	encodedSetting []byte
 	store          objectstore.Store
 
-	// checksums and lastPruneTime belong to maintainBackups.
-	checksums     map[fileVersion]string
-	lastPruneTime time.Time
+	// checksums belongs to maintainBackups.
+	checksums map[fileVersion]string
+	// backupTimeline is that of the running backup, or zero.
+	backupTimeline atomic.Uint64
+	pruneMutex     sync.Mutex
 	// nextAuditTime belongs to shipContinuously.
 	nextAuditTime time.Time
 
 	savedBytes, totalBytes atomic.Int64
 	cutoverCount           *atomic.Int32
-	lastBackup             atomic.Pointer[backupPeriod]
+	lastBackup             atomic.Pointer[finishedBackup]
 	// progressMutex serializes updateProgress, and protects lastUpdateTime.
 	progressMutex  sync.Mutex
 	lastUpdateTime time.Time
@@ -58,6 +60,7 @@ func (w *writer) run(ctx context.Context) {
 	}
 	var tasks sync.WaitGroup
 	tasks.Go(func() { w.maintainBackups(ctx) })
+	tasks.Go(func() { w.pruneContinuously(ctx) })
 	w.shipContinuously(ctx)
 	tasks.Wait()
 }
