@@ -28,7 +28,7 @@ run_server() {
     --innodb-io-capacity=2000 --innodb-io-capacity-max=20000 --innodb-buffer-pool-size="$((LIMIT_MIB / 2))M" --innodb-buffer-pool-chunk-size=16M --innodb-buffer-pool-instances=4
 }
 server_pid=
-trap 'status=$?; ((status == 0)) || tail -n 20 "$directory/log"; kill -KILL $server_pid || true; wait 2>/dev/null; umount "$directory/disk"; losetup --detach "$device"; rmdir "$disk_group" "$memory_group"; rm -r "$directory"' EXIT
+trap 'status=$?; ((status == 0)) || grep -v "slow statement" "$directory/log" | tail -n 20; kill -KILL $server_pid || true; wait 2>/dev/null; umount "$directory/disk"; losetup --detach "$device"; rmdir "$disk_group" "$memory_group"; rm -r "$directory"' EXIT
 (run_server) >"$directory/log" 2>&1 &
 server_pid=$!
 
