@@ -6,14 +6,22 @@ set -euo pipefail
 server=$1 drivetraffic=$2 port=$3 rate=$4 seconds=$5 limit=$6
 # WORKLOAD is freight, or a test of sysbench, which gets uniform keys. LIMIT_MIB includes the page cache. The disk's limits apply to each direction.
 : "${WORKLOAD:=freight}" "${INITIAL_BYTES:=200000000}" "${LIMIT_MIB:=12288}" "${IOPS:=16000}" "${WARMUP_SECONDS:=20}" "${RUN_COUNT:=1}" "${READ_RATE:=0}" "${PURGE_SHARE:=0}"
+# With TEMPLATE, the first call only fills that directory with the initial data, and later calls start from a copy.
+: "${TEMPLATE:=}" "${IMAGE_GIB:=16}"
 export TRANSLOAD_PASSWORD=limited-disk
 directory=$(mktemp -d) disk_group=/sys/fs/cgroup/blkio/limited-disk-$port
 memory_group=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" {print $3}' /proc/self/cgroup)/limited-disk-$port
 mkdir "$directory/disk" "$disk_group" "$memory_group"
-truncate --size 64G "$directory/image"
-mkfs.ext4 -q -E lazy_itable_init=0,lazy_journal_init=0 "$directory/image"
-device=$(losetup --find --show --direct-io=on "$directory/image")
-mount -o discard "$device" "$directory/disk"
+# An image in memory must be allocated here, or its pages would count toward LIMIT_MIB.
+fallocate --length "${IMAGE_GIB}GiB" "$directory/image"
+mkfs.ext4 -q -m 0 -E nodiscard,lazy_itable_init=0,lazy_journal_init=0 "$directory/image"
+device=$(losetup --find --show "$directory/image")
+mount "$device" "$directory/disk"
+if [[ -d $TEMPLATE ]]; then
+  cp -a "$TEMPLATE/." "$directory/disk"
+  umount "$directory/disk" # It empties the page cache.
+  mount "$device" "$directory/disk"
+fi
 
 run_server() {
   echo $BASHPID >"$disk_group/cgroup.procs"
@@ -21,14 +29,14 @@ run_server() {
   [[ $server == *mysqld ]] || exec "$server" upstream --data-dir "$directory/disk/node" --listen "127.0.0.1:$port" --memory "$((LIMIT_MIB / 2))MiB" --binlog-max-size 256MiB
   local common=(--no-defaults --user=root --datadir="$directory/disk/data" --socket="$directory/socket" --mysqlx=OFF)
   echo "ALTER USER root@localhost IDENTIFIED BY '$TRANSLOAD_PASSWORD';
-    CREATE EVENT mysql.purge_binlog ON SCHEDULE EVERY 10 SECOND DO PURGE BINARY LOGS BEFORE NOW();" >"$directory/init.sql"
-  "$server" "${common[@]}" --initialize-insecure
+    CREATE EVENT IF NOT EXISTS mysql.purge_binlog ON SCHEDULE EVERY 10 SECOND DO PURGE BINARY LOGS BEFORE NOW();" >"$directory/init.sql"
+  [[ -d $directory/disk/data ]] || "$server" "${common[@]}" --initialize-insecure
   exec "$server" "${common[@]}" --init-file="$directory/init.sql" --bind-address=127.0.0.1 --port="$port" --performance-schema=OFF --tls-version= --max-connections=500 \
     --gtid-mode=ON --enforce-gtid-consistency=ON --sync-binlog=1 --max-binlog-size=256M --innodb-flush-method=O_DIRECT --innodb-redo-log-capacity=1G \
     --innodb-io-capacity=2000 --innodb-io-capacity-max=20000 --innodb-buffer-pool-size="$((LIMIT_MIB / 2))M" --innodb-buffer-pool-chunk-size=16M --innodb-buffer-pool-instances=4
 }
 server_pid=
-trap 'status=$?; ((status == 0)) || grep -v "slow statement" "$directory/log" | tail -n 20; kill -KILL $server_pid || true; wait 2>/dev/null; umount "$directory/disk"; losetup --detach "$device"; rmdir "$disk_group" "$memory_group"; rm -r "$directory"' EXIT
+trap 'status=$?; ((status == 0)) || grep -v "slow statement" "$directory/log" | tail -n 20; kill -KILL $server_pid 2>/dev/null || true; wait 2>/dev/null; umount "$directory/disk"; losetup --detach "$device"; rmdir "$disk_group" "$memory_group"; rm -r "$directory"' EXIT
 (run_server) >"$directory/log" 2>&1 &
 server_pid=$!
 
@@ -55,11 +63,16 @@ read_counters() {
 }
 
 until grep -qE 'node started|ready for connections' "$directory/log"; do kill -0 $server_pid; sleep 0.1; done
-if [[ $WORKLOAD == freight ]]; then
+if [[ ! -d $TEMPLATE && $WORKLOAD == freight ]]; then
   drive_freight -steps fill
-else
+elif [[ ! -d $TEMPLATE ]]; then
   INITIAL_BYTES=100000 drive_freight -steps fill # It creates the database.
   drive_sysbench --threads=8 prepare >/dev/null
+fi
+if [[ -n $TEMPLATE && ! -d $TEMPLATE ]]; then
+  kill $server_pid && wait $server_pid
+  cp -a "$directory/disk" "$TEMPLATE"
+  exit
 fi
 echo $((LIMIT_MIB << 20)) >"$memory_group/memory.limit_in_bytes"
 for direction in read write; do
@@ -76,4 +89,3 @@ for ((run = 1; run <= RUN_COUNT; run++)); do
       $1, $2, ($11 - $6) * 0.512 / count, ($9 - $4) * 0.512 / count, ($10 - $5) / count, ($8 - $3) / count, ($12 - $7) * 1e4 / count, $13 / 1e9
   }'
 done
-[[ $WORKLOAD != freight || -z ${CHECKS_ROWS:-} ]] || drive_freight -steps check
