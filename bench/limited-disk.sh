@@ -29,11 +29,11 @@ run_server() {
   [[ $server == *mysqld ]] || exec "$server" upstream --data-dir "$directory/disk/node" --listen "127.0.0.1:$port" --memory "$((LIMIT_MIB / 2))MiB" --binlog-max-size 256MiB
   local common=(--no-defaults --user=root --datadir="$directory/disk/data" --socket="$directory/socket" --mysqlx=OFF)
   echo "ALTER USER root@localhost IDENTIFIED BY '$TRANSLOAD_PASSWORD';
-    CREATE EVENT IF NOT EXISTS mysql.purge_binlog ON SCHEDULE EVERY 10 SECOND DO PURGE BINARY LOGS BEFORE NOW();" >"$directory/init.sql"
+    CREATE DEFINER = root@localhost EVENT IF NOT EXISTS mysql.purge_binlog ON SCHEDULE EVERY 10 SECOND DO PURGE BINARY LOGS BEFORE NOW();" >"$directory/init.sql"
   [[ -d $directory/disk/data ]] || "$server" "${common[@]}" --initialize-insecure
-  exec "$server" "${common[@]}" --init-file="$directory/init.sql" --bind-address=127.0.0.1 --port="$port" --performance-schema=OFF --tls-version= --max-connections=500 \
+  exec "$server" "${common[@]}" --init-file="$directory/init.sql" --bind-address=127.0.0.1 --port="$port" --performance-schema=OFF --max-connections=500 \
     --gtid-mode=ON --enforce-gtid-consistency=ON --sync-binlog=1 --max-binlog-size=256M --innodb-flush-method=O_DIRECT --innodb-redo-log-capacity=1G \
-    --innodb-io-capacity=2000 --innodb-io-capacity-max=20000 --innodb-buffer-pool-size="$((LIMIT_MIB / 2))M" --innodb-buffer-pool-chunk-size=16M --innodb-buffer-pool-instances=4
+    --innodb-io-capacity=2000 --innodb-io-capacity-max=20000 --innodb-buffer-pool-size="$((LIMIT_MIB * 3 / 4))M" --innodb-buffer-pool-chunk-size=16M --innodb-buffer-pool-instances=4
 }
 server_pid=
 trap 'status=$?; ((status == 0)) || grep -v "slow statement" "$directory/log" | tail -n 20; kill -KILL $server_pid 2>/dev/null || true; wait 2>/dev/null; umount "$directory/disk"; losetup --detach "$device"; rmdir "$disk_group" "$memory_group"; rm -r "$directory"' EXIT
@@ -45,15 +45,15 @@ drive_freight() {
     -read-rate "$READ_RATE" -read-clients $((READ_RATE > 0 ? 32 : 0)) -purge-share "$PURGE_SHARE" "$@" 2>>"$directory/log"
 }
 drive_sysbench() {
-  sysbench "$WORKLOAD" --mysql-host=127.0.0.1 --mysql-port="$port" --mysql-user=root --mysql-password="$TRANSLOAD_PASSWORD" --mysql-db=freight \
-    --tables=8 --table-size=$((INITIAL_BYTES / 8 / 190)) --rand-type=uniform --percentile=99 "$@" 2>>"$directory/log"
+  sysbench "$WORKLOAD" --mysql-host=127.0.0.1 --mysql-port="$port" --mysql-user=root --mysql-password="$TRANSLOAD_PASSWORD" --mysql-db=freight --mysql-ssl=off \
+    --tables=8 --table-size=$((INITIAL_BYTES / 8 / 190)) --rand-type=uniform --db-ps-mode=disable --percentile=99 "$@" 2>>"$directory/log"
 }
 # run_workload SHARD SECONDS prints the rate and the p99 in ms.
 run_workload() {
   if [[ $WORKLOAD == freight ]]; then
     drive_freight -steps run -shard "$1" -duration "$2s" -interval "$2s" | awk -F, '$2 == "commit" && !isPrinted++ {print $3, $5}'
   else
-    drive_sysbench --threads=128 --rate="$rate" --time="$2" run | awk '/ transactions:/ {rate = substr($3, 2)} /99th percentile/ {print rate, $3}'
+    drive_sysbench --threads=64 --rate="$rate" --time="$2" run | awk '/ transactions:/ {rate = substr($3, 2)} /99th percentile/ {print rate, $3}'
   fi
 }
 # read_counters prints the device's reads, read sectors, writes and written sectors, and the server's CPU ticks.
@@ -74,7 +74,8 @@ if [[ -n $TEMPLATE && ! -d $TEMPLATE ]]; then
   cp -a "$directory/disk" "$TEMPLATE"
   exit
 fi
-echo $((LIMIT_MIB << 20)) >"$memory_group/memory.limit_in_bytes"
+# MySQL bypasses the page cache. It gets three quarters of the limit as its buffer pool, and its other memory is free.
+[[ $server == *mysqld ]] || echo $((LIMIT_MIB << 20)) >"$memory_group/memory.limit_in_bytes"
 for direction in read write; do
   echo "$(cat "/sys/block/${device#/dev/}/dev") $((limit << 20))" >"$disk_group/blkio.throttle.${direction}_bps_device"
   echo "$(cat "/sys/block/${device#/dev/}/dev") $IOPS" >"$disk_group/blkio.throttle.${direction}_iops_device"
