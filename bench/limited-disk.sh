@@ -35,14 +35,28 @@ run_server() {
     --gtid-mode=ON --enforce-gtid-consistency=ON --sync-binlog=1 --max-binlog-size=256M --innodb-flush-method=O_DIRECT --innodb-redo-log-capacity=1G \
     --innodb-io-capacity=2000 --innodb-io-capacity-max=20000 --innodb-buffer-pool-size="$((LIMIT_MIB * 3 / 4))M" --innodb-buffer-pool-chunk-size=16M --innodb-buffer-pool-instances=4
 }
-server_pid=
-trap 'status=$?; ((status == 0)) || grep -v "slow statement" "$directory/log" | tail -n 20; kill -KILL $server_pid 2>/dev/null || true; wait 2>/dev/null; umount "$directory/disk"; losetup --detach "$device"; rmdir "$disk_group" "$memory_group"; rm -r "$directory"' EXIT
-(run_server) >"$directory/log" 2>&1 &
+server_pid='' source_pid=''
+trap 'status=$?; set +e; ((status == 0)) || { grep -av "slow statement" "$directory/log" | tail -n 20; grep oom_kill\  "$memory_group/memory.oom_control"; }
+  kill -KILL $server_pid $source_pid 2>/dev/null || true; wait 2>/dev/null; umount "$directory/disk"; losetup --detach "$device"; rmdir "$disk_group" "$memory_group"; rm -r "$directory"' EXIT
+(run_server) >>"$directory/log" 2>&1 &
 server_pid=$!
 
 drive_freight() {
   "$drivetraffic" -cluster "127.0.0.1:$port" -seed 7 -bytes "$INITIAL_BYTES" -rate "$rate" -clients 128 \
     -read-rate "$READ_RATE" -read-clients $((READ_RATE > 0 ? 32 : 0)) -purge-share "$PURGE_SHARE" "$@" 2>>"$directory/log"
+}
+# Transload loads the rows from a source, as in a takeover.
+fill_freight() {
+  [[ $server != *mysqld ]] || { drive_freight -steps fill; return; }
+  TRANSLOAD_SCALE_DIVISOR=1 "$server" upstream --data-dir "$directory/source" --listen "127.0.0.1:$((port + 50))" --memory 2GiB --binlog-max-size 256MiB >"$directory/source.log" 2>&1 &
+  source_pid=$!
+  until grep -q 'node started' "$directory/source.log"; do kill -0 $source_pid; sleep 0.1; done
+  port=$((port + 50)) drive_freight -steps fill
+  for command in "start --source mysql://root:$TRANSLOAD_PASSWORD@127.0.0.1:$((port + 50))" wait "cutover --no-reverse-stream"; do
+    # shellcheck disable=SC2086
+    "$server" migrate $command --cluster "127.0.0.1:$port" >>"$directory/log" 2>&1
+  done
+  kill $source_pid
 }
 drive_sysbench() {
   sysbench "$WORKLOAD" --mysql-host=127.0.0.1 --mysql-port="$port" --mysql-user=root --mysql-password="$TRANSLOAD_PASSWORD" --mysql-db=freight --mysql-ssl=off \
@@ -64,7 +78,7 @@ read_counters() {
 
 until grep -qE 'node started|ready for connections' "$directory/log"; do kill -0 $server_pid; sleep 0.1; done
 if [[ ! -d $TEMPLATE && $WORKLOAD == freight ]]; then
-  drive_freight -steps fill
+  fill_freight
 elif [[ ! -d $TEMPLATE ]]; then
   INITIAL_BYTES=100000 drive_freight -steps fill # It creates the database.
   drive_sysbench --threads=8 prepare >/dev/null
