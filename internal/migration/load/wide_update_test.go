@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/transload/transload/internal/store/logentry"
+	"github.com/transload/transload/internal/store/storage"
 	"github.com/transload/transload/internal/types/rowcodec"
 )
 
@@ -40,5 +41,31 @@ func TestStreamedUpdatesDoNotRewriteLoadedLargeCells(t *testing.T) {
 		actual, _, err := view.Get(nil, change.Key)
 		require.NoError(t, err)
 		require.Equal(t, change.After, actual)
+	}
+}
+
+func TestStreamDeletesLargeCellsOfRowsThatShrinkOrAreDeleted(t *testing.T) {
+	epoch, tables := startWithTables(t, "id INT PRIMARY KEY, content BLOB")
+	table := tables[0]
+	var rows []logentry.RowChange
+	// A size of -1 deletes the row.
+	for _, cellSizes := range [][]int{{2000, 2000, 2000, 10}, {-1, 10, 2000, 20}} {
+		for id, cellSize := range cellSizes {
+			row := rowcodec.Row{rowcodec.AppendInt(nil, &table.Columns[0].Type, int64(id)), make([]byte, max(cellSize, 0))}
+			if id == len(rows) {
+				rows = append(rows, logentry.RowChange{TableID: table.ID, Key: rowcodec.AppendPrimaryKey(nil, table, row)})
+			}
+			if rows[id].Before, rows[id].After = rows[id].After, rowcodec.AppendRow(nil, table, row); cellSize < 0 {
+				rows[id].After = nil
+			}
+		}
+		require.NoError(t, epoch.Commit(t.Context(), &logentry.Transaction{Origin: logentry.OriginSource, HasExactBeforeImages: true, Rows: rows}))
+	}
+	view := epoch.Machine().View()
+	defer view.Close()
+	for id, row := range rows {
+		_, hasLargeCells, err := view.Get(nil, storage.GetLargeCellBound(row.Key))
+		require.NoError(t, err)
+		require.Equal(t, id == 2, hasLargeCells, "row %d", id)
 	}
 }

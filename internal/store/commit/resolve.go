@@ -69,6 +69,9 @@ func (e *Epoch) resolveTransaction(basis *statemachine.State, t *logentry.Transa
 	if t.Origin == logentry.OriginSource && t.HasExactBeforeImages && len(t.Writes) == 0 {
 		loggedRows, loggedWrites = extractWideUpdates(t.Rows, writes)
 	}
+	if t.Origin == logentry.OriginSource && t.HasExactBeforeImages {
+		loggedWrites = append(loggedWrites, listLargeCellDeletions(t.Rows)...)
+	}
 	if len(changeLogWrites) > 0 {
 		loggedWrites = mergeWrites(loggedWrites, changeLogWrites)
 	}
@@ -158,6 +161,16 @@ func extractWideUpdates(rows []logentry.RowChange, writes []logentry.Write) (upd
 		extractedCount++
 		return true
 	})
+}
+
+// listLargeCellDeletions returns the sorted deletions that rows need if they are logged without their before images. rows has each key once.
+func listLargeCellDeletions(rows []logentry.RowChange) (deletions []logentry.Write) {
+	for _, row := range rows {
+		if rowcodec.IsSeparable(row.Before) && !rowcodec.IsSeparable(row.After) {
+			deletions = append(deletions, logentry.Write{Key: storage.GetLargeCellBound(row.Key), Delete: true})
+		}
+	}
+	return logentry.SortWrites(deletions)
 }
 
 // removeRowWrites returns the index entries among writes, which were resolved from rows alone.

@@ -47,7 +47,8 @@ type Transaction struct {
 	// Rows are in execution order; a key may repeat. The leader derives the changes of index
 	// entries and of AUTO_INCREMENT counters from them. Only OriginClient keeps every Before in the log.
 	Rows []RowChange
-	// HasExactBeforeImages promises that each Before has the very bytes that it replaces. Apply then omits unchanged large cells.
+	// HasExactBeforeImages promises that each Before has the very bytes that it replaces, and that Writes replace no wide row.
+	// Apply then omits unchanged large cells, and deletes only those that exist.
 	// With OriginSource it also promises that no key repeats.
 	HasExactBeforeImages bool
 	// Writes change storage keys directly, without index maintenance; a key may repeat.

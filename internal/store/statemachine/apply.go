@@ -63,10 +63,8 @@ func (a *applier) applyPrefix(entries []logentry.Entry) (entryCount int, err err
 	m := a.machine
 	before := m.State()
 	a.state, a.isObserved, a.observedFileBytes = before, false, 0
-	if data := entries[0].Data; before.HasAppliedVersion12 || len(data) > 0 && data[0] >= byte(logentry.FeatureLargeCellKeys) {
-		if err := m.generation.db.EnableSeparation(); err != nil {
-			return 0, err
-		}
+	if entries, err = a.enableSeparation(entries); err != nil {
+		return 0, err
 	}
 	if len(entries[0].FilePaths) > 0 {
 		entryCount, err = 1, a.ingestEntry(entries[0])
@@ -87,6 +85,24 @@ func (a *applier) applyPrefix(entries []logentry.Entry) (entryCount int, err err
 		err = m.feed.addEntries(entries[:entryCount], a.observedFileBytes, a.isObserved, a.state)
 	}
 	return entryCount, err
+}
+
+// enableSeparation returns the entries that may share a batch. Every member separates rows from the same entry on, and for the same
+// indexes, because the leader's files omit the large cells that it knows to be stored.
+func (a *applier) enableSeparation(entries []logentry.Entry) ([]logentry.Entry, error) {
+	db := a.machine.generation.db
+	if db.IsSeparating() {
+		return entries, nil
+	}
+	switch index := slices.IndexFunc(entries, func(entry logentry.Entry) bool {
+		return len(entry.Data) > 0 && entry.Data[0] >= byte(logentry.FeatureLargeCellKeys)
+	}); {
+	case index == 0 || a.state.HasAppliedVersion12:
+		return entries, db.EnableSeparation(a.state.Catalog.LastID)
+	case index > 0:
+		return entries[:index], nil
+	}
+	return entries, nil
 }
 
 func (a *applier) commitEntries(entries []logentry.Entry) (entryCount int, err error) {

@@ -55,18 +55,21 @@ func (a *applier) addStoredWrites(entry logentry.Entry, rejectedPositions []int)
 
 // writeRows passes the Rows and Writes of t to output.
 func writeRows(output *storage.RowWriter, t *logentry.Transaction) (err error) {
-	for i := range t.Rows {
-		// The large cells of a computed row are not stored, so an update must write them.
-		if row := &t.Rows[i]; t.HasExactBeforeImages && !synthetic.IsEnabled() {
-			err = output.Replace(row.Key, row.Before, row.After)
-		} else {
-			err = writeKey(output, row.Key, row.After)
+	// The large cells of a computed row are not stored, so an update must write them.
+	isExact := t.HasExactBeforeImages && !synthetic.IsEnabled()
+	writeRow := func(key, before, after []byte) error {
+		if isExact {
+			return output.Replace(key, before, after)
 		}
-		if err != nil {
-			return err
-		}
+		return writeKey(output, key, after)
 	}
-	return copyWrites(output, t.Writes)
+	for i := 0; i < len(t.Rows) && err == nil; i++ {
+		err = writeRow(t.Rows[i].Key, t.Rows[i].Before, t.Rows[i].After)
+	}
+	for i := 0; i < len(t.Writes) && err == nil; i++ {
+		err = writeRow(t.Writes[i].Key, nil, t.Writes[i].Value) // The decoder gives only a deletion a nil Value.
+	}
+	return err
 }
 
 func copyWrites(output storage.Writer, writes []logentry.Write) (err error) {

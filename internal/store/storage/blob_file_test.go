@@ -41,7 +41,7 @@ func openWideTable(t *testing.T, filesystem vfs.FS, directory string, hasSpace f
 	var err error
 	table.DB, err = Open(directory, table.options)
 	require.NoError(t, err)
-	require.NoError(t, table.EnableSeparation())
+	require.NoError(t, table.EnableSeparation(0))
 	return table
 }
 

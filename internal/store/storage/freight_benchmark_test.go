@@ -49,8 +49,9 @@ type freightReplay struct {
 	random   *rand.Rand
 	corpus   []byte
 	// versions counts the updates of each row, and is -1 for a deleted one.
-	versions  map[string]int64
-	readBytes atomic.Uint64
+	versions         map[string]int64
+	shapeChangeCount uint64
+	readBytes        atomic.Uint64
 }
 
 // BenchmarkFreightWrites loads the scale model of 1.5 TB, and reports the bytes that flushes and compactions then write and read for each
@@ -112,7 +113,7 @@ func (r *freightReplay) loadRows(separatesRows bool) {
 		return filepath.Join(directory, strconv.Itoa(fileCount)), nil
 	})
 	if writer.SeparatesRows = separatesRows; separatesRows {
-		require.NoError(r, r.db.EnableSeparation())
+		require.NoError(r, r.db.EnableSeparation(0))
 	}
 	for indexID := customers; indexID <= trackingEventsByOrder; indexID++ {
 		for _, key := range listInitialKeys(indexID) {
@@ -203,8 +204,11 @@ func (r *freightReplay) writeTransaction(id uint64) {
 
 // waitForCompactions models a disk that keeps up.
 func (r *freightReplay) waitForCompactions() {
-	for r.db.GetStatistics().RunningCompactionCount > 0 {
-		time.Sleep(100 * time.Microsecond)
+	if r.db.shapes.changeCount.Load() == r.shapeChangeCount { // The statistics are too slow for each transaction.
+		return
+	}
+	for r.shapeChangeCount = r.db.shapes.changeCount.Load(); r.db.GetStatistics().RunningCompactionCount > 0; {
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 // Invariants:
 //   - A separated row has its large cells. Any row may be stored inline instead.
 //   - An index whose ID is at least the inline limit has no separable row that is stored inline. Only there may an update omit
-//     unchanged large cells. The limit is local to a database, and is raised before such a row is ingested.
+//     unchanged large cells. The limit is raised before such a row is ingested.
 
 // LargeCellByte is the first byte of the keys of large cells, which follow all rows and index entries.
 const LargeCellByte = FirstDataByte + 1
@@ -140,7 +140,8 @@ func (r *separationRegistry) mayHaveLargeCells(key []byte) (bool, error) {
 func (d *DB) IsSeparating() bool { return d.separation.inlineLimit.Load() != 0 }
 
 // EnableSeparation lets new RowWriters separate rows. It is a write, in the sense of DB. Earlier releases cannot read the result.
-func (d *DB) EnableSeparation() error {
+// Indexes up to lastIndexID may still get inline rows, from files that are already written.
+func (d *DB) EnableSeparation(lastIndexID uint32) error {
 	if d.IsSeparating() {
 		return nil
 	}
@@ -148,9 +149,9 @@ func (d *DB) EnableSeparation() error {
 	if err != nil {
 		return err
 	}
-	var lastIndexID uint32
 	if iterator.Next() {
-		lastIndexID, _ = rowcodec.DecodeIndexID(iterator.Key())
+		storedID, _ := rowcodec.DecodeIndexID(iterator.Key())
+		lastIndexID = max(lastIndexID, storedID)
 	}
 	if err := iterator.Close(); err != nil {
 		return err

@@ -194,7 +194,7 @@ func TestSeparatedRowsEqualAModelAndLeaveNoLargeCellsBehind(t *testing.T) {
 		snapshot, expected := m.db.NewSnapshot(), maps.Clone(m.rows)
 		switch {
 		case step == 20:
-			require.NoError(t, m.db.EnableSeparation())
+			require.NoError(t, m.db.EnableSeparation(0))
 		case step%30 == 0:
 			m.lastIndexID++
 		case step%7 == 0:
@@ -224,7 +224,7 @@ func TestUpdateOmitsLargeCellsUnlessTheIndexMayHaveInlineRows(t *testing.T) {
 	batch := m.db.NewBatch(0)
 	require.NoError(t, m.db.NewRowWriter(batch).Set(encodeRowKey(5, 1), before))
 	require.NoError(t, m.db.Commit(batch))
-	require.NoError(t, m.db.EnableSeparation())
+	require.NoError(t, m.db.EnableSeparation(0))
 	require.Equal(t, []int{2, 1, 1}, []int{countWrites(5), countWrites(6), countWrites(7)})
 
 	path, version := filepath.Join(m.directory, "inline"), m.db.GetRowFormatVersion()

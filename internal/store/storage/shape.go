@@ -25,9 +25,10 @@ type cachedShape struct {
 
 func (c *shapeCache) newEventListener() pebble.EventListener {
 	return pebble.EventListener{
-		FlushEnd:      func(pebble.FlushInfo) { c.changeCount.Add(1) },
-		CompactionEnd: func(pebble.CompactionInfo) { c.changeCount.Add(1) },
-		TableIngested: func(pebble.TableIngestInfo) { c.changeCount.Add(1) },
+		FlushEnd:           func(pebble.FlushInfo) { c.changeCount.Add(1) },
+		CompactionEnd:      func(pebble.CompactionInfo) { c.changeCount.Add(1) },
+		BlobFileRewriteEnd: func(pebble.BlobFileRewriteInfo) { c.changeCount.Add(1) },
+		TableIngested:      func(pebble.TableIngestInfo) { c.changeCount.Add(1) },
 	}
 }
 
