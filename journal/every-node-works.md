@@ -34,6 +34,13 @@ The signal is the delay of a timer of 10 ms. It covers the process's own work, o
 
 ## Handing over
 
-[Consensus](health-by-comparison.md) never deposes a busy leader, because its successor would be as busy. A leader whose timers are late for a second during a scan of 64 MB or more therefore compares capacities.
+The [estimate of capacity](leader-capacity.md) in consensus sees neither other processes nor pauses, and moves no leadership during a load. A leader whose timers are late for a second during a scan of 64 MB or more therefore compares capacities.
 Each voter of its zone hashes on all processors for 200 ms. The result is divided by the probe's share of the process's time, so the leader's other work does not lower it.
 The leadership moves if a member has twice the leader's capacity in three probes. The comparison is repeated at most once a minute.
+
+The transfer itself is the one of consensus, which checks the successor's health and disk. The former leader then reports no capacity for an hour, so that the estimate does not return the leadership.
+
+## A slow follower's index check
+
+The first measurement showed a tail that nobody had suspected. One follower checks all indexes of a table, because the sums belong to one view. With that follower slow, the comparison of `narrow` took 17 s instead of 8.
+Running every check twice would double the followers' work at 1.5 TB. A second follower instead starts the same check in each round, and continues only if it scans twice as fast after 3 s.

@@ -178,3 +178,34 @@ In the next, the two baselines differed threefold. That case, and the replacemen
 - **A baseline 50 ms after the reads stop.** It measured the backlog that they had left, which looks like a saturated application. The reads then kept that backlog, at a p50 of 225 ms. A baseline of three times the last one is now repeated, and one of three times the current activity is replaced.
 - **A pause of up to 2 s after a slow read.** One stall then stopped all reads for five intervals.
 - **The Performance Schema's histogram** was not built. It includes the migration's own statements, which would be its tail, and MySQL 5.7 and MariaDB lack it.
+
+## Noise lowered the limit
+
+A trace of each interval showed why the throttle was slow. On `json` the mean number of running statements was 1.7 to 2.3 at two reads, and still 1.3 to 1.8 at 0.6, against baselines of 0.9 to 1.3.
+The sampling error decided, and the limit sank until the rate had fallen from 50 to 18 MB/s. Stalls of about 100 ms, which also occur without reads, lowered it further. Baselines paused the reads for a fifth of the first six seconds.
+
+The curve on `narrow`, from one run in which the limit changed every second: 300 MB in memory, four cores, 580 tx/s, on a busy host.
+
+| Read limit | MB/s | p50, ms | p99 of the median quarter of a second, ms | Mean of the samples |
+|---|---|---|---|---|
+| 0 | | 3.1 | 9.7 | 0.9 |
+| 1 | 53 | 3.6 | 14 | 0.8 |
+| 1.5 | 78 | 4.1 | 19 | 0.8 |
+| 2 | 91 | 5.4 | 26 | 1.5 |
+| 3 | 111 | 6.7 | 29 | 2.7 |
+| 2, with the gate and reads of 10 ms | 82 | 5.3 | 22 | 1.3 |
+| 3, likewise | 88 | 5.5 | 26 | 1.7 |
+
+The p99 doubles at about 1.5 reads, which is 70% of the speed of three. The gate gives no better curve than a lower limit; it stays for stalls.
+The same run on `freight` and `json` is unusable, because the backlog of three reads lasted into the next phases.
+
+| Change | Reason |
+|---|---|
+| A tolerance of 2 up to one read, and of 1.5 from two; it was 1.4 | One read forms no queue, so it raises the tail only as much as the mean |
+| Equal steps up and down | The limit then settles at the median interval, and not at the worse 40% |
+| One stall after a healthy interval changes nothing | The gate has already stopped the reads |
+| The second and third baseline come after 5 s, not 2 | They pause the reads |
+| A start at one read | Two reads of `freight` made its first 0.3 s slow, which is over 1% of a short takeover |
+| A loss of 13% of the rate in two intervals lowers the limit fast | A saturated application waited 5 s for the small steps |
+
+These were not measured one by one: the runs differ by more than each change.

@@ -29,3 +29,17 @@ The price is that a before image that the prefix lacks counts as a row that is n
 ## Gain
 
 With 700 MB and the leader killed after 4.7 s, both versions took 14.1 s: only 126 of the 352 MB that had been read were committed. The gain grows with the table, up to a quarter of the source's time for a kill at the half.
+
+## Beyond the buffer pool
+
+The options were measured again on 300 MB with a pool of 32 MB, since a source with idle cores could afford them.
+
+| Query | CPU, s | Page reads |
+|---|---|---|
+| Plain scan | 3.9 | 32,600 |
+| One range of a secondary index on the ID | 18.5 | 216,000 |
+| The same with multi-range reads | 17.8 | 219,000 |
+| `OFFSET` past the end | 2.2 to 2.4 | 32,600 |
+
+Eight sessions had inserted the rows, so the index follows their order only roughly. Five readers of the index would just equal one scan, and a row that a damaged index lacks would be missed by the load and the comparison alike.
+Readers that skip can be at most 1.7 times as fast, and each reads the skipped pages again. So one connection still reads such a table.

@@ -101,3 +101,29 @@ The binlog and the samples of the process list cost 0.1 to 0.5 cores for as long
 
 In `narrow`, no part has over a fifth: the index check 19%, writing sstables 15%, checking the decoded values 12%, parsing them 10%.
 A table without a key is scanned at 165 MB/s with 0.8 cores of the leader, so the source's one thread limits it, and [parallel reads](keyless-load.md) would still cost the source more than they gain.
+
+## Where the rest goes
+
+The target was 2.5 plain `SELECT`s for both passes, and takeovers cost 3 to 6. Single queries on 150 MB with a pool of 24 MB, direct I/O and a busy host; CPU time of `mysqld` in ms, best of three:
+
+| Query | `order_lines` of `freight` | `narrow` | `json` |
+|---|---|---|---|
+| A sum, which sends nothing | 230 | 960 | 660 |
+| `SELECT *` | 320 | 1,870 | 2,770 |
+| The load's query, in one piece | | 1,900 | 4,350 |
+| The same without its upper bound, without any condition, or without its cast | | 1,910; 2,080; 2,040 | |
+| In ranges of 6 MB; of about 1 MB | 330; 450 | ; 2,130 | |
+| The digest | 330 | | |
+
+A page read costs 50 µs, which is 70% of a wide row. No shape of the query is cheaper than the present one, and beyond the pool a digest costs what sending does.
+The floor for two passes is therefore 2.0 plain `SELECT`s, and **3.1 for these documents, which is above the target**. Short ranges add 10 to 40%; they are the price of the throttle.
+
+The time of each thread in single takeovers of 300 MB, above the application's own, in seconds:
+
+| | Plain `SELECT` | Reads | Binlog | Samples, snapshots and other sessions | Purge | Other background threads | The application's threads |
+|---|---|---|---|---|---|---|---|
+| `json`, 22 s at 1,200 tx/s | 4.1 | 17.6 | 1.2 | 1.2 | 1.6 | 0.5 | 3.9 |
+| `freight`, 6 s at 1,300 tx/s | 1.4 | 3.2, with the other sessions | 0.6 | | 0.2 | 0.3 | 0.9 |
+
+The reads include the rows that the application has added, and those that the killed leader had not committed. Purge pays for the snapshots, and the application for the shared caches.
+No part other than the reads is above a sixth, so none of them was changed.

@@ -69,6 +69,8 @@ func (n *Node) HandOverToFasterVoter(term uint64, memberIDs []uint64) error {
 	r, current := n.replica.Load(), n.views.load()
 	if r == nil || current.term != term || !current.isEstablishedLeader() {
 		return errors.New("this node no longer leads")
+	} else if n.config.HasLongTransactions() {
+		return errors.New("a client has a long transaction")
 	}
 	var successorIDs []uint64
 	for _, other := range n.listReachablePeers() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus"
+	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/migration/offload"
 	"github.com/transload/transload/internal/transport"
 )
@@ -50,6 +51,10 @@ func (n *node) monitorProcessorCapacity(ctx context.Context) {
 }
 
 func (n *node) handOverToFasterMember(ctx context.Context) error {
+	// After a cutover, the probes would delay the application.
+	if phase := n.migration.Status().Phase; phase != migration.PhaseLoading && phase != migration.PhaseFollowing {
+		return nil
+	}
 	term, self := n.consensus.Term(), n.consensus.Self()
 	// A member of another zone may be distant, or may return the leadership to a preferred zone.
 	candidates := slices.DeleteFunc(slices.Clone(n.consensus.Members()), func(member consensus.Member) bool {

@@ -103,6 +103,17 @@ func newStallModel() func(readCount float64) activity {
 	}
 }
 
+// newNoiseModel returns an application that any read slows by about half, and whose samples are wrong by up to a quarter.
+func newNoiseModel() func(readCount float64) activity {
+	random := rand.New(rand.NewPCG(1, 2))
+	return func(readCount float64) activity {
+		if readCount < 0.05 {
+			return newSteadyActivity(1, 6000)
+		}
+		return newSteadyActivity((1.4+0.3*readCount)*(0.75+random.Float64()/2), 6000)
+	}
+}
+
 // newPeakModel returns an application with three spare cores, which is ten times as slow in its first 6 s.
 func newPeakModel() func(readCount float64) activity {
 	getStartTime := sync.OnceValue(time.Now)
@@ -130,6 +141,7 @@ func TestReadsAdaptToTheApplication(t *testing.T) {
 			return activity{meanCount: 4, tailCount: 8 * max(1, readCount), statementsPerSecond: 10_000}
 		}, minimum: 1, maximum: 2},
 		"stalls by itself": {getActivity: newStallModel(), minimum: 2.5, maximum: 4},
+		"noisy samples":    {getActivity: newNoiseModel(), minimum: 1.2, maximum: 2},
 		"starts at a peak": {getActivity: newPeakModel(), minimum: 2.5, maximum: 4},
 		"builds a backlog": {getActivity: newBacklogModel(), minimum: 0.6, maximum: 1.02},
 		// 90% of the rate allows 0.55 reads.
