@@ -24,6 +24,8 @@ const (
 	incarnationsFormatVersion = 1
 	// maxUpgradeIncarnation is below every number that beginIncarnation takes from the clock.
 	maxUpgradeIncarnation = 1 << 40
+	// maxIncarnationStep bounds the random increase of an incarnation that is ahead of the clock.
+	maxIncarnationStep = 1 << 24
 )
 
 // incarnationTable has the highest incarnation of each peer, by member id.
@@ -102,7 +104,11 @@ func (s peerStatusSet) findOwnIncarnation() (incarnation uint64) {
 // beginIncarnation durably invalidates every witness of the directory, and takes an incarnation above previous.
 // The clock orders copies that do not know of each other. If it is behind, the peers report the higher number.
 func (s *store) beginIncarnation(previous uint64) error {
-	s.identity.WatermarkToken, s.identity.Incarnation = rand.Uint64(), max(previous+1, uint64(time.Now().UnixMilli()))
+	s.identity.WatermarkToken, s.identity.Incarnation = rand.Uint64(), uint64(time.Now().UnixMilli())
+	if s.identity.Incarnation <= previous {
+		// Two starts from copies of one directory must differ, or the second could claim the stopRecord again.
+		s.identity.Incarnation = previous + 1 + rand.Uint64N(maxIncarnationStep)
+	}
 	return s.writeIdentity()
 }
 

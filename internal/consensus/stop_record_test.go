@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -176,4 +177,28 @@ func TestExpiredStopRecordIsRefused(t *testing.T) {
 	require.True(t, table.claimRecord(claim))
 	table.records[1].storeTime = time.Now().Add(-watermarkLifetime)
 	require.False(t, table.claimRecord(claim))
+}
+
+// With a clock that is behind the stored incarnation, two starts from copies of one directory must still differ in theirs.
+func TestStopRecordIsClaimedOnlyOnceAfterTheClockIsSetBack(t *testing.T) {
+	cluster := startTestCluster(t, 3, withStopRecordTimeout)
+	skewed := cluster.nodes[1]
+	skewed.kill()
+	config, machine, err := skewed.openMachine()
+	require.NoError(t, err)
+	opened, err := openStore(config, machine)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(opened.beginIncarnation(uint64(time.Now().Add(time.Hour).UnixMilli())), opened.closeStore()))
+	cluster.startNodes(skewed)
+	cluster.writeValues(3, 0)
+	cluster.requireConverged(cluster.nodes...)
+
+	stopped, _, _ := stopBesideDeadMinority(cluster)
+	require.Same(t, skewed, stopped)
+	oldDisk := stopped.copyDisk()
+	stopped.replaceMachine()
+	cluster.startNodes(stopped)
+	cluster.writeValues(3, 0)
+	stopped.kill()
+	stopped.requireUnverified(oldDisk)
 }
