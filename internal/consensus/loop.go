@@ -130,7 +130,7 @@ func (r *replica) stepAdmittedMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if r.voteFloor.Load() != nil {
+		if !r.mayLead() {
 			return
 		}
 	}

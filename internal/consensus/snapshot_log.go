@@ -16,7 +16,7 @@ import (
 // the later entries and their files while the snapshot arrives, so no peer keeps them for it. See journal/log-during-transfer.md.
 //
 // Until the install, nothing on that member covers the entries before its log. It therefore accepts only entries that are
-// committed without it: no quorum depends on it, and it never has a newer log than a possible leader.
+// committed without it: no quorum depends on it, and it never has a newer log than a possible leader. It does not campaign.
 
 var errLogResetRequired = errors.New("the log must continue from the staged snapshot")
 

@@ -84,6 +84,38 @@ func TestNoQuorumDependsOnALogWithoutItsSnapshot(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 }
 
+// The receiver's log is as new as the leader's, but skips the entries that added two voters.
+func TestMemberWithoutItsSnapshotNeverLeads(t *testing.T) {
+	cluster := newTestCluster(t, 5, withShortRetention, func(node *testNode) { node.config.InitialPeers = node.config.InitialPeers[:3] })
+	initial, added := cluster.nodes[:3], cluster.nodes[3:]
+	behind, others := initial[0], cluster.nodes[1:]
+	cluster.startAndFound(initial...)
+	cluster.writeTo(initial, 2, 0, false)
+	cluster.requireConverged(initial...)
+	behind.kill()
+	cluster.startNodes(added...)
+	for _, node := range added {
+		cluster.waitForLeader(initial[1:]...)
+		require.NoError(t, initial[1].node().AddMember(cluster.ctx, node.config.PeerAddress))
+		node.waitForRole(RoleFollower)
+	}
+	cluster.compactBeyond(initial[1].node().Status().LastIndex+10, others...)
+	release := behind.startBlockedTransfer()
+	leader, _ := cluster.waitForLeader(others...)
+	cluster.waitUntil("the receiver has the whole log", func() bool { return behind.node().Status().LastIndex == leader.node().Status().LastIndex })
+
+	require.Error(t, leader.node().transferLeadershipNow(cluster.ctx, behind.node().Self().ID))
+	running := behind.node().replica.Load()
+	var mayCampaign bool
+	require.NoError(t, running.runInLoop(cluster.ctx, func() {
+		running.silentTickCount = campaignDelayTickCount + 1
+		mayCampaign = running.mayCampaign()
+	}))
+	require.False(t, mayCampaign)
+	release()
+	cluster.requireConverged(cluster.nodes...)
+}
+
 func TestRecoveryOmitsALogWithoutItsSnapshot(t *testing.T) {
 	cluster := startTestCluster(t, 3, withShortRetention, withSlowSnapshots)
 	behind := cluster.nodes[0]

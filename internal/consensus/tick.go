@@ -126,8 +126,13 @@ func (r *replica) handleLeaderLoss(from uint64) {
 	}
 }
 
+// mayLead is false for a log that follows a missing snapshot, because it may skip changes of the members.
+func (r *replica) mayLead() bool {
+	return r.voteFloor.Load() == nil && !r.snapshotLog.isAwaitingInstall
+}
+
 func (r *replica) mayCampaign() bool {
-	return r.voteFloor.Load() == nil && (r.silentTickCount > campaignDelayTickCount || !r.isPoorLeader() && !r.yieldsCampaign() && !r.hasLessSpaceThanQuorum() && r.node.getHealth().level < healthSlow)
+	return r.mayLead() && (r.silentTickCount > campaignDelayTickCount || !r.isPoorLeader() && !r.yieldsCampaign() && !r.hasLessSpaceThanQuorum() && r.node.getHealth().level < healthSlow)
 }
 
 // hasLessSpaceThanQuorum reports whether this node's disk is nearly full, and those of a quorum are not.
