@@ -37,10 +37,12 @@ func (c *Coordinator) readServerState(ctx context.Context, conn *source.Conn, cu
 
 // prepareFreeze leaves to the freeze only the accounts and counters that change after the call.
 func (c *Coordinator) prepareFreeze(ctx context.Context, conn *source.Conn, current state.Record, snapshot *unlogged.Snapshot) error {
-	// Each pass reads what has changed during the previous one.
-	const maxPassCount, smallReadCount = 3, 100
+	// Each pass reads what has changed during the previous one. Beyond minPassCount, the passes continue while that shrinks by a fifth.
+	const minPassCount, smallReadCount = 3, 100
 	err := conn.Execute(ctx, "SET SESSION lock_wait_timeout = 1")
-	for passCount, readCount := 0, smallReadCount; err == nil && passCount < maxPassCount && readCount >= smallReadCount; passCount++ {
+	readCount, earlierReadCount := smallReadCount, 0
+	for passCount := 0; err == nil && readCount >= smallReadCount && (passCount < minPassCount || readCount < earlierReadCount*4/5); passCount++ {
+		earlierReadCount = readCount
 		schema := c.store.Machine.State().Catalog
 		if readCount, err = 0, snapshot.ReadServerState(ctx, conn, current.Selection); err == nil && schema.TableCount() >= unlogged.MinProvenTableCount {
 			readCount, err = snapshot.Counters.Update(ctx, conn, current.Selection, schema)

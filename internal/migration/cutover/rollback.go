@@ -59,11 +59,24 @@ func (c *Coordinator) beginRollback(ctx, checkContext context.Context, timeout t
 		defer c.config.Reverse.BeginFenceLift()()
 	}
 	// The freeze must not lift the fence of a large schema. The checks are repeated after each part, and its time does not count.
+	const maxUncheckedLiftTime = 250 * time.Millisecond
+	liftStart := time.Now()
 	for err == nil && c.config.Reverse.PrepareFenceLift(ctx, checked, timeout) {
 		var cancel context.CancelFunc
 		checkContext, cancel = newRollbackCheckContext(ctx, timeout, 0)
 		defer cancel()
 		err = c.checkRollback(checkContext, checked, timeout, waitUntilReady)
+		liftStart = time.Now()
+	}
+	// The lift stalls the source's applier for as long as it takes, which is seconds with thousands of tables.
+	hasStalledApplier := time.Since(liftStart) > maxUncheckedLiftTime
+	if err == nil && hasStalledApplier {
+		var cancel context.CancelFunc
+		checkContext, cancel = newRollbackCheckContext(ctx, timeout, 0)
+		defer cancel()
+		if err = waitUntilReady(checkContext); err == nil {
+			c.config.Reverse.PrepareCounters(checkContext, checked)
+		}
 	}
 	if errors.Is(err, state.ErrSuperseded) && c.store.HasAttemptAfter(checked) {
 		return nil // A concurrent request began an attempt, and this one joins it.
@@ -77,7 +90,7 @@ func (c *Coordinator) beginRollback(ctx, checkContext context.Context, timeout t
 	}
 	defer resumeEvents()
 	c.spareConnections.open(checkContext, checked.Source)
-	if checked.Proxy != nil {
+	if checked.Proxy != nil || hasStalledApplier {
 		c.config.Reverse.WaitForLowLag(ctx, checked)
 	}
 	throttle.Stop() // The drain waits for commits.

@@ -56,6 +56,9 @@ func (s *Stream) PrepareCounters(ctx context.Context, current state.Record) {
 			return
 		}
 		lagging, err := s.listLaggingCounters(ctx, conn, current, applied.Catalog.AllTables(), nil)
+		if err == nil && !conn.Profile().UpdateKeepsCounter {
+			lagging, err = s.omitCountersRaisedByRows(ctx, lagging)
+		}
 		if err != nil || len(lagging) <= fence.MaintenanceBatchSize || passCount == maxPassCount {
 			return
 		}
@@ -73,6 +76,24 @@ func (s *Stream) PrepareCounters(ctx context.Context, current state.Record) {
 			}
 		}
 	}
+}
+
+// omitCountersRaisedByRows omits the counters that lag only by rows that the reverse stream has yet to apply.
+func (s *Stream) omitCountersRaisedByRows(ctx context.Context, counters []laggingCounter) (remaining []laggingCounter, err error) {
+	view := s.store.Machine.View()
+	defer view.Close()
+	for _, counter := range counters {
+		var largest uint64
+		if table := counter.table; view.Catalog.TableByID(table.ID) == table && table.FindIndexStartingWith([]int{table.FindAutoIncrementColumn()}) != nil {
+			if largest, err = schemachange.FindLargestAutoIncrement(ctx, view, table); err != nil {
+				return nil, err
+			}
+		}
+		if largest < counter.nextValue-1 {
+			remaining = append(remaining, counter)
+		}
+	}
+	return remaining, nil
 }
 
 // estimateGrowth returns more values than the counter will use until the freeze, if it had earlierValue one pass ago.

@@ -36,11 +36,8 @@ func (c *Counters) Update(ctx context.Context, conn *source.Conn, selection sour
 	})
 	latest := Counters{lock: c.lock, byName: make(map[ddl.Name]sourceCounter, len(tables))}
 	if len(tables) >= MinProvenTableCount && conn.Profile().HasActivityStatistics && !conn.Profile().LacksPerformanceSchema {
-		if latest.proof, err = readCounterProof(ctx, conn); err != nil {
+		if latest.proof, err = readCounterProof(ctx, conn, c.proof, c.lock); err != nil {
 			return 0, err
-		}
-		if c.lock.isHeld(ctx) {
-			latest.proof.lock = c.lock
 		}
 	}
 	var changed, uncounted []ddl.Name
@@ -73,9 +70,11 @@ func (c *Counters) readValues(ctx context.Context, conn *source.Conn, changed, u
 	}
 	// information_schema.tables shows the last used value instead of the next one for a table that is not in InnoDB's dictionary cache.
 	if conn.Profile().ShowsStaleCounters {
-		if err := source.OpenTables(ctx, conn, changed); err != nil {
+		closed := slices.DeleteFunc(slices.Clone(changed), func(name ddl.Name) bool { return c.proof.openTables[name] })
+		if err := source.OpenTables(ctx, conn, closed); err != nil {
 			return err
 		}
+		c.proof.addOwnAccesses(closed)
 	}
 	byDatabase := map[string][]string{}
 	for _, name := range names {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/gob"
+	"strconv"
 	"strings"
 
 	"github.com/transload/transload/internal/migration/source"
@@ -61,43 +62,119 @@ type counterProof struct {
 	// digest covers the statements that set such a value without a write, or reset writeCounts.
 	digest string
 	// writeCounts also counts the rows that failed or were rolled back. It lacks each table of which the source proves nothing.
-	writeCounts map[ddl.Name]string
+	writeCounts map[ddl.Name]uint64
+	// hasOldWriteCounts means that writeCounts is from an earlier reading, and serves only a later one.
+	hasOldWriteCounts bool
+	// accessCounts counts reads and locks as well as writes. It is valid only with lock.
+	accessCounts map[ddl.Name]uint64
 	// cachedTables are in the source's table cache, which every write uses, also while an instrument is disabled.
 	cachedTables map[ddl.Name]bool
+	// openTables, which may be incomplete, have a handler, which keeps them in InnoDB's dictionary cache.
+	openTables map[ddl.Name]bool
 	// creationDigest covers the statements that create a table, and cacheDigest the other ways in which one leaves or bypasses that cache.
 	creationDigest, cacheDigest string
 	// lock, unless it is nil, was held from before this reading until after it.
 	lock *instrumentLock
 }
 
-func readCounterProof(ctx context.Context, conn *source.Conn) (counterProof, error) {
-	rowSets, err := conn.QueryAll(ctx, []string{
+// accessCountQuery takes a seventh of the time of writeCountQuery. It returns no row unless the source counts table locks.
+const accessCountQuery = `SELECT OBJECT_SCHEMA, OBJECT_NAME, COUNT_STAR FROM performance_schema.objects_summary_global_by_type WHERE OBJECT_TYPE = 'TABLE'
+AND EXISTS (SELECT 1 FROM performance_schema.setup_instruments WHERE ENABLED = 'YES' AND NAME = 'wait/lock/table/sql/handler')`
+
+const writeCountQuery = "SELECT OBJECT_SCHEMA, OBJECT_NAME, COUNT_WRITE FROM performance_schema.table_io_waits_summary_by_table"
+
+// readCounterProof reads the write counts unless the access counts prove enough since earlier. lock may be nil.
+func readCounterProof(ctx context.Context, conn *source.Conn, earlier counterProof, lock *instrumentLock) (counterProof, error) {
+	queries := []string{
 		conn.Profile().FormatProcessQuery(), formatStatementCountQuery("alter_table", "rename_table", "truncate"), uncountedWritesQuery,
-		"SELECT OBJECT_SCHEMA, OBJECT_NAME, COUNT_WRITE FROM performance_schema.table_io_waits_summary_by_table",
 		"SHOW OPEN TABLES", formatStatementCountQuery("create_table"), formatStatementCountQuery("flush", "analyze", "optimize", "repair", "create_index", "drop_index", "create_trigger", "drop_trigger"),
-		"SHOW GLOBAL STATUS LIKE 'Table_open_cache_overflows'",
-	})
+		"SHOW GLOBAL STATUS LIKE 'Table_open_cache_overflows'", writeCountQuery,
+	}
+	if lock != nil {
+		queries = append(queries[:len(queries)-1], accessCountQuery, "SELECT DISTINCT OBJECT_SCHEMA, OBJECT_NAME FROM performance_schema.table_handles WHERE OBJECT_TYPE = 'TABLE'")
+	}
+	rowSets, err := conn.QueryAll(ctx, queries)
 	if source.IsRejection(err) {
 		return counterProof{}, nil
 	} else if err != nil || len(rowSets[2]) > 0 {
 		return counterProof{}, err
 	}
 	proof := counterProof{
-		digest: computeDigest(rowSets[:2]), writeCounts: make(map[ddl.Name]string, len(rowSets[3])), cachedTables: map[ddl.Name]bool{},
-		creationDigest: computeDigest(rowSets[5:6]), cacheDigest: computeDigest(rowSets[6:]),
+		digest: computeDigest(rowSets[:2]), cachedTables: parseNames(rowSets[3]), creationDigest: computeDigest(rowSets[4:5]), cacheDigest: computeDigest(rowSets[5:7]),
 	}
-	for _, row := range rowSets[4] {
-		proof.cachedTables[ddl.Name{Database: row[0], Name: row[1]}] = true
+	countRows := rowSets[7]
+	if lock != nil {
+		if lock.isHeld(ctx) {
+			proof.lock, proof.accessCounts = lock, parseCounts(countRows)
+		}
+		if proof.hasFewAccessesSince(earlier) {
+			proof.hasOldWriteCounts, proof.openTables = true, parseNames(rowSets[8])
+			if proof.creationDigest == earlier.creationDigest {
+				proof.writeCounts = earlier.writeCounts
+			}
+			return proof, nil
+		}
+		if countRows, err = conn.Query(ctx, writeCountQuery); source.IsRejection(err) {
+			return counterProof{}, nil
+		} else if !lock.isHeld(ctx) {
+			proof.lock = nil
+		}
 	}
-	for _, row := range rowSets[3] {
-		proof.writeCounts[ddl.Name{Database: row[0], Name: row[1]}] = row[2]
+	proof.writeCounts = parseCounts(countRows)
+	return proof, err
+}
+
+func parseNames(rows [][]string) map[ddl.Name]bool {
+	names := make(map[ddl.Name]bool, len(rows))
+	for _, row := range rows {
+		names[ddl.Name{Database: row[0], Name: row[1]}] = true
 	}
-	return proof, nil
+	return names
+}
+
+func parseCounts(rows [][]string) map[ddl.Name]uint64 {
+	counts := make(map[ddl.Name]uint64, len(rows))
+	for _, row := range rows {
+		if count, err := strconv.ParseUint(row[2], 10, 64); err == nil {
+			counts[ddl.Name{Database: row[0], Name: row[1]}] = count
+		}
+	}
+	return counts
+}
+
+// hasFewAccessesSince reports whether reading the counters of all accessed tables is faster than writeCountQuery.
+func (p counterProof) hasFewAccessesSince(earlier counterProof) bool {
+	const maxAccessedShareDivisor = 4
+	accessedCount := 0
+	for name := range p.accessCounts {
+		if !p.isUnaccessedSince(earlier, name) {
+			accessedCount++
+		}
+	}
+	return accessedCount < len(p.accessCounts)/maxAccessedShareDivisor
+}
+
+func (p counterProof) isUnaccessedSince(earlier counterProof, name ddl.Name) bool {
+	return p.lock != nil && p.lock == earlier.lock && p.digest == earlier.digest && hasEqualCount(p.accessCounts, earlier.accessCounts, name)
 }
 
 func (p counterProof) isUnchangedSince(earlier counterProof, name ddl.Name) bool {
-	count, isCounted := p.writeCounts[name]
-	return isCounted && p.digest == earlier.digest && count == earlier.writeCounts[name]
+	return p.isUnaccessedSince(earlier, name) || !p.hasOldWriteCounts && p.digest == earlier.digest && hasEqualCount(p.writeCounts, earlier.writeCounts, name)
+}
+
+func hasEqualCount(counts, earlierCounts map[ddl.Name]uint64, name ddl.Name) bool {
+	count, isCounted := counts[name]
+	earlierCount, wasCounted := earlierCounts[name]
+	return isCounted && wasCounted && count == earlierCount
+}
+
+// addOwnAccesses accounts for the one lock that source.OpenTables takes on each table of names.
+func (p counterProof) addOwnAccesses(names []ddl.Name) {
+	for _, name := range names {
+		if _, isCounted := p.accessCounts[name]; isCounted {
+			p.accessCounts[name]++
+		}
+	}
 }
 
 // mayHaveUncountedChange reports whether the table may have been created again, or written while an instrument was disabled.

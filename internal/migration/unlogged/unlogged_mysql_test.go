@@ -124,6 +124,29 @@ func TestSnapshotReadsAgainWhateverMayHaveChanged(t *testing.T) {
 		return countQueriesAfter("BEGIN; INSERT INTO t14 (id) VALUES (40); ROLLBACK") < unlockedCount-MinProvenTableCount/2
 	}, time.Minute, time.Millisecond)
 	require.EqualValues(t, 41, snapshot.Counters.byName[ddl.Name{Database: "d", Name: "t14"}].nextValue)
+	// The access counts also show a read, but not the opening of a table by Update. After many reads, the write counts decide.
+	scanOfAllTables := "DO 0"
+	for index := range MinProvenTableCount - 1 {
+		scanOfAllTables += fmt.Sprintf("; SELECT * FROM t%d", index)
+	}
+	for _, test := range []struct {
+		script            string
+		expectedValue     uint64
+		expectedReadCount int
+	}{
+		{"DO 0", 41, 0},
+		{"SELECT * FROM t1", 41, 1},
+		{"BEGIN; INSERT INTO t14 VALUES (); ROLLBACK", 42, 1},
+		{"BEGIN; INSERT INTO t14 VALUES (); ROLLBACK", 43, 1},
+		{scanOfAllTables + "; BEGIN; INSERT INTO t14 VALUES (); ROLLBACK", 44, 1},
+		{"DO 0", 44, 0},
+		{"ALTER TABLE t14 AUTO_INCREMENT = 90", 90, all},
+	} {
+		if readCount := readAfter(test.script); snapshot.Counters.proof.lock != nil {
+			require.Equal(t, test.expectedReadCount, readCount, test.script)
+		}
+		require.Equal(t, test.expectedValue, snapshot.Counters.byName[ddl.Name{Database: "d", Name: "t14"}].nextValue, test.script)
+	}
 	readAfter(fmt.Sprintf(setInstrument+"; BEGIN; INSERT INTO t15 VALUES (); ROLLBACK; "+setInstrument, "NO", "YES"))
 	require.EqualValues(t, 2, snapshot.Counters.byName[ddl.Name{Database: "d", Name: "t15"}].nextValue)
 
