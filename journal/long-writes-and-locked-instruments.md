@@ -48,9 +48,16 @@ MySQL 8.4 with 20,000 AUTO_INCREMENT tables and three nodes, on 16 cores of a qu
 | Longest gap of a cutover | 2.39, 1.78 | 1.17, 1.23 |
 | Longest gap of a rollback | 8.19, 2.96 | 6.54, 5.42 |
 
-The rollback shows no gain, so its counters are not the main cost, and the cause is unknown. Without the proxy it begins with up to 1,000 transactions of lag, which may be slow to apply to tables outside the source's cache.
+## What remained
+
+| Cause | Change |
+|---|---|
+| Before a rollback's freeze, `ALTER SCHEMA ... READ ONLY = 0` blocked the applier for 6 s and emptied the table cache. The freeze began at once, with 6,000 transactions of lag. | The rollback waits for the applier again. |
+| A rollback raised each counter that lagged only by rows still in the stream, with an `ALTER TABLE` that stalls the applier. | It omits a counter whose last value is in a stored row. |
+| MySQL computes each row of `table_io_waits_summary_by_table` by a pass over all open handles: 0.27 s on a quiet host, 1.5 s on a busy one. | `objects_summary_global_by_type` takes a seventh. It also counts reads and locks, including the one with which the cutover opens a table. |
+| Opening the written tables took up to 1 ms each. | Those in `table_handles` are skipped, and the passes before the freeze continue while they shrink. |
 
 ## What stands in the way
 
-MySQL computes each row of `table_io_waits_summary_by_table` by a pass over all open table handles. For 20,000 tables that took 0.27 s on a quiet host and 1 to 2 s on an overloaded one, and it is the only evidence of a rolled-back insert.
+The counts of `performance_schema` are the only evidence of a rolled-back insert, so the freeze still reads one row for each table. Reading the counters after the freeze would hold each table's first insert until then.
 The counters of the tables that were written in the last second must be read too. MariaDB has no such counts, so its freeze reads every counter.

@@ -13,7 +13,7 @@ Two were silent losses: a replay from a truncated compressed binlog file, and a 
 | New errors 1235 | They hit 16 of 18,000 generated executions that were right, each with a placeholder as a whole select item |
 | `sql_log_bin = 0` | Missed in a prepared statement whose session has ended, and on MariaDB. [No default can detect that](unstreamed-writes.md#what-no-default-can-detect); `migrate verify` finds it. |
 | MariaDB | A swap of the names of temporary tables that hide migrated ones is applied to the latter; the comparison refuses the cutover. |
-| A rebuild that outlasts the pin's budget | It no longer throttles the majority, so under peak load it may never finish |
+| A rebuild that outlasts the pin's budget | It may never finish under peak load if the receiver's disk lacks room for [the log of that time](log-during-transfer.md) |
 | P10 | A node that is paused within a proxied transaction [keeps its row locks](check-of-cluster-changes.md#recorded-histories) on the source. That may explain two waits of 3.2 and 4.5 s in a fault run. |
 | Unexplained: a start | Three times, a single node did not answer within 60 s, and its log was lost. Concurrent test runs did not share their port locks then. 4,400 further starts did not show it; the harness now prints the log. |
 | Unexplained: a rollback | Once, [its freeze timed out](one-comparison-state.md#tests) beside an idle transaction on the old source |
