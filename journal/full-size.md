@@ -171,7 +171,45 @@ A run before these stopped with a malformed packet. The snapshot of a Transload 
 
 Wrong guess: that a study on one node had found all causes of the stall, and that 18 cores would do for four servers.
 
+## The whole host: unfinished
+
+Commit 77ce4430, with 1.5 TB, two random indexes and three nodes on 20 cores. The source and its 128 connections had the other 12. Two nodes and the source were on tmpfs.
+**Compilers and tests ran beside it at low priority, and from the load's ninth tenth on the hypervisor took up to 4 of the source's cores.** The load took 533 s, or 2.6 times its limit of 202, with a killed leader.
+The comparison ran at 120 MB/s and was stopped at 3%, since it would have needed three hours. The cause was [digests that timed out](upstream-cost.md#digests-that-timed-out). This run has not been repeated since the fix.
+
+| Phase | Seconds | Half of the nodes, 90% and the last had finished, s | Peak lag, s | Application, tx/s | Median; p99, ms | Longest gap, ms | Failed |
+|---|---|---|---|---|---|---|---|
+| application alone | 14.0 |  | 0.0 | 6000 | 1.2; 5.4 | 8 | 0 |
+| load | 533.0 | 534; 534; 534 (member-3) | 33.4 | 5689 | 3.0; 1050.1 | 85 | 0 |
+| comparison | 258.4 |  | 7.5 | 4884 | 1004.4; 1069.0 | 73 | 0 |
+
+| MB/s in each tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| load | 3685 | 3703 | 3746 | 3730 | 2715 | 3329 | 3064 | 3462 | 1601 | 1759 |
+
+| Phase | Process | Leads | Busy cores; threads that wait for one | Machine's idle; stolen cores | Disk read; written, MB/s; busy | All read; write calls, MB/s | Machine's link in; out, MB/s | In a log sync | Compactions | Peak sorted runs; waits for them, s | Peak data; memory, GB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| application alone | source | 100% | 5.0; 0.3 | 6.0; 0.2 | 0; 0; 0% | 23; 21 | 26; 26 | 1% | 0.0 | 1; 0 | 0.0; 2.3 |
+| load | source | 100% | 7.0; 3.4 | 2.1; 1.0 | 0; 0; 0% | 30; 3026 | 3136; 3136 | 0% | 0.2 | 8; 0 | 0.1; 3.8 |
+| load | member-1 | 41% | 4.9; 1.9 | 5.9; 1.4 | 0; 65; 23% | 1754; 101 | 3136; 3136 | 2% | 1.5 | 61; 0 | 22.8; 3.8 |
+| load | member-2 | 0% | 1.4; 0.9 | 5.9; 1.4 | 0; 0; 0% | 173; 72 | 3136; 3136 | 0% | 1.1 | 61; 0 | 22.8; 3.7 |
+| load | member-3 | 59% | 5.1; 5.0 | 5.9; 1.4 | 0; 0; 0% | 1642; 102 | 3136; 3136 | 0% | 2.3 | 61; 0 | 22.8; 3.8 |
+| comparison | source | 100% | 4.5; 6.2 | 1.7; 1.8 | 0; 0; 0% | 27; 82 | 130; 130 | 0% | 0.4 | 8; 0 | 0.1; 3.7 |
+| comparison | member-1 | 0% | 4.1; 10.2 | 1.7; 1.9 | 0; 37; 42% | 66; 36 | 130; 130 | 12% | 5.8 | 45; 0 | 23.0; 3.7 |
+| comparison | member-2 | 0% | 3.9; 10.1 | 1.7; 1.9 | 0; 0; 0% | 93; 29 | 130; 130 | 0% | 4.6 | 48; 0 | 23.0; 3.6 |
+| comparison | member-3 | 100% | 4.4; 9.4 | 1.7; 1.9 | 0; 0; 0% | 161; 45 | 130; 130 | 0% | 6.0 | 56; 0 | 23.0; 3.6 |
+
+In the comparison, each node also ran five or six compactions of the indexes, with 45 to 56 sorted runs and a debt of 28 GB. The stream's lookups took 150 µs for each transaction.
+
 ## The second question for separate machines
 
 Do the [choice of the faster transport](load-network.md#when-the-sources-cores-limit-the-reads), the [cheaper digests](upstream-cost.md) and the [single merge](single-index-merge.md) bring the same job within an hour, with all defaults?
 On loopback nothing is compressed, so only separate machines can tell. A rehearsal of 150 GB on the same six machines precedes the full run.
+
+Two rehearsals found these. The single merge's gain was [measured alone](single-index-merge.md#result), the others' were not.
+
+| Finding | Change |
+|---|---|
+| The first round took 51 s, at 100 to 270 MB/s. A plain binlog filled the link, and reads that waited for the link held the source's only slot | A blocked write [releases its slot](admission-control.md#a-slot-that-was-not-used). The binlog is compressed once most reads are |
+| Followers spent 4 cores on compactions, and 150 GB took 4.4 GB instead of 1.5. Each streamed update wrote its unchanged large cell again, and a flushed file with the new cells of two tables spanned all of the second. So compaction rewrote everything that was loaded | The stream omits unchanged large cells, and their files end at each large table. Followers then used 0.3 to 0.6 cores |
+| An update of a computed row lost its large cell | The upstream with computed rows always writes it |

@@ -1,5 +1,7 @@
 # The nodes' work for narrow rows
 
+The deferral of compactions below has since given way to [one merge for each index](single-index-merge.md).
+
 ## Problem
 
 In a profile of 7.7 million rows with three random indexes, the leader spent 28% in compaction, 23% merging runs and writing their files, and 8% on Bloom filters, partly within those. Eight commits were enough to start a compaction of every index.

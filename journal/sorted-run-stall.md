@@ -38,7 +38,6 @@ Catch-up is 21% slower while batches travel in the log: 27,700 instead of 35,200
 - **A base level of 4 GiB with earlier compactions** compacted 2.2 times as much.
 - **Batches in the log only during the load.** The deferred compactions then filled all slots, the stream passed 200 runs, and the comparison stopped at 9%.
 
-## What remains
+## What remained
 
-The load still waits at 150 runs if its own index files arrive faster than the node can compact them. That bounds the cost of reads, and narrow rows with many indexes can reach it.
-One index is still one compaction job. Compaction writes 2.9 bytes for each index byte, most of them after the load; a single merge of each index's runs would write one. It is not built.
+The load still waited at 150 runs if its own index files arrived faster than the node could compact them. [The single merge](single-index-merge.md) has removed that for most indexes, and the deferral with it.
