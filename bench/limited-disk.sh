@@ -36,7 +36,7 @@ run_server() {
     --innodb-io-capacity=2000 --innodb-io-capacity-max=20000 --innodb-buffer-pool-size="$((LIMIT_MIB * 3 / 4))M" --innodb-buffer-pool-chunk-size=16M --innodb-buffer-pool-instances=4
 }
 server_pid='' source_pid=''
-trap 'status=$?; set +e; ((status == 0)) || { grep -av "slow statement" "$directory/log" | tail -n 20; grep oom_kill\  "$memory_group/memory.oom_control"; }
+trap 'status=$?; set +e; ((status == 0)) || { grep -av "slow statement" "$directory/log" | tail -n 40; grep oom_kill\  "$memory_group/memory.oom_control"; } >&2
   kill -KILL $server_pid $source_pid 2>/dev/null || true; wait 2>/dev/null; umount "$directory/disk"; losetup --detach "$device"; rmdir "$disk_group" "$memory_group"; rm -r "$directory"' EXIT
 (run_server) >>"$directory/log" 2>&1 &
 server_pid=$!
