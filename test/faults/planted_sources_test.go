@@ -15,7 +15,7 @@ import (
 // One binary has all of these bugs, so each test must fail with the symptom of its own.
 func TestPlantedBugsOfOtherSources(t *testing.T) {
 	useMutatedBinary(t,
-		mutation{"internal/migration/reverse/replayer.go", "r.partCount <= r.position.PartCount {", "false {"},
+		mutation{"internal/migration/reverse/replayer.go", "case r.partCount == r.position.PartCount:", "case false:"},
 		mutation{"internal/migration/reverse/mariadb.go", "if r.position, err = sessionConn.ReadClusterPosition(ctx, r.clusterUUID); err != nil {",
 			`_ = sessionConn.Execute(ctx, "SET GLOBAL gtid_strict_mode = OFF"); if r.position, err = sessionConn.ReadClusterPosition(ctx, r.clusterUUID); err != nil {`},
 		mutation{"internal/migration/fence/mariadb.go", "err := session.revokeExemptions(ctx, current); err != nil", "err := session.endSessionsAndWait(ctx); err != nil"},

@@ -172,6 +172,19 @@ func TestMariaDBGetsStatementsOutsideTransactionsOnceAfterALeaderCrash(t *testin
 	k.requireRecopiedAfterRollback()
 }
 
+// MariaDB logs the first rows of a statement outside InnoDB under its GTID, although the statement fails.
+func TestMariaDBRollbackRefusesAPartlyAppliedStatement(t *testing.T) {
+	k, _ := startMariaDBTakeover(t, 1)
+	k.createLedger()
+	clustertest.Execute(t, k.openSession(k.source), "SET max_heap_table_size = 16384", "CREATE TABLE cache (id INT PRIMARY KEY, note CHAR(200)) ENGINE = MEMORY")
+	k.followAsMigrationAccount()
+	k.RunCLI(mariaDBReversibleCutover...)
+	clustertest.Execute(t, k.connect(k.Leader()), "INSERT INTO cache WITH RECURSIVE ids (id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 300) SELECT id, '' FROM ids")
+	k.waitForReverseCatchUp()
+	k.requireRejection("`shop`.`cache`", "migrate", "rollback")
+	k.requireOnlyClusterWritable()
+}
+
 func TestMariaDBRollbackRefusesASourceWithOtherRows(t *testing.T) {
 	k, server := startMariaDBTakeover(t, 1)
 	k.createLedger()

@@ -22,6 +22,8 @@ import (
 	"github.com/transload/transload/internal/mysql/binlog"
 	"github.com/transload/transload/internal/mysql/gtid"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/store/comparisonstate"
+	"github.com/transload/transload/internal/store/logentry"
 )
 
 // MariaDB follows a server by GTID only if that announces version 10, and repeats transactions after a crash otherwise.
@@ -127,6 +129,7 @@ func (s *Stream) startReplayer(ctx context.Context, conn *source.Conn) error {
 // connectReplayer returns a replayer whose position includes the cluster's transactions from before the cutover.
 func (s *Stream) connectReplayer(ctx context.Context, sessionConn *source.Conn, current state.Record) (_ *replayer, err error) {
 	r := &replayer{clusterUUID: s.store.Machine.State().ServerUUID, isTransactional: map[ddl.Name]bool{}, onCommit: func() { s.replay.failure.Store(nil) }}
+	r.requestComparison = s.requestComparison
 	var packetSize int64
 	connect := func(ctx context.Context, lockName string) (conn *source.Conn, err error) {
 		conn, packetSize, err = connectWithPacketSize(ctx, current.Source, s.replay.packetSize.Load())
@@ -167,6 +170,16 @@ func (s *Stream) connectReplayer(ctx context.Context, sessionConn *source.Conn, 
 	}
 	r.lastCompleteNumber = final.Union(current.Reverse.Skipped).FilterByUUID(r.clusterUUID).Count()
 	return r, r.commitBatch(ctx)
+}
+
+// requestComparison does nothing if the cluster has no such table any more, because its DDL has made a request.
+func (s *Stream) requestComparison(ctx context.Context, name ddl.Name) error {
+	table := s.store.Machine.State().Catalog.Table(name.Database, name.Name)
+	if table == nil {
+		return nil
+	}
+	request := comparisonstate.Request{Reason: "an interrupted write to the old source's table outside InnoDB", IsNontransactional: true}
+	return s.store.Epoch.Commit(ctx, &logentry.Transaction{Records: []logentry.RecordWrite{comparisonstate.RequestComparison(table, request)}})
 }
 
 // connectWithPacketSize returns a session and its max_allowed_packet, which is at least minimumSize. A session gets the global value.

@@ -1,6 +1,7 @@
 package reverse
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -38,6 +39,8 @@ type replayer struct {
 	fitPacket func(size int) error
 	// onCommit follows each change of position.
 	onCommit func()
+	// requestComparison makes a rollback wait for a comparison of the rows of a table.
+	requestComparison func(context.Context, ddl.Name) error
 
 	formatDescription []byte
 	position          binlog.ClusterPosition
@@ -118,16 +121,20 @@ func (r *replayer) executePart(ctx context.Context, step binlog.ReplayStep) (err
 	if err := r.commitBatch(ctx); err != nil {
 		return err
 	}
-	if r.partCount++; r.partCount <= r.position.PartCount {
+	switch r.partCount++; {
+	case r.partCount < r.position.PartCount:
 		return nil
-	} else if r.partCount > binlog.MaxClusterPartCount {
+	case r.partCount == r.position.PartCount: // The source also logs an event that has failed after some of its rows.
+		return r.requestComparison(ctx, ddl.Name{Database: step.Table.Database, Name: step.Table.Name})
+	case r.partCount > binlog.MaxClusterPartCount:
 		return fmt.Errorf("transaction %d has more than %d rows events outside InnoDB", step.Number, binlog.MaxClusterPartCount)
 	}
 	if r.directConn == nil {
 		if r.directConn, err = r.connectDirect(ctx); err != nil {
 			return err
 		}
-		if err := r.executeEvents(ctx, r.directConn, r.formatDescription); err != nil {
+		// A successor that has ended conn before directConn had its lock may have applied this event.
+		if err := cmp.Or(r.conn.Execute(ctx, "DO 0"), r.executeEvents(ctx, r.directConn, r.formatDescription)); err != nil {
 			return err
 		}
 	}
