@@ -8,9 +8,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration"
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/clustertest"
@@ -92,4 +94,26 @@ func TestFinishSavesEveryRowThatWasOverwrittenUnderLoad(t *testing.T) {
 		}
 		require.Equal(t, strconv.Itoa(rowCount), queryValue(t, k.source, "SELECT COUNT(note) FROM ("+strings.Join(notes, " UNION ALL ")+") AS kept"))
 	})
+}
+
+func TestFinishWaitsForTheOverwriteCheckOfANewLeader(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE items (id INT PRIMARY KEY, amount INT NOT NULL DEFAULT 0, note VARCHAR(20))", "INSERT INTO items (id) VALUES (1)")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	k.armFailpoint("completed-before-session", failpoint.WaitAction)
+	clustertest.Restart(t, k.Leader())
+	k.waitForFailpoint("completed-before-session")
+	k.executeUnlogged("UPDATE items SET note = 'own'")
+	k.execute("STOP REPLICA IO_THREAD FOR CHANNEL 'transload'", "START REPLICA IO_THREAD FOR CHANNEL 'transload'")
+	clustertest.Execute(t, k.connect(k.Leader()), "UPDATE items SET amount = 1")
+	k.waitForCondition(k.source, "COUNT(note) = 0 FROM items")
+	wait := k.startCLI("migrate", "finish", "--keep-source-readable")
+	time.Sleep(3 * time.Second) // A slow link, or the fence of many tables, delays the session beyond suspicionInterval.
+	k.disarmFailpoint("completed-before-session" + failpoint.WaitingSuffix)
+	output, err := wait()
+	require.NoError(t, err, output)
+	savedTables := k.Status().Migration.SavedTables
+	require.Len(t, savedTables, 1)
+	require.Equal(t, "own", queryValue(t, k.source, "SELECT note FROM "+savedTables[0].SavedName))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/transload/transload/internal/base/failpoint"
 	"github.com/transload/transload/internal/migration/fence"
 	"github.com/transload/transload/internal/migration/maintenance"
 	"github.com/transload/transload/internal/migration/state"
@@ -21,6 +22,7 @@ func (c *Coordinator) runCompletedPhase(ctx context.Context, current state.Recor
 			return err
 		}
 	}
+	failpoint.Trigger("completed-before-session")
 	startContext, cancel := context.WithTimeout(ctx, fence.StepTimeout)
 	defer cancel()
 	session, err := fence.OpenSession(startContext, c.store, current)

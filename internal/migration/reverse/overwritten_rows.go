@@ -31,6 +31,8 @@ const (
 	overwriteRecordInterval = time.Minute
 	// imageStreamTimeout closes streams that are not read, and ends the attempts to get a transaction from them.
 	imageStreamTimeout = 15 * time.Second
+	// maxFinalSessionWait exceeds the start of a session, which has two steps.
+	maxFinalSessionWait = 3 * fence.StepTimeout
 	// maxSavedBatchSize bounds the statements of one save, unless a single row is larger.
 	maxSavedBatchSize = 256 << 10
 )
@@ -353,8 +355,12 @@ func (s *Stream) RunAfterOverwriteCheck(ctx context.Context, checked state.Recor
 	if checked.Phase != state.PhaseCompleted || checked.Reverse == nil || checked.Reverse.IsUnlogged || checked.IsDetached || checked.Attempt != nil {
 		return nil, commit()
 	}
-	sessionWait, cancel := context.WithTimeout(ctx, generic.IfElse(checked.Reverse.Overwrites.IsActive, fence.StepTimeout, suspicionInterval))
+	// Only a session that has failed ends the wait early. That of a new leader may still be starting, and has not looked for such rows yet.
+	earliestEndTime := time.Now().Add(generic.IfElse(checked.Reverse.Overwrites.IsActive, fence.StepTimeout, suspicionInterval))
+	sessionWait, cancel := context.WithTimeout(ctx, maxFinalSessionWait)
 	defer cancel()
+	sessionWait, cancelOnFailure := poll.CancelWhen(sessionWait, ErrApplierFailed, func() bool { return !s.isFollowing() && time.Now().After(earliestEndTime) })
+	defer cancelOnFailure()
 	var checkError, commitError error
 	waitError := s.runOnReverseSession(sessionWait, func(sessionContext context.Context, session fence.Session) error {
 		stepContext, cancel := context.WithCancel(sessionContext)
@@ -370,7 +376,7 @@ func (s *Stream) RunAfterOverwriteCheck(ctx context.Context, checked state.Recor
 		return nil, commitError
 	case ctx.Err() != nil || checkError != nil && !source.IsRejection(checkError):
 		return nil, fmt.Errorf("cannot finish: the check for rows that the reverse stream has overwritten was interrupted; repeat the command: %w", cause)
-	case checked.Reverse.Overwrites.IsActive || checkError != nil:
+	default:
 		warnings = []string{"warning: the reverse stream may have overwritten rows that only the old source had; they remain in its binlog, " +
 			"which cannot be read: " + state.DescribeError(cause)}
 	}
