@@ -28,6 +28,7 @@ func TestLookupsByKeyEqualFullScans(t *testing.T) {
 		"a = ?", "a = ? AND b = ?", "a = ? AND b = ? AND ? = c", "b = ?", "v = ?", "c > ?", "a = c", "a <=> ?", "a IN (?, ?, ?)", "b IN (?, ?)", "c IN (?, ?, ?)",
 		"a IN (?, v)", "(a, b) IN ((?, ?), (?, ?))", "(a, b, c) IN ((?, ?, ?), (?, ?, ?))", "(a, c) IN ((?, ?), (?, ?))", "(a = ? OR a = ? AND b = ?)",
 		"(a = ? AND v = ? OR a = ?)", "(a = ? AND b = c OR a = ?)", "(b = ? OR b = ? AND c = ?)",
+		"a BETWEEN ? AND ?", "a < ?", "? <= a", "a > c", "? BETWEEN a AND b", "a = ? AND b >= ?", "a = ? AND b BETWEEN ? AND ?", "a = ? AND b < ? AND c > ?", "a = ? AND b = ? AND c <= ?",
 	}
 	statements := []string{
 		"SELECT v, a + 1 FROM %s WHERE %s ORDER BY a, b, c", "SELECT COUNT(*), SUM(b), MAX(c) FROM %s WHERE %s", "SELECT SUM(v) FROM %s WHERE %s FOR UPDATE",

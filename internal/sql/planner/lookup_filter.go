@@ -1,13 +1,15 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/executor/keyrange"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
 )
 
-// findFilterAfterLookup returns executor.Scan.AfterLookup, which omits the equalities of integers that the spans enforce.
+// findFilterAfterLookup returns executor.Scan.AfterLookup, which omits the comparisons of integers that the spans enforce.
 // conditions are those of scan before their compilation.
 func (r *restriction) findFilterAfterLookup(scan *executor.Scan, conditions []plan.Expression) *executor.RowFilter {
 	if len(scan.Passes) != 1 || len(scan.Conditions) != len(conditions) || r.readsComputedColumn() {
@@ -33,9 +35,12 @@ func countTerms(conjunction *keyrange.Conjunction) (count int) {
 	return count
 }
 
-// isIntegerLookup reports whether condition consists of equalities of integers, each of which is a term.
+// isIntegerLookup reports whether condition is a range or consists of equalities, and each of its comparisons is of integers and a term.
 func (r *restriction) isIntegerLookup(condition plan.Expression) bool {
 	count, ok := countIntegerEqualities(condition)
+	if call, isCall := condition.(*expression.Call); isCall && slices.Contains([]string{"<", "<=", ">", ">=", "between"}, call.Name) {
+		count, ok = len(call.Operands())-1, isTrueForAll(call.Operands(), isPlainInteger)
+	}
 	if !ok {
 		return false
 	}

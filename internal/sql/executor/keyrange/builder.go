@@ -18,7 +18,7 @@ type Builder struct {
 	Index    *catalog.Index
 	Operands expression.Row
 	Buffers  Buffers
-	// IsExact is true if the last Build has made each term an equality in a span.
+	// IsExact is true if the last Build has made each term an equality in a span, or an exact bound of an integer part.
 	IsExact bool
 	// hasAlternatives is true if the condition has a list or disjunction.
 	hasAlternatives bool
@@ -37,8 +37,32 @@ func (b *Builder) Build(dst []Span, condition *Conjunction, prefix ...rowcodec.V
 	}
 	if b.hasAlternatives { // They may restrict the same parts as the terms.
 		values = prefix
+	} else {
+		boundCount := b.countExactBounds(condition.Terms, len(values))
+		b.IsExact = boundCount > 0 && boundCount+len(values)-len(prefix) == len(condition.Terms)
 	}
 	return append(dst, b.buildPart(condition, b.newPointSpan(values))...)
+}
+
+// countExactBounds counts the inequalities of integers among terms whose spans on the part at partIndex have exactly their rows.
+func (b *Builder) countExactBounds(terms []Term, partIndex int) (count int) {
+	if partIndex == len(b.Index.Parts) {
+		return 0
+	}
+	column := b.Index.Parts[partIndex].Column
+	for i := range terms {
+		term := &terms[i]
+		if term.ColumnIndex != column || term.Comparison.Swap() == term.Comparison || !b.Table.Columns[column].Type.Kind.IsInteger() {
+			continue
+		}
+		switch operand := b.Operands[term.Operand]; operand.(type) {
+		case int64, uint64:
+			if _, isFound := term.Comparator.FindBound(b.Context, nil, &b.Table.Columns[column].Type, operand); isFound {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // intersectTerms keeps the parts of spans that satisfy at least one of terms.
