@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"errors"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +18,9 @@ import (
 	"github.com/transload/transload/internal/mysql/sqlclient"
 	"github.com/transload/transload/internal/testenv/workload"
 )
+
+// clientGarbagePercent makes collections rare in the process of the clients and the relays, since each adds to the measured latencies.
+const clientGarbagePercent = 1000
 
 type sustainedSettings struct {
 	writeRate, readRate, connectionCount int
@@ -57,6 +61,7 @@ func (w *sustainedWorkload) run(ctx context.Context, endpoints []sqlclient.Endpo
 		// Only the primary of a peer has linearizable reads.
 		endpoints = endpoints[:1]
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(clientGarbagePercent))
 	var mutex sync.Mutex
 	var readLatencies []time.Duration
 	var mismatch error
