@@ -34,6 +34,8 @@ var galeraOptions = []string{
 	"--innodb-flush-log-at-trx-commit=1", "--innodb-doublewrite=ON", "--innodb-flush-method=O_DIRECT",
 	"--innodb-io-capacity=2000", "--innodb-io-capacity-max=20000", "--innodb-autoinc-lock-mode=2", "--innodb-buffer-pool-dump-pct=100",
 	"--binlog-format=ROW", "--wsrep-on=ON", "--wsrep-slave-threads=16",
+	// One node takes the writes. With its default step of AUTO_INCREMENT, a range of sysbench would have a fraction of its rows.
+	"--wsrep-auto-increment-control=OFF",
 }
 
 // galeraTarget is a MariaDB Galera cluster. It serves only the traffic measures, so the embedded target is nil.
