@@ -29,7 +29,7 @@ type Table struct {
 	// Indexes are the secondary indexes that have entries. Writers maintain all of them. A table
 	// with an IndexRowID has one IndexRowHash here, which users do not see.
 	Indexes []*Index `json:",omitempty"`
-	// DeclaredIndexes have a definition but no entries: FULLTEXT, SPATIAL, and functional indexes with a part that has
+	// DeclaredIndexes have a definition but no entries: SPATIAL, some FULLTEXT, and functional indexes with a part that has
 	// neither a Function nor a Key.
 	DeclaredIndexes []*Index      `json:",omitempty"`
 	ForeignKeys     []*ForeignKey `json:",omitempty"`
@@ -151,11 +151,31 @@ type Index struct {
 	MayBeAbsentOnSource bool `json:",omitempty"`
 	// IsForPartitions marks the hidden index on the partitioning column, which finds the rows of a partition.
 	IsForPartitions bool `json:",omitempty"`
+	// Words is set in an IndexFullText that has entries.
+	Words WordRules `json:",omitzero"`
 	// UsingBTree, KeyBlockSize and Parser only affect SHOW CREATE TABLE.
 	UsingBTree   bool   `json:",omitempty"`
 	KeyBlockSize int    `json:",omitempty"`
 	Parser       string `json:",omitempty"`
 }
+
+// WordRules select the words that a FULLTEXT index has.
+type WordRules struct {
+	// MinLength and MaxLength count characters, and are inclusive.
+	MinLength, MaxLength int
+	Stopwords            StopwordList
+}
+
+// StopwordList names the words that are never indexed. The values are stored.
+type StopwordList uint8
+
+// The lists of stopwords. No index has entries with StopwordsUnknown, which stands for a list of the user.
+const (
+	StopwordsNone StopwordList = iota
+	StopwordsInnoDB
+	StopwordsMyISAM
+	StopwordsUnknown
+)
 
 // IndexPart is one column of an index.
 type IndexPart struct {

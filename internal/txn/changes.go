@@ -138,23 +138,26 @@ func (c *changeSet) replaceEntries(indexes []tableIndex, tableID uint32, key, ol
 		if target.table.ID != tableID {
 			continue
 		}
-		if oldRow != nil {
-			entryKey, _ := target.encodeEntry(key, oldRow)
-			c.store.removeChange(entryKey)
+		for _, entry := range target.encodeEntries(key, oldRow) {
+			c.store.removeChange(entry.Key)
 		}
-		if newRow != nil {
-			c.store.setChange(target.encodeEntry(key, newRow))
+		for _, entry := range target.encodeEntries(key, newRow) {
+			c.store.setChange(entry.Key, entry.Value)
 		}
 	}
 }
 
-func (i tableIndex) encodeEntry(primaryKey, encoded []byte) (key, value []byte) {
+// encodeEntries returns none if encoded is nil.
+func (i tableIndex) encodeEntries(primaryKey, encoded []byte) []rowcodec.Entry {
+	if encoded == nil {
+		return nil
+	}
 	var buffer [32]rowcodec.Value
 	row, err := rowcodec.DecodeRow(buffer[:0], i.table, encoded)
 	if err != nil {
 		panic("txn: a row that the transaction encoded does not decode: " + err.Error())
 	}
-	return rowcodec.AppendIndexEntry(nil, i.table, i.index, row, primaryKey)
+	return new(rowcodec.EntryEncoder).Encode(i.table, i.index, row, primaryKey)
 }
 
 // freeze returns a copy of the map that has the entries of index and that later changes do not affect.

@@ -2,8 +2,10 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/transload/transload/internal/store/storage"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // A cursor hides the stored entries of the rows that its transaction has changed, and merges in the entries that those rows have now.
@@ -44,8 +46,7 @@ func (c *Cursor) isEntryHidden() bool {
 	if !isChanged || row == nil || c.isPrimary {
 		return isChanged && row == nil
 	}
-	currentEntry, _ := tableIndex{c.table, c.index}.encodeEntry(c.primaryKey, row)
-	return !bytes.Equal(currentEntry, c.iterator.Key())
+	return !slices.ContainsFunc(tableIndex{c.table, c.index}.encodeEntries(c.primaryKey, row), func(entry rowcodec.Entry) bool { return bytes.Equal(entry.Key, c.iterator.Key()) })
 }
 
 // isFirstLockOfValue reports whether granted, for key of a unique value, shows that the transaction has not written that value yet.

@@ -64,8 +64,9 @@ func (t *TemporaryTable) getSize(key, encoded []byte) int64 {
 	size := len(key) + len(encoded) + temporaryEntryOverhead
 	for _, index := range t.definition.Indexes {
 		if index.Kind != catalog.IndexRowHash {
-			entryKey, entryValue := tableIndex{t.definition, index}.encodeEntry(key, encoded)
-			size += len(entryKey) + len(entryValue) + temporaryEntryOverhead
+			for _, entry := range (tableIndex{t.definition, index}).encodeEntries(key, encoded) {
+				size += len(entry.Key) + len(entry.Value) + temporaryEntryOverhead
+			}
 		}
 	}
 	return int64(size)
@@ -186,12 +187,11 @@ func (t *TemporaryTable) replaceRow(oldKey, before, newKey, after []byte) {
 	for _, index := range t.definition.Indexes {
 		// The hash index serves only the change stream.
 		if target := (tableIndex{t.definition, index}); index.Kind != catalog.IndexRowHash {
-			if before != nil {
-				entryKey, _ := target.encodeEntry(oldKey, before)
-				t.entries.removeChange(entryKey)
+			for _, entry := range target.encodeEntries(oldKey, before) {
+				t.entries.removeChange(entry.Key)
 			}
-			if after != nil {
-				t.entries.setChange(target.encodeEntry(newKey, after))
+			for _, entry := range target.encodeEntries(newKey, after) {
+				t.entries.setChange(entry.Key, entry.Value)
 			}
 		}
 	}

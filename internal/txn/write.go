@@ -315,6 +315,10 @@ func (w *rowWrite) listNewEntries() (keys []string, size int) {
 		if !hasNewKey && rowcodec.EqualParts(index, w.before, w.after) {
 			continue
 		}
+		if index.Kind == catalog.IndexFullText { // Its entries are never locked.
+			size += w.measureEntries(index)
+			continue
+		}
 		if buffer = slices.Grow(buffer[:0], 128); w.before != nil {
 			buffer, _ = rowcodec.AppendIndexEntry(buffer[:0], table, index, w.before, w.oldKey)
 			size += len(buffer) + changeOverhead
@@ -326,6 +330,18 @@ func (w *rowWrite) listNewEntries() (keys []string, size int) {
 		}
 	}
 	return keys, size
+}
+
+// measureEntries returns the size of the entries of both versions of the row in index.
+func (w *rowWrite) measureEntries(index *catalog.Index) (size int) {
+	var encoder rowcodec.EntryEncoder
+	for _, entry := range encoder.Encode(w.state.table, index, w.before, w.oldKey) {
+		size += len(entry.Key) + changeOverhead
+	}
+	for _, entry := range encoder.Encode(w.state.table, index, w.after, w.newKey) {
+		size += len(entry.Key) + changeOverhead
+	}
+	return size
 }
 
 // checkUniqueness locks the new primary key and the new values of unique indexes, and checks that no

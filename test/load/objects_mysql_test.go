@@ -150,7 +150,7 @@ func testPreflightNamesEachProblem(f *fixture) {
 	report, _ = run(preflight.Options{})
 	require.InEpsilon(f.t, 5e6, report.EstimatedBytes, 0.5, "size of a table whose statistics are stale")
 
-	f.execute("CREATE TABLE plain (a INT NOT NULL) ENGINE=CSV", "CREATE TABLE words (a TEXT, FULLTEXT (a))", "CREATE TABLE thai (a CHAR(1) CHARACTER SET tis620)",
+	f.execute("CREATE TABLE plain (a INT NOT NULL) ENGINE=CSV", "CREATE TABLE words (a TEXT, FULLTEXT (a) WITH PARSER ngram)", "CREATE TABLE thai (a CHAR(1) CHARACTER SET tis620)",
 		"CREATE DATABASE elsewhere", "CREATE TABLE elsewhere.parent (id INT PRIMARY KEY)",
 		"CREATE TABLE child (id INT, FOREIGN KEY (id) REFERENCES elsewhere.parent (id) ON DELETE CASCADE)",
 		"CREATE USER certified REQUIRE SUBJECT '/CN=x'", "CREATE USER named@'app.example'",

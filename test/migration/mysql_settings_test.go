@@ -59,7 +59,7 @@ func TestPreflightNamesDefinitionsThatCannotRun(t *testing.T) {
 		"CREATE TRIGGER locate BEFORE INSERT ON notes FOR EACH ROW SET NEW.body = ST_ASGEOJSON(POINT(1, 2))",
 		"CREATE TRIGGER mirror AFTER DELETE ON notes FOR EACH ROW DELETE IGNORE FROM shapes WHERE id <=> ABS(OLD.id)",
 		"CREATE PROCEDURE remind(day DATETIME(3)) INSERT INTO notes (id, body) VALUES (1, DATE_ADD(day, INTERVAL 1 DAY))",
-		"CREATE VIEW matches AS SELECT id FROM notes WHERE MATCH (body) AGAINST ('word')",
+		"CREATE VIEW matches AS SELECT id FROM notes WHERE MATCH (body) AGAINST ('word' WITH QUERY EXPANSION)",
 		"CREATE VIEW sizes AS SELECT size FROM notes",
 		"CREATE PROCEDURE plot() SELECT ST_ASGEOJSON(POINT(1, 2))",
 		"CREATE PROCEDURE stage() CREATE TEMPORARY TABLE staged (id INT)")

@@ -71,7 +71,8 @@ type chunk struct {
 	// Row IDs from nextRowID up to rowIDLimit are allocated to this chunk.
 	nextRowID, rowIDLimit uint64
 
-	rowIDKey, encodedRow, indexEntry []byte
+	rowIDKey, encodedRow []byte
+	entryEncoder         rowcodec.EntryEncoder
 }
 
 // newChunk returns an empty chunk, which the caller must close. isSorted promises ascending keys.
@@ -136,10 +137,10 @@ func (c *chunk) addPair(pair scan.RowPair) error {
 		}
 	}
 	for _, index := range c.table.Indexes {
-		var value []byte
-		c.indexEntry, value = rowcodec.AppendIndexEntry(c.indexEntry[:0], c.table, index, row, key)
-		if err := c.addWrite(logentry.Write{Key: c.indexEntry, Value: value}); err != nil {
-			return err
+		for _, entry := range c.entryEncoder.Encode(c.table, index, row, key) {
+			if err := c.addWrite(logentry.Write{Key: entry.Key, Value: entry.Value}); err != nil {
+				return err
+			}
 		}
 	}
 	if columnIndex := c.autoIncrementColumn; columnIndex >= 0 {

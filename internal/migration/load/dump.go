@@ -18,6 +18,7 @@ import (
 	"github.com/transload/transload/internal/migration/source"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/ddl"
+	"github.com/transload/transload/internal/sql/schemachange"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
 )
@@ -97,7 +98,7 @@ func (l *loader) startDump(ctx context.Context, conn *source.Conn) error {
 	if err != nil {
 		return err
 	}
-	plan := PlanSchema(emptied, schema)
+	plan := l.planStoredSchema(emptied, schema)
 	if len(plan.Failures) > 0 {
 		return fmt.Errorf("create %s: %w", plan.Failures[0].Definition.Describe(), plan.Failures[0].Err)
 	}
@@ -125,6 +126,7 @@ func (h *dumpHandler) ExecuteDDL(ctx context.Context, statement dump.Statement) 
 	}
 	// Views and stored programs only let the stream's DDL find them; the source's definitions replace them.
 	session := ddl.Session{Database: statement.Database, SQLMode: statement.SQLMode, StatementSettings: catalog.StatementSettings{DisableForeignKeyChecks: true}, Origin: ddl.OriginDefinition}
+	session.FullText = schemachange.GetStoredFullTextSettings(l.epoch)
 	session.NameCase = l.epoch.State().Catalog.NameCase
 	session.Database = session.NameCase.FoldName(session.Database)
 	classification, err := ddl.Classify(session, statement.SQL)

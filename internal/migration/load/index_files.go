@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -236,7 +237,7 @@ func (s *entrySorter) addRowFile(tables map[uint32]*catalog.Table, path string) 
 	defer s.sortEntries()
 	var table *catalog.Table
 	var row rowcodec.Row
-	var entry, value []byte
+	var encoder rowcodec.EntryEncoder
 	return storage.VisitTables(vfs.Default, []string{path}, nil, nil, func(key, encoded []byte) (err error) {
 		// An index of a large cell gets other entries than the leader's, which then sends its file.
 		if key[0] == storage.LargeCellByte {
@@ -253,8 +254,9 @@ func (s *entrySorter) addRowFile(tables map[uint32]*catalog.Table, path string) 
 		}
 		row, err = rowcodec.DecodeRow(row, table, encoded)
 		for i := 0; i < len(table.Indexes) && err == nil; i++ {
-			entry, value = rowcodec.AppendIndexEntry(entry[:0], table, table.Indexes[i], row, key)
-			err = s.addEntry(entry, value)
+			for _, entry := range encoder.Encode(table, table.Indexes[i], row, key) {
+				err = cmp.Or(err, s.addEntry(entry.Key, entry.Value))
+			}
 		}
 		return err
 	})

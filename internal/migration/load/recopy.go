@@ -88,7 +88,7 @@ func (l *loader) planRedefinition(ctx context.Context, conn *source.Conn, snapsh
 	if err := snapshot.Connections[0].ProbeHiddenDefaults(ctx, schema); err != nil {
 		return nil, err
 	}
-	plan := PlanSchema(base, schema)
+	plan := l.planStoredSchema(base, schema)
 	for _, view := range views {
 		if err := plan.replaceView(ctx, snapshot, view); err != nil {
 			return nil, err

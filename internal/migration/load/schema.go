@@ -17,6 +17,7 @@ import (
 	"github.com/transload/transload/internal/store/comparisonstate"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/types/fulltext"
 )
 
 // SchemaPlan is a catalog with the objects of a source.
@@ -25,6 +26,8 @@ type SchemaPlan struct {
 	Counters []logentry.CounterAdvance
 	// Failures are the objects that could not be created.
 	Failures []DefinitionFailure
+	// fullText is ddl.Session.FullText.
+	fullText *fulltext.Settings
 }
 
 // DefinitionFailure is an object that the cluster cannot hold, and the reason.
@@ -35,7 +38,16 @@ type DefinitionFailure struct {
 
 // PlanSchema adds to base the objects of schema that it lacks. The databases always take the source's definition.
 func PlanSchema(base *catalog.Catalog, schema *source.Schema) *SchemaPlan {
-	plan := &SchemaPlan{Catalog: base}
+	return planSchema(base, schema, &fulltext.DefaultSettings)
+}
+
+// planStoredSchema is PlanSchema for a catalog that all members of the cluster of l must support.
+func (l *loader) planStoredSchema(base *catalog.Catalog, schema *source.Schema) *SchemaPlan {
+	return planSchema(base, schema, schemachange.GetStoredFullTextSettings(l.epoch))
+}
+
+func planSchema(base *catalog.Catalog, schema *source.Schema, fullText *fulltext.Settings) *SchemaPlan {
+	plan := &SchemaPlan{Catalog: base, fullText: fullText}
 	definitions := slices.DeleteFunc(slices.Clone(schema.Definitions), func(definition source.Definition) bool {
 		return definition.Kind != source.KindDatabase && definition.ExistsIn(base)
 	})
@@ -69,7 +81,7 @@ func (p *SchemaPlan) addTables(definitions []source.Definition) {
 		if database := p.Catalog.Database(definition.Database); database != nil {
 			isolated.PutDatabases = []*catalog.Database{database}
 		}
-		single := &SchemaPlan{}
+		single := &SchemaPlan{fullText: p.fullText}
 		var err error
 		if single.Catalog, err = catalog.New().Apply(isolated); err == nil {
 			err = single.add(definition)
@@ -96,7 +108,7 @@ func (p *SchemaPlan) add(definition source.Definition) error {
 	session := ddl.Session{
 		Database: definition.Database, SQLMode: definition.SQLMode, StatementSettings: catalog.StatementSettings{DisableForeignKeyChecks: true}, Origin: ddl.OriginDefinition,
 		HiddenDefaults: definition.HiddenDefaults, KeyTypes: definition.KeyTypes,
-		ServerVersion: definition.ServerVersion, TimeZoneName: definition.TimeZone,
+		ServerVersion: definition.ServerVersion, TimeZoneName: definition.TimeZone, FullText: p.fullText,
 	}
 	if definition.Collation != "" {
 		var isSupported bool
@@ -237,7 +249,15 @@ func (l *loader) createSchema(ctx context.Context, conn, sourceConn *source.Conn
 	if err != nil {
 		return err
 	}
-	plan := PlanSchema(base, schema)
+	fullText := schemachange.GetStoredFullTextSettings(l.epoch)
+	if fullText != nil { // The cluster gets the source's settings only after its definitions.
+		globals, err := conn.ReadSettings(ctx)
+		if err != nil {
+			return err
+		}
+		*fullText = fulltext.ParseSettings(globals)
+	}
+	plan := planSchema(base, schema, fullText)
 	if len(plan.Failures) > 0 {
 		failure := plan.Failures[0]
 		return fmt.Errorf("create %s: %w; `transload migrate check` lists every such object", failure.Definition.Describe(), failure.Err)

@@ -142,7 +142,7 @@ func (c *checker) checkTable(table *catalog.Table, summary source.TableSummary) 
 		name := "index " + catalog.QuoteIdentifier(index.Name)
 		switch index.Kind {
 		case catalog.IndexFullText:
-			c.addWarning(subject, name+" is FULLTEXT; the cluster keeps its definition and refuses MATCH ... AGAINST", "move such queries elsewhere before the cutover")
+			c.addWarning(subject, name+" is FULLTEXT with a parser or character set that the cluster cannot search; it keeps the definition and refuses MATCH ... AGAINST", "move such queries elsewhere before the cutover")
 		default:
 			c.addWarning(subject, name+" is spatial or functional; the cluster keeps its definition, and queries scan the table instead",
 				"index a generated column if a query depends on it")

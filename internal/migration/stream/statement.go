@@ -292,6 +292,7 @@ func (r *resolver) removeImplicitDefaults(statement *statement.Classified, chang
 
 func (r *resolver) planDDL(ctx context.Context, id gtid.GTID, classified *statement.Classified) (session ddl.Session, result *ddl.Result, err error) {
 	session = classified.Session
+	session.FullText = schemachange.GetStoredFullTextSettings(r.epoch)
 	// Only a statement on tables or views can name both migrated objects and others.
 	if classified.Classification.NamesTables() {
 		session.Includes = r.options.IncludesTable

@@ -47,7 +47,7 @@ func (r *resolver) recordOptimizedTable(ctx context.Context, classified *stateme
 	if r.rows.unconfirmed == nil || table == nil || table.IsInvalid() {
 		return nil
 	}
-	isCopied := slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool { return index.Kind == catalog.IndexFullText })
+	isCopied := slices.ContainsFunc(table.ListUserIndexes(), func(index *catalog.Index) bool { return index.Kind == catalog.IndexFullText })
 	hasStoredColumn := slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return column.Generated != nil && column.Generated.Stored })
 	if isCopied && hasStoredColumn || classified.TimeZone != "" && statement.MayStoreLocalTimes(table) {
 		return newReplayFailure(table, errors.New("OPTIMIZE TABLE may have computed its stored columns again, under settings of its own"))

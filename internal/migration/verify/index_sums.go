@@ -78,14 +78,15 @@ func hashIndexEntry(key, value []byte) uint64 {
 
 func newRowSummer(table *catalog.Table) entrySummer {
 	var row rowcodec.Row
-	var entryKey, entryValue []byte
+	var encoder rowcodec.EntryEncoder
 	return func(balances []uint64, key, value []byte) (err error) {
 		if row, err = rowcodec.DecodeRow(row, table, value); err != nil {
 			return err
 		}
 		for ordinal, index := range table.Indexes {
-			entryKey, entryValue = rowcodec.AppendIndexEntry(entryKey[:0], table, index, row, key)
-			balances[ordinal] += hashIndexEntry(entryKey, entryValue)
+			for _, entry := range encoder.Encode(table, index, row, key) {
+				balances[ordinal] += hashIndexEntry(entry.Key, entry.Value)
+			}
 		}
 		return nil
 	}

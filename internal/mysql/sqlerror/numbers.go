@@ -2,6 +2,8 @@ package sqlerror
 
 // MySQL's error numbers, in ascending order.
 const (
+	FulltextTooManyWordsInPhrase                          = 191
+	FulltextTooManyNestedExpressions                      = 209
 	CannotCreateTable                                     = 1005
 	DatabaseExists                                        = 1007
 	DatabaseToDropNotFound                                = 1008
@@ -92,6 +94,7 @@ const (
 	TooManyUserConnections                                = 1203
 	LockWaitTimeout                                       = 1205
 	LockTableFull                                         = 1206
+	FulltextIndexNotFound                                 = 1191
 	WrongArguments                                        = 1210
 	Deadlock                                              = 1213
 	TableCannotHandleFulltext                             = 1214

@@ -112,7 +112,10 @@ type Operation struct {
 
 // The names of the operations that the binder or planner treats specially.
 const (
-	OperatorAnd            = "and"
+	OperatorAnd = "and"
+	// The operands of MATCH ... AGAINST are the query and then the columns.
+	OperatorNaturalMatch   = "match"
+	OperatorBooleanMatch   = "boolean match"
 	OperatorOr             = "or"
 	OperatorNot            = "not"
 	OperatorIsNull         = "isnull"

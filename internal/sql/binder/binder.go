@@ -9,6 +9,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/fulltext"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -42,6 +43,8 @@ type Relation struct {
 	// IgnoredIndexes and RecomputedColumns go into the plan.TableOptions of Table.
 	IgnoredIndexes    []string
 	RecomputedColumns []int
+	// ReadFullTextSettings is set with a Table that is not temporary.
+	ReadFullTextSettings func() fulltext.Settings
 }
 
 // Environment resolves the names that a statement does not define itself.

@@ -117,6 +117,9 @@ func (s *scope) bindOperation(e *ast.Operation) plan.Expression {
 	if e.Name == ast.OperatorAnd || e.Name == ast.OperatorOr {
 		return s.newCall(e.Name, s.bindExpressions(appendTerms(nil, e, e.Name))...)
 	}
+	if e.Name == ast.OperatorNaturalMatch || e.Name == ast.OperatorBooleanMatch {
+		return s.bindMatch(e)
+	}
 	if isRowInList(e) {
 		return s.bindRowInList(e.Operands[0], e.Operands[1:])
 	}

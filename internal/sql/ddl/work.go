@@ -183,7 +183,8 @@ func (b *tableBuilder) selectStoredIndexes() {
 		indexes = append(slices.Clone(indexes), &catalog.Index{Kind: catalog.IndexRowHash, Parts: b.selectHashedParts()})
 	}
 	for _, index := range indexes {
-		if index.Kind == catalog.IndexOrdered || index.Kind == catalog.IndexRowHash || index.Kind == catalog.IndexFunctional && b.resolveFunctionalParts(index) {
+		if index.Kind == catalog.IndexOrdered || index.Kind == catalog.IndexRowHash || index.Kind == catalog.IndexFunctional && b.resolveFunctionalParts(index) ||
+			b.assignWordRules(index) {
 			table.Indexes = append(table.Indexes, index)
 		} else {
 			table.DeclaredIndexes = append(table.DeclaredIndexes, index)
@@ -217,7 +218,7 @@ func (b *tableBuilder) selectHashedParts() []catalog.IndexPart {
 // hasSameEntries reports whether index would get exactly the entries of old, and they are known to
 // satisfy it, provided that no value changes.
 func (b *tableBuilder) hasSameEntries(old, index *catalog.Index) bool {
-	return old.Kind == index.Kind && (old.Unique || !index.Unique) && slices.EqualFunc(old.Parts, index.Parts, func(x, y catalog.IndexPart) bool {
+	return old.Kind == index.Kind && old.Words == index.Words && (old.Unique || !index.Unique) && slices.EqualFunc(old.Parts, index.Parts, func(x, y catalog.IndexPart) bool {
 		return x.Column == b.sources[y.Column] && x.PrefixLength == y.PrefixLength && x.Descending == y.Descending && x.Function == y.Function &&
 			b.hasSameComputedKey(&x, &y) && convert.KeepsKeys(&b.table.Columns[y.Column].Type, &b.old.Columns[x.Column].Type)
 	})

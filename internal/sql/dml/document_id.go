@@ -1,6 +1,8 @@
 package dml
 
 import (
+	"cmp"
+
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/rowcodec"
@@ -9,7 +11,11 @@ import (
 // checkDocumentID enforces InnoDB's rules for a column FTS_DOC_ID beside a FULLTEXT index: it is not 0, it never decreases, and it
 // grows whenever the indexed text changes. before is nil for a new row.
 func checkDocumentID(table *catalog.Table, before, after rowcodec.Row) error {
-	for _, index := range table.DeclaredIndexes {
+	return cmp.Or(checkDocumentIDForIndexes(table, table.Indexes, before, after), checkDocumentIDForIndexes(table, table.DeclaredIndexes, before, after))
+}
+
+func checkDocumentIDForIndexes(table *catalog.Table, indexes []*catalog.Index, before, after rowcodec.Row) error {
+	for _, index := range indexes {
 		if index.Kind != catalog.IndexFullText || !table.HasTransactionalEngine() {
 			continue
 		}

@@ -143,6 +143,7 @@ func (e *environment) FindRelation(name ast.Name, isInView bool) (found binder.R
 		}
 		e.addObject(found.View)
 		e.avoidStaleKeys(&found)
+		found.ReadFullTextSettings = s.engine.readFullTextSettings
 		return found, nil
 	}
 	if name.Database == "sys" && name.Name == systemtable.LockWaitsViewName {

@@ -12,6 +12,7 @@ import (
 	"github.com/transload/transload/internal/sql/ast"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/txn"
+	"github.com/transload/transload/internal/types/rowcodec"
 )
 
 // executeMaintenance reports the outcome for each table in rows, as MySQL does.
@@ -91,14 +92,23 @@ func (s *Session) checkTable(ctx *expression.Context, name ast.Name) (fault stri
 			_, _, err := s.bindDefinitionQuery(ctx, nil, "SELECT * FROM "+catalog.QuoteQualifiedName(name.Database, name.Name))
 			return err
 		}
-		rowCount, err := s.countEntries(ctx, table, table.Primary)
+		expectedCounts := map[*catalog.Index]int{}
+		var row rowcodec.Row
+		var encoder rowcodec.EntryEncoder
+		_, err = s.countEntries(ctx, table, table.Primary, func(primaryKey, encoded []byte) (err error) {
+			row, err = rowcodec.DecodeRow(row, table, encoded)
+			for i := 0; i < len(table.Indexes) && err == nil; i++ {
+				expectedCounts[table.Indexes[i]] += len(encoder.Encode(table, table.Indexes[i], row, primaryKey))
+			}
+			return err
+		})
 		for _, index := range table.Indexes {
 			if err != nil || index.IsHidden() {
 				continue
 			}
 			var entryCount int
-			if entryCount, err = s.countEntries(ctx, table, index); entryCount != rowCount {
-				fault = fmt.Sprintf("Index '%s' contains %d entries, should be %d.", index.Name, entryCount, rowCount)
+			if entryCount, err = s.countEntries(ctx, table, index, nil); entryCount != expectedCounts[index] {
+				fault = fmt.Sprintf("Index '%s' contains %d entries, should be %d.", index.Name, entryCount, expectedCounts[index])
 			}
 		}
 		return err
@@ -106,13 +116,17 @@ func (s *Session) checkTable(ctx *expression.Context, name ast.Name) (fault stri
 	return fault, err
 }
 
-func (s *Session) countEntries(ctx *expression.Context, table *catalog.Table, index *catalog.Index) (count int, err error) {
+// countEntries passes the row of each entry to visit, unless that is nil.
+func (s *Session) countEntries(ctx *expression.Context, table *catalog.Table, index *catalog.Index, visit func(primaryKey, encoded []byte) error) (count int, err error) {
 	cursor, err := s.transaction.Scan(ctx, table, index, txn.ScanOptions{})
 	if err != nil {
 		return 0, err
 	}
 	for ; err == nil && cursor.Next(ctx); count++ {
-		_, err = cursor.Row()
+		var encoded []byte
+		if encoded, err = cursor.Row(); err == nil && visit != nil {
+			err = visit(cursor.PrimaryKey(), encoded)
+		}
 	}
 	return count, cmp.Or(cursor.Close(), err)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestDefinitionCheckFindsUnsupportedStatementsInEveryPartOfAProgram(t *testing.T) {
-	const unsupported = "(SELECT MATCH (body) AGAINST ('a') FROM t)"
+	const unsupported = "(SELECT MATCH (body) AGAINST ('a' WITH QUERY EXPANSION) FROM t)"
 	server := enginetest.Start(t)
 	client := server.Connect(t)
 	client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, body TEXT)")
@@ -44,7 +44,7 @@ func TestDefinitionCheckFindsUnsupportedStatementsInEveryPartOfAProgram(t *testi
 		"CREATE TEMPORARY TABLE thai (a CHAR(1) CHARACTER SET tis620)",
 		"CREATE TEMPORARY TABLE own SELECT id FROM t; SELECT id FROM own ORDER BY CONVERT(id USING big5)",
 		"CREATE TEMPORARY TABLE scratch (id INT, body TEXT); CALL read_temporary()",
-		"SELECT MATCH (body) AGAINST ('a') FROM scratch",
+		"SELECT MATCH (body) AGAINST ('a' WITH QUERY EXPANSION) FROM scratch",
 		"PREPARE s FROM \"SELECT " + unsupported + "\"",
 		"SET @text = \"SELECT ?, " + unsupported + "\"; PREPARE s FROM @text",
 		"SET @text = \"SELECT " + unsupported + "\"; SET @text = CONCAT(@text, ' LIMIT 1'); PREPARE s FROM @text",

@@ -133,6 +133,9 @@ func ScansWholeTarget(ctx *expression.Context, operator Operator) bool {
 // hasKeyRange reports whether the first pass has a condition other than IS NOT NULL of a NOT NULL column.
 func (s *Scan) hasKeyRange() bool {
 	pass := s.Passes[0]
+	if pass.Search != nil {
+		return true
+	}
 	pass.Condition.Terms = slices.DeleteFunc(slices.Clone(pass.Condition.Terms), func(term keyrange.Term) bool {
 		return term.Comparison == keyrange.IsNotNull && !cmp.Or(pass.SearchedTable, s.Source.Table).Columns[term.ColumnIndex].Nullable
 	})

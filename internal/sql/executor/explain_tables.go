@@ -63,6 +63,8 @@ func (s *Scan) describeAccess() (accessType string, key, keyLength sqlvalue.Datu
 			}
 		}
 		switch {
+		case pass.Search != nil:
+			return "fulltext", pass.Index.Name, "0"
 		case len(s.Passes) > 1:
 			accessType = "index_merge"
 		case pass.Condition.IsEmpty() && pass.Index == s.Source.Table.Primary:

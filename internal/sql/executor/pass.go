@@ -30,6 +30,8 @@ type Pass struct {
 	SkipsFirstPart bool
 	// SpanLimit is nil to read each span to its end.
 	SpanLimit *SpanLimit
+	// Search is nil unless Index is a FULLTEXT index. It then replaces Condition.
+	Search *SearchPass
 }
 
 // SpanLimit ends a span after as many matching rows as the sum of Counts, if its keys agree in PartCount leading parts.
@@ -45,7 +47,9 @@ func (p *Pass) mayAscendInMySQL() bool {
 
 func (p *Pass) String() string {
 	description := p.Index.Name
-	if p.Condition.IsEmpty() && p.Sample == nil {
+	if p.Search != nil {
+		description += " full-text search"
+	} else if p.Condition.IsEmpty() && p.Sample == nil {
 		description += " full scan"
 	}
 	if p.IsReverse {

@@ -116,6 +116,11 @@ func (s *scanRun) runPass(ctx *expression.Context, pass *Pass) error {
 	if s.PrimaryKey != nil {
 		return s.readByPrimaryKey(ctx, []byte(ctx.Registers[s.PrimaryKey.ID].(string)))
 	}
+	if pass.Search != nil && !LocksPlainReads(ctx) {
+		return s.readMatches(ctx, pass.Search)
+	} else if pass.Search != nil { // SERIALIZABLE needs gap locks.
+		return s.runPass(ctx, &Pass{Index: s.Source.Table.Primary, Searched: s.Source.Table.Primary})
+	}
 	if s.isCovering && !pass.Coverage.Assumed.IsEmpty() {
 		spans := builder.Build(nil, &pass.Coverage.Assumed)
 		if s.isCovering = len(spans) == 1 && len(spans[0].Values) == len(pass.Coverage.Assumed.Terms); s.isCovering {

@@ -38,6 +38,8 @@ type State struct {
 // Session is implemented by the session of every context that reaches this package.
 type Session interface {
 	AccessState() *State
+	// EstimateRowCount returns the recent size of a table that is not temporary.
+	EstimateRowCount(table *catalog.Table) (uint64, error)
 	// ComputeVirtualColumn evaluates the column at position on row, in which its inputs are valid.
 	ComputeVirtualColumn(ctx *expression.Context, table *catalog.Table, columnIndex int, row rowcodec.Row) (rowcodec.Value, error)
 }

@@ -23,6 +23,8 @@ type FunctionDefinition struct {
 	IsConstantInCondition bool
 	// isCachedInCondition marks the result of CacheConditionCall.
 	isCachedInCondition bool
+	// Details is for the package that has defined the function.
+	Details any
 	// Uses is set for a stored function.
 	Uses RoutineUses
 	// Evaluate must reach the session through ctx, because sessions share plans. It may return any type that NewValue accepts.

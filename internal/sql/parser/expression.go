@@ -359,15 +359,18 @@ func (c *cursor) parseCase() ast.Expression {
 
 func (c *cursor) parseMatch() ast.Expression {
 	hasParentheses := c.Accept("(")
-	if parseList(c, c.parseColumnName); hasParentheses {
+	columns := parseList(c, func() ast.Expression { return c.parseColumnName() })
+	if hasParentheses {
 		c.Expect(")")
 	}
 	c.Expect("against", "(")
-	c.parseOperators(precedenceBitOr)
-	if !c.Accept("in", "boolean", "mode") {
-		c.Accept("in", "natural", "language", "mode")
-		c.Accept("with", "query", "expansion")
+	operands := append([]ast.Expression{c.parseOperators(precedenceBitOr)}, columns...)
+	match := newOperation(ast.OperatorNaturalMatch, operands...)
+	if c.Accept("in", "boolean", "mode") {
+		match = newOperation(ast.OperatorBooleanMatch, operands...)
+	} else if c.Accept("in", "natural", "language", "mode"); c.Accept("with", "query", "expansion") {
+		match = &ast.Unsupported{Feature: "MATCH ... AGAINST with query expansion"}
 	}
 	c.Expect(")")
-	return &ast.Unsupported{Feature: "MATCH ... AGAINST"}
+	return match
 }

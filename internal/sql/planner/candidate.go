@@ -59,10 +59,13 @@ func (r *restriction) findCheapest() candidate {
 	return findMinimum(r.appendMultiRangeCandidates([]candidate{r.findCheapestIndex()}, nil), candidate.getScanCost)
 }
 
-// appendMultiRangeCandidates adds functional indexes, a union and, if no index is restricted, a skip scan.
+// appendMultiRangeCandidates adds functional indexes, a union and, if no index is restricted, a skip scan. A full-text search replaces all.
 func (r *restriction) appendMultiRangeCandidates(candidates []candidate, order []orderColumn) []candidate {
 	if candidates[0].isUnique {
 		return candidates
+	}
+	if search, isFound := r.findSearchCandidate(); isFound {
+		return []candidate{search}
 	}
 	candidates = append(candidates, r.listFunctionalCandidates(order)...)
 	found := r.findUnion()

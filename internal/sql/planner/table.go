@@ -73,6 +73,7 @@ func (b *Builder) buildScan(table filteredTable, above request) (_ executor.Oper
 	remaining := r.outputs.Difference(tested)
 	scan.Decoded, scan.FilterColumnCount = slices.Concat(tested, remaining), len(tested)
 	scan.AfterLookup = r.findFilterAfterLookup(scan, conditions)
+	r.completeSearchPass(scan, conditions)
 	if r.readsComputedColumn() {
 		forFilter := table.listComputedColumns(tested, nil)
 		scan.Computed = &executor.ComputedColumns{ForFilter: forFilter, ForMatch: table.listComputedColumns(remaining, forFilter)}

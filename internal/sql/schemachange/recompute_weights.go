@@ -34,6 +34,7 @@ func checkWeights(ctx context.Context, reader storage.Reader, table *catalog.Tab
 	var hashSum uint64
 	var row rowcodec.Row
 	var key []byte
+	var encoder rowcodec.EntryEncoder
 	err := visitSpan(ctx, reader, getIndexSpan(table.Primary), func(primaryKey, encoded []byte) (err error) {
 		if row, err = rowcodec.DecodeRow(row, table, encoded); err != nil {
 			return err
@@ -41,10 +42,12 @@ func checkWeights(ctx context.Context, reader storage.Reader, table *catalog.Tab
 		for _, index := range indexes {
 			if index == table.Primary {
 				key = rowcodec.AppendPrimaryKey(key[:0], table, row)
-			} else {
-				key, _ = rowcodec.AppendIndexEntry(key[:0], table, index, row, primaryKey)
+				hashSum += xxhash.Sum64(key)
+				continue
 			}
-			hashSum += xxhash.Sum64(key)
+			for _, entry := range encoder.Encode(table, index, row, primaryKey) {
+				hashSum += xxhash.Sum64(entry.Key)
+			}
 		}
 		return nil
 	})

@@ -212,9 +212,9 @@ func (w *removalWorker) removeRow(table *catalog.Table, key, encoded []byte) err
 func (w *removalWorker) visitRowKeys(table *catalog.Table, primaryKey, encoded []byte, visit func(key, value []byte) error) error {
 	err := visit(primaryKey, encoded)
 	for i := 0; i < len(table.Indexes) && err == nil; i++ {
-		var value []byte
-		w.scratch, value = rowcodec.AppendIndexEntry(w.scratch[:0], table, table.Indexes[i], w.oldRow, primaryKey)
-		err = visit(w.scratch, value)
+		for _, entry := range w.entryEncoder.Encode(table, table.Indexes[i], w.oldRow, primaryKey) {
+			err = cmp.Or(err, visit(entry.Key, entry.Value))
+		}
 	}
 	return err
 }

@@ -41,6 +41,7 @@ type transformer struct {
 
 	oldRow, row                 rowcodec.Row
 	values, primaryKey, scratch []byte
+	entryEncoder                rowcodec.EntryEncoder
 }
 
 // entry is a key and value of index. A row of the primary index is an entry too.
@@ -114,16 +115,17 @@ func (t *transformer) visitEntries(view *statemachine.View, key, encoded []byte,
 		t.primaryKey = rowcodec.AppendPrimaryKey(t.primaryKey[:0], work.New, t.row)
 	}
 	for _, index := range work.Indexes {
-		next := entry{index: index}
 		if index.ID == work.New.Primary.ID {
 			t.scratch = rowcodec.AppendRow(t.scratch[:0], work.New, t.row)
-			next.key, next.value = t.primaryKey, t.scratch
-		} else {
-			next.key, next.value = rowcodec.AppendIndexEntry(t.scratch[:0], work.New, index, t.row, t.primaryKey)
-			t.scratch = next.key
+			if err := visit(entry{index, t.primaryKey, t.scratch}); err != nil {
+				return err
+			}
+			continue
 		}
-		if err := visit(next); err != nil {
-			return err
+		for _, next := range t.entryEncoder.Encode(work.New, index, t.row, t.primaryKey) {
+			if err := visit(entry{index, next.Key, next.Value}); err != nil {
+				return err
+			}
 		}
 	}
 	if t.keyMap == nil {

@@ -1,6 +1,7 @@
 package sessionvar
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/transload/transload/internal/sql/sysvar"
 	"github.com/transload/transload/internal/store/logentry"
 	"github.com/transload/transload/internal/store/statemachine"
+	"github.com/transload/transload/internal/types/fulltext"
 )
 
 // SettingsImport is what the cluster takes from the global variables of a source.
@@ -46,6 +48,10 @@ func ImportSettings(globals map[string]string) SettingsImport {
 			result.addValue(name, supported)
 		case slices.Contains(migratedVariables, name):
 			result.addValue(name, text)
+		case slices.Contains(wordRuleVariables, name):
+			if value, _, err := sysvar.Lookup(name).Parse(text); err == nil && value != sysvar.Lookup(name).Default {
+				result.addValue(name, text)
+			}
 		case isSingleValued:
 			if !slices.Contains(strings.Split(strings.ToLower(variable.accepted), "|"), strings.ToLower(text)) {
 				result.addUnsupported(name, "the source's value is not supported; on the cluster, "+variable.behavior)
@@ -54,7 +60,22 @@ func ImportSettings(globals map[string]string) SettingsImport {
 			result.Unclassified = append(result.Unclassified, name)
 		}
 	}
+	if _, hasFullText := globals["ft_min_word_len"]; hasFullText {
+		result.Records = append(result.Records, encodeFullTextSettings(globals))
+	}
 	return result
+}
+
+// wordRuleVariables are copied for the applications that read them. They take effect through encodeFullTextSettings.
+var wordRuleVariables = strings.Fields("ft_max_word_len ft_min_word_len innodb_ft_enable_stopword innodb_ft_max_token_size innodb_ft_min_token_size")
+
+// encodeFullTextSettings deletes the record for the default settings.
+func encodeFullTextSettings(globals map[string]string) logentry.RecordWrite {
+	record := logentry.RecordWrite{Name: fulltext.RecordName}
+	if settings := fulltext.ParseSettings(globals); settings != fulltext.DefaultSettings {
+		record.Value, _ = json.Marshal(settings)
+	}
+	return record
 }
 
 // ImportPrimarySettings returns what a standby takes from its primary, beyond ImportSettings, when it replaces that.

@@ -17,8 +17,8 @@ type RowResolver struct {
 	// State tells which indexes are staged. It may be nil for the rows of clients, which cannot write to those.
 	State *statemachine.State
 
-	before, after  rowcodec.Row
-	oldKey, newKey []byte
+	before, after          rowcodec.Row
+	oldEncoder, newEncoder rowcodec.EntryEncoder
 	// table and autoIncrementColumn cache the last lookup.
 	table               *catalog.Table
 	autoIncrementColumn int
@@ -52,32 +52,40 @@ func (r *RowResolver) WriteIndexChanges(output storage.Writer, table *catalog.Ta
 		if hasBefore && hasAfter && rowcodec.EqualParts(index, r.before, r.after) {
 			continue
 		}
-		var value []byte
-		r.oldKey, r.newKey = r.oldKey[:0], r.newKey[:0]
+		var oldEntries, newEntries []rowcodec.Entry
 		if hasBefore {
-			r.oldKey, _ = rowcodec.AppendIndexEntry(r.oldKey, table, index, r.before, change.Key)
+			oldEntries = r.oldEncoder.Encode(table, index, r.before, change.Key)
 		}
 		if hasAfter {
-			r.newKey, value = rowcodec.AppendIndexEntry(r.newKey, table, index, r.after, change.Key)
-		}
-		if bytes.Equal(r.oldKey, r.newKey) {
-			continue
+			newEntries = r.newEncoder.Encode(table, index, r.after, change.Key)
 		}
 		output := output
 		if IsStagedIndex(r.State, index.ID) {
 			output = stagedChangeWriter{output, rowcodec.StagedChangePrefix(index.ID)}
 		}
-		if hasBefore {
-			err = output.Delete(r.oldKey)
-		}
-		if hasAfter && err == nil {
-			err = output.Set(r.newKey, value)
-		}
-		if err != nil {
+		if err := writeEntryChanges(output, oldEntries, newEntries); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// writeEntryChanges requires both lists in ascending order.
+func writeEntryChanges(output storage.Writer, oldEntries, newEntries []rowcodec.Entry) (err error) {
+	for len(oldEntries)+len(newEntries) > 0 && err == nil {
+		switch {
+		case len(newEntries) == 0 || len(oldEntries) > 0 && bytes.Compare(oldEntries[0].Key, newEntries[0].Key) < 0:
+			err, oldEntries = output.Delete(oldEntries[0].Key), oldEntries[1:]
+		case len(oldEntries) == 0 || !bytes.Equal(oldEntries[0].Key, newEntries[0].Key):
+			err, newEntries = output.Set(newEntries[0].Key, newEntries[0].Value), newEntries[1:]
+		default:
+			if !bytes.Equal(oldEntries[0].Value, newEntries[0].Value) {
+				err = output.Set(newEntries[0].Key, newEntries[0].Value)
+			}
+			oldEntries, newEntries = oldEntries[1:], newEntries[1:]
+		}
+	}
+	return err
 }
 
 // Counters returns the largest AUTO_INCREMENT value of each table that WriteIndexChanges has seen.

@@ -43,6 +43,8 @@ const (
 	FeatureResynchronization Feature = 12
 	// FeatureUnstableObjects: no leader publishes a load before the position at which its views are exact.
 	FeatureUnstableObjects Feature = 12
+	// FeatureFullTextEntries: every member maintains the entries of FULLTEXT indexes.
+	FeatureFullTextEntries Feature = 12
 	// FeatureMariaDBSource: every member reads MariaDB's binlog, keeps the record's fields for it, and applies the reverse stream to it.
 	FeatureMariaDBSource Feature = 12
 )

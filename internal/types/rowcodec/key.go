@@ -147,7 +147,7 @@ func EqualParts(index *catalog.Index, a, b Row) bool {
 	return true
 }
 
-// AppendIndexEntry appends the entry of row in a secondary index. The key is dst, the row's prefix
+// AppendIndexEntry appends the entry of row in a secondary index that has one for each row; see EntryEncoder. The key is dst, the row's prefix
 // and the parts of primaryKey. The value is the length of those parts; it lies directly after the
 // key in the same buffer, so reuse the buffer as key[:0].
 func AppendIndexEntry(dst []byte, table *catalog.Table, index *catalog.Index, row Row, primaryKey []byte) (key, value []byte) {
