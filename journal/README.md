@@ -164,6 +164,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Online index builds and rewrites](index-build.md)
 - [Virtual columns and the values that DDL computes](computed-values.md)
 - [Functional indexes](functional-indexes.md)
+- [Full-text search](full-text-search.md)
 - [Partitions](partitions.md)
 - [Keys and row changes that MySQL rejects](keys-that-mysql-rejects.md)
 - [Expression indexes during an upgrade](expression-indexes-in-upgrades.md)

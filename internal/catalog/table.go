@@ -164,6 +164,8 @@ type WordRules struct {
 	// MinLength and MaxLength count characters, and are inclusive.
 	MinLength, MaxLength int
 	Stopwords            StopwordList
+	// KeepsCase makes a case-sensitive collation distinguish words. InnoDB does that only in a binary one.
+	KeepsCase bool `json:",omitempty"`
 }
 
 // StopwordList names the words that are never indexed. The values are stored.

@@ -91,6 +91,9 @@ func compareSearches(t *testing.T, current session, engine string) {
 			match := fmt.Sprintf("MATCH (%s) AGAINST (%s'%s'%s)", map[string]string{"t": "title, body", "u": "body"}[table], g.selectText("", "", "?"), g.generateQuery(2),
 				g.selectText("", " IN BOOLEAN MODE", " IN BOOLEAN MODE"))
 			statement := strings.ReplaceAll(g.selectText("SELECT id, $ AS r FROM t WHERE $", "SELECT id, $ AS r FROM t", "SELECT id FROM t WHERE $", "SELECT id FROM t WHERE $ > 0.5"), "$", match)
+			if engine == "MyISAM" && strings.HasSuffix(match, "MODE)") { // Its plan decides in which order it adds the weights.
+				statement = strings.Replace(statement, match+" AS r", "ROUND("+match+", 4) AS r", 1)
+			}
 			statement = strings.Replace(statement, " FROM t", " FROM "+table, 1)
 			expected, actual := current.run(statement)
 			counts.add(collation, statement, expected, actual)

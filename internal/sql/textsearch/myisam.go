@@ -134,6 +134,9 @@ func (v *vocabulary) parseMyISAMBoolean(text []byte) (operands []*booleanOperand
 			case followsSpace && (character == '+' || character == '-'):
 				current = operator(character)
 				continue
+			case followsSpace && character == ' ':
+				current = operatorNone
+				continue
 			case followsSpace && character == '>':
 				level++
 				continue
@@ -164,6 +167,9 @@ func (v *vocabulary) parseMyISAMBoolean(text []byte) (operands []*booleanOperand
 		}
 		current, level, isNegated, followsSpace = operatorNone, 0, false, false
 	}
+	if len(v.keyPrefixes) > 0 && slices.ContainsFunc(operands, func(o *booleanOperand) bool { return o.operator == operatorExclude && o.phrase != nil }) {
+		return nil, sqlerror.NewUnsupported("a prefix together with an excluded phrase in a full-text search of a MyISAM table")
+	}
 	return operands, err
 }
 
@@ -171,7 +177,7 @@ var errNestedOperator = sqlerror.NewUnsupported("an operator, phrase or group wi
 
 func (v *vocabulary) searchMyISAMBoolean(text []byte, source Source) (*Result, error) {
 	operands, err := v.parseMyISAMBoolean(text)
-	result := &Result{ComputeRelevance: func(texts [][]byte) float32 { return v.computeBooleanRelevance(texts, operands) }}
+	result := &Result{ComputeRelevance: func(texts [][]byte) float32 { return v.computeBooleanRelevance(texts, operands, true) }}
 	if err != nil || !v.ListsMatches {
 		return result, err
 	}
@@ -202,12 +208,21 @@ func (v *vocabulary) searchMyISAMBoolean(text []byte, source Source) (*Result, e
 		}
 	}
 	maps.Copy(optional, required)
-	return result, result.evaluateDocuments(source, optional)
+	// A search through the index first takes each phrase for its words in any order, so an excluded phrase removes more rows.
+	listed := &Result{ComputeRelevance: func(texts [][]byte) float32 {
+		if v.computeBooleanRelevance(texts, operands, false) == 0 {
+			return 0
+		}
+		return result.ComputeRelevance(texts)
+	}}
+	err = listed.evaluateDocuments(source, optional)
+	result.Matches = listed.Matches
+	return result, err
 }
 
 func (o *booleanOperand) isRequired() bool { return o.operator == operatorRequire }
 
-func (v *vocabulary) computeBooleanRelevance(texts [][]byte, operands []*booleanOperand) (relevance float32) {
+func (v *vocabulary) computeBooleanRelevance(texts [][]byte, operands []*booleanOperand, checksOrder bool) (relevance float32) {
 	var requiredCount float32
 	for _, operand := range operands {
 		if operand.isRequired() {
@@ -223,7 +238,7 @@ func (v *vocabulary) computeBooleanRelevance(texts [][]byte, operands []*boolean
 			}
 		}
 		if operand.phrase != nil && matchCount > 0 {
-			if isFound := matchCount == len(operand.terms) && v.containsPhrase(texts, operand.phrase); isFound {
+			if isFound := matchCount == len(operand.terms) && (!checksOrder || v.containsPhrase(texts, operand.phrase)); isFound {
 				matchCount = 1
 			} else {
 				matchCount = 0

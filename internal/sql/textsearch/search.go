@@ -54,7 +54,7 @@ type Match struct {
 
 // Search evaluates text, which is in options.Collation.
 func Search(text []byte, source Source, options Options) (*Result, error) {
-	v := &vocabulary{Options: options, encoder: rowcodec.GetWordEncoder(options.Collation), lookupCounts: map[string]int{}}
+	v := &vocabulary{Options: options, encoder: rowcodec.GetWordEncoder(options.Collation, &options.Rules), lookupCounts: map[string]int{}}
 	switch {
 	case !options.IsMyISAM:
 		return v.searchInnoDB(text, source)

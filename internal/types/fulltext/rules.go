@@ -29,7 +29,7 @@ func ParseSettings(globals map[string]string) Settings {
 	}
 	s := Settings{
 		InnoDB: catalog.WordRules{MinLength: getNumber("innodb_ft_min_token_size", "3"), MaxLength: getNumber("innodb_ft_max_token_size", "84"), Stopwords: catalog.StopwordsInnoDB},
-		MyISAM: catalog.WordRules{MinLength: getNumber("ft_min_word_len", "4"), MaxLength: getNumber("ft_max_word_len", "84") - 1, Stopwords: catalog.StopwordsMyISAM},
+		MyISAM: catalog.WordRules{MinLength: getNumber("ft_min_word_len", "4"), MaxLength: getNumber("ft_max_word_len", "84") - 1, Stopwords: catalog.StopwordsMyISAM, KeepsCase: true},
 	}
 	if globals["innodb_ft_enable_stopword"] == "OFF" {
 		s.InnoDB.Stopwords = catalog.StopwordsNone

@@ -37,7 +37,7 @@ func (e *EntryEncoder) Encode(table *catalog.Table, index *catalog.Index, row Ro
 // addWordEntries adds one entry for each distinct word. It has the layout of AppendIndexEntry with the word as the only part.
 // The value ends with the number of occurrences, unless that is 1.
 func (e *EntryEncoder) addWordEntries(table *catalog.Table, index *catalog.Index, row Row, primaryParts []byte) {
-	encoder := GetWordEncoder(table.GetPartType(&index.Parts[0]).Collation)
+	encoder := GetWordEncoder(table.GetPartType(&index.Parts[0]).Collation, &index.Words)
 	e.words, e.wordKeys = e.words[:0], e.wordKeys[:0]
 	for _, part := range index.Parts {
 		for word, rest := encoder.CutWord(row[part.Column]); word.Length > 0; word, rest = encoder.CutWord(rest) {
@@ -71,18 +71,22 @@ func AppendWordPrefix(dst []byte, index *catalog.Index) []byte {
 // WordEncoder gives the words of a FULLTEXT index their keys.
 type WordEncoder struct {
 	*fulltext.Tokenizer
-	weights *weightEncoder
+	weights   *weightEncoder
+	keepsCase bool
 }
 
 // GetWordEncoder requires fulltext.SupportsCollation.
-func GetWordEncoder(collation catalog.Collation) WordEncoder {
-	return WordEncoder{fulltext.GetTokenizer(collation), getWeightEncoder(collation)}
+func GetWordEncoder(collation catalog.Collation, rules *catalog.WordRules) WordEncoder {
+	return WordEncoder{fulltext.GetTokenizer(collation), getWeightEncoder(collation), rules.KeepsCase}
 }
 
 // AppendKey appends the bytes that follow AppendWordPrefix in the entries of word. Without their last byte, they also start the entries
 // of the longer words with that prefix, unless the collation compares several levels of weights.
 func (e WordEncoder) AppendKey(dst, word []byte) []byte {
-	return e.weights.appendKey(dst, e.FoldCase(word))
+	if !e.keepsCase {
+		word = e.FoldCase(word)
+	}
+	return e.weights.appendKey(dst, word)
 }
 
 // DecodeWordFrequency returns the number of occurrences that the value of an entry of a FULLTEXT index records.

@@ -22,7 +22,7 @@ const (
 
 // CanStage reports whether all entries of index are on one side of the staged keys.
 func CanStage(index *catalog.Index) bool {
-	return index.Kind == catalog.IndexOrdered && !slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool { return part.Key != nil })
+	return index.Kind == catalog.IndexFullText || index.Kind == catalog.IndexOrdered && !slices.ContainsFunc(index.Parts, func(part catalog.IndexPart) bool { return part.Key != nil })
 }
 
 // StagedBounds returns the inclusive lower and the exclusive upper bound of the staged keys of an index.
