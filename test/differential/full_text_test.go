@@ -85,7 +85,7 @@ func compareSearches(t *testing.T, current session, engine string) {
 		current.prepare("INSERT t VALUES "+strings.Join(rows, ", "), "DELETE FROM t WHERE id % 9 = 0", "UPDATE t SET id = id + 100 WHERE id % 7 = 0",
 			"UPDATE t SET body = CONCAT(title, ' ', body) WHERE id % 5 = 0")
 		mustExecute(t, current.mysql, "ALTER TABLE t ADD FULLTEXT (title, body)")
-		current.prepare("CREATE TABLE u"+options+" SELECT id, body FROM t", "ALTER TABLE u ADD FULLTEXT (body)", "ANALYZE TABLE t, u")
+		current.prepare("CREATE TABLE u (id INT, body TEXT)"+options+" COLLATE "+collation, "INSERT u SELECT id, body FROM t", "ALTER TABLE u ADD FULLTEXT (body)", "ANALYZE TABLE t, u")
 		for range *statementCount / 8 / len(collations) {
 			table := g.selectText("t", "u")
 			match := fmt.Sprintf("MATCH (%s) AGAINST (%s'%s'%s)", map[string]string{"t": "title, body", "u": "body"}[table], g.selectText("", "", "?"), g.generateQuery(2),

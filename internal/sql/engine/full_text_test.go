@@ -42,7 +42,7 @@ func TestSearchSeesItsSnapshotAndALockingSearchTheLastCommit(t *testing.T) {
 	client.RequireRows(selectiveSearch, "9; 7")
 	client.MustExecute("COMMIT")
 	other.RequireRows(selectiveSearch, "9; 600")
-	other.RequireRows("CHECK TABLE t", "test.t check status OK")
+	other.RequireRows("CHECK TABLE t", "test.t,check,status,OK")
 }
 
 func TestFullTextIndexGetsEntriesOnlyAfterTheUpgrade(t *testing.T) {
