@@ -70,7 +70,7 @@ The rate of one row is the inverse of the time for which its lock is held. With 
 | Through a follower | That, the response, the `UPDATE` and the request of the `COMMIT`: 3 round trips | 167 | 141 |
 
 The changes above do not move it, because a queued statement already used the previous commit as its confirmation. Reaching 70% of the leader's rate needs the lock to stay on the follower
-from one of its transactions to the next, which is the execution of writes on followers.
+from one of its transactions to the next, which is the execution of writes on followers. [Predicted statements](predicted-statements.md) later removed one of the three round trips.
 
 ## Result
 

@@ -36,3 +36,4 @@ A planned transfer pauses clients for tens of milliseconds, and ends long transa
 and never while such a session exists. An application that always holds a named lock therefore keeps its leader. A former leader reports its capacity as the leader for an hour, in case leading itself lowers it.
 
 The first row above is 77% of that machine's capacity, and the ratio is at least 1.55. **The automatic handover has not run on those machines,** which were no longer available.
+On one host, a leader with one core beside followers with four handed over 16 s after the traffic began. The longest gap was 100 ms, no transaction failed, and the final check passed.

@@ -19,7 +19,7 @@ waits for when the writers, too, are spread over five nodes, and whether any cos
 | Spread | 1.5 | tmpfs | 12,000 | **9,358** | 23; 70 | 360 | 7.3; 2.3 |
 | Spread | Loopback | tmpfs | 12,000 | 10,322 | 23; 77 | 77 | 7.5; 2.5 |
 
-All rows carried the 20,000 reads. The saturation is above 9,000 tx/s in memory. **The p99 is missed**, and its cause is not established: the second and third rows differ more than their settings explain.
+All rows carried the 20,000 reads. The saturation is above 9,000 tx/s in memory. **The p99 is missed**; [its causes](#the-commit-p99) were found later.
 At saturation the leader's processors are the limit, and 175 to 193 of the 500 writers wait for their commit.
 
 Two other sessions gave 4,600 to 5,600 tx/s with spread writers and a delay. In one, the hypervisor withheld five cores. In the other, the relay slept in one goroutine for each link, and each
@@ -47,12 +47,47 @@ A profile of the spread traffic at 5,600 tx/s, in shares of 800 µs for each tra
 **I had expected the system calls of forwarded sessions to be a large cost.** They are already batched ([leader-load.md](leader-load.md)): their reads and writes are 3% of the leader.
 The goroutine that reads each link is 2.4%, growing stacks after a collection 1.7%, and decompressing the leader's own entries 2.3%. Each is below the noise of these runs, so none was changed.
 
-## What to build next
+## The commit p99
 
-1. **Shorten the serial apply**, which caps a large leader near 16,000 tx/s. Decompressing the entry and compressing its rows are 60% of that goroutine at 16 cores, and depend on no state.
-   An entry waits for at least a sync between its append and its commit, so a pool can do both by then, keyed by index and term. The batch stays one atomic write. That computes to 2.5 times the cap.
-2. **Start a transaction on its follower.** The follower takes the first snapshot itself, and tells the leader its index only with the first write or lock. The leader keeps recent views for that, as
-   followers do now. A transaction that only reads then never reaches the leader. One that writes after its view is gone is the open case: the follower must have pinned the view without waiting.
-3. **Execute writes on followers.** The leader grants each lock together with the row's newest version, and receives the write set, resolved and compressed. That moves 34% of its time at most, so 1.5x.
-   It is also the only way to shorten a hot row's lock, if a follower may pass it between its own transactions ([follower-round-trips.md](follower-round-trips.md)). Gap locks, unique checks and cascades make it the riskiest.
-4. Measure the p99 on separate machines before any work on it. On one host the clients, the relay and the hypervisor are in the tail.
+The same traffic with spread writers, a relay of 1.5 ms and one disk, on a quiet host. A temporary build timed each phase in the nodes. Single runs of 6 s; each cell is the median and the p99 in ms.
+
+| Nodes; cores of a follower | Variant | The client's `COMMIT` | Wait for an entry | From the proposal to the commit | A sync | A forwarded `INSERT` |
+|---|---|---|---|---|---|---|
+| 5; 3 | | 10.2; 46 | 0.8; 3.6 | 4.9; 11.8 | 0.7; 5.4 | 4.4; 16.4 |
+| 5; 4 | | 8.1; 16.4 | 0.7; 3.1 | 3.9; 10.2 | 0.5; 3.4 | 3.3; 7.2 |
+| 5; 4 | A second run | 7.9; 17.6 | 0.7; 3.6 | 3.7; 10.9 | 0.5; 4.3 | 3.5; 7.9 |
+| 5; 4 | No batching of forwarded messages | 7.1; 16.8 | 0.7; 4.0 | 3.7; 10.7 | 0.5; 3.8 | 2.5; 7.7 |
+| 5; 4 | No interval between entries | 7.9; 19.6 | 0.5; 3.2 | 3.7; 11.5 | 0.5; 3.4 | 3.7; 10.6 |
+| 5; 4 | A sixth of the traffic | 6.0; 9.1 | 0.4; 1.6 | 3.1; 4.9 | 0.4; 1.2 | |
+| 3; 8 | | 7.1; 12.8 | 0.6; 2.0 | 3.3; 5.7 | 0.4; 1.8 | 3.5; 6.5 |
+| 3; 8 | tmpfs | 6.2; 9.8 | 0.5; 1.1 | 2.7; 4.2 | 0; 0.1 | 3.3; 5.7 |
+
+**Most of the 42 ms was the test's followers.** With 3 cores they were 70% busy, and their clients waited for a processor; six other runs of the first row gave 28 to 38 ms. A quorum hides a slow follower from the leader's
+clients, but not from its own. With a fourth core the p99 is 16 to 18 ms, and half of what then exceeds the median is the replication, on a disk that five nodes share. The relay adds 2.1 ms instead of 1.5, and a commit crosses it twice.
+
+Three nodes of 8 cores gave 12.8; 17.8; 18.3 ms in this series, and 12.8; 18.6; 16.8 in a later one. **So 15 ms is met in two runs of six.** In the run with 18.3 ms the followers measured 12.6, so the clients' own process is in the tail too.
+One run with five nodes on tmpfs had 48 ms at the clients and 17 at the followers, and one with 3 cores fell to 5,279 tx/s while the hypervisor withheld half a core.
+
+I had suspected the two deliberate waits. Batching costs a forwarded statement 0.9 ms in the median, and saves a tenth of the processor time on three nodes, but neither wait is in the tail.
+Ending a batch's interval at the next write instead of by a timer changed nothing: medians of 7.2; 8.3; 6.9 ms against 7.1; 7.1; 6.8 on another host. It was not kept.
+
+## Beside the peers
+
+`bench --nodes 3 --leader-cores 4 --follower-cores 3` with 64 connections on the leader or primary, and one disk. Three alternated runs of 4 s, in tx/s, with Transload's ratio of medians.
+
+| Workload | Transload | Group Replication | Galera | The writer's µs/tx, in that order | Final check |
+|---|---|---|---|---|---|
+| TPC-C, 4 warehouses | 1,389; 1,634; 1,767 | 1,033; 1,042; 1,077 (1.57x) | 1,441; 1,507; 1,589 (1.08x) | 2,146; 3,232; 2,310 | Skipped |
+| `orders` | 6,966; 5,284; 6,152 | 3,558; 3,665; 3,297 (1.73x) | 5,279; 5,285; 5,274 (1.17x) | 589; 942; 668 | Passed |
+| Skewed `oltp_read_write` | 1,349; 1,333; 1,190 | 1,059; 1,048; 930 (1.27x) | 1,159; 1,153; 1,228 (1.15x) | 2,826; 3,385; 2,878 | Failed on Galera, which ended the others |
+
+**Both targets, 2x and 1.5x, are missed.** Every writer's four cores are nearly full, so the ratios follow the processor time.
+
+- Galera's check failed because its `AUTO_INCREMENT` steps by the number of nodes. Its range reads therefore returned a fraction of the rows, which favored it, probably in earlier comparisons too. The benchmark now turns that step off; it has not been run since.
+- In `oltp_read_write`, the worst gap, scans tested `id BETWEEN` again on every row. Omitting that gave 1.05x, from 1,336; 1,268; 1,049 tx/s, and 6% less processor time; the table includes it.
+- What remains there is flat: system calls 19%, stepping over the old versions of hot rows in the memtable 17%, and allocation 8%.
+
+## What was built from this
+
+[The prepared apply](prepared-apply.md), [predicted statements](predicted-statements.md), and [the leader on the fastest machine](leader-capacity.md).
+Parsing on followers was not built. It is 6% of a saturated leader, and a third of that was one loop over the bytes of strings, which is now vectorized.

@@ -72,19 +72,22 @@ Next: value separation, and scans of small columns. Truncate the active binlog f
 
 ## Traffic
 
-Landed: 10,000 connections with 20,000 descriptors, [one round trip for locking and first reads](follower-round-trips.md), and [bulk writes](bulk-writes.md).
+Landed: [one round trip for locking and first reads](follower-round-trips.md), [bulk writes](bulk-writes.md), [the prepared apply](prepared-apply.md), [predicted statements](predicted-statements.md),
+and [the leader on the fastest machine](leader-capacity.md). All runs took seconds, with the data in memory.
 
 | Must show | State |
 |---|---|
-| 1. Separate machines | Not run in this form. One host saturates at 9,358 tx/s beside 20,000 reads/s, in runs of seconds. |
-| 2. p99 of 15 ms | Missed: 21 ms with writers on the leader, and 42 ms with them spread |
-| 3. Scaling | Missed: 16 cores carry 1.26 times what 8 do. [The apply is 97% busy](spread-traffic.md). |
-| 4. Peers | Not run |
-| 5. Through a follower | Missed: a hot row gets 141 tx/s, and 362 on the leader. TPC-C rose from 123 to 140 tx/s. |
-| 6. Histories and planted bugs | Met for these changes |
+| 1. Separate machines | **No run of 30 minutes.** For 40 s, with the leader moved by hand to the fastest machine: 6,000 tx/s and 20,000 reads/s at a p99 of 32 to 37 ms, not 25. Saturation was above 10,000 tx/s. |
+| 2. p99 of 15 ms | Missed narrowly: 13 to 19 ms on three nodes of 8 cores, and 16 to 18 on five with followers of 4. [The 42 ms](spread-traffic.md#the-commit-p99) came from followers with 3 cores. |
+| 3. Scaling | Missed: 16 cores carry 1.7 times what 8 do, or 24,000 tx/s. The run with 10,000 connections needs `--max-connections` above the default, and was not repeated. |
+| 4. Peers | [Missed](spread-traffic.md#beside-the-peers): 1.3 to 1.7x Group Replication, and 1.1 to 1.2x Galera |
+| 5. Through a follower | Missed: a hot row gets 56% of the leader's rate, up from 43%. Other workloads were not measured again. |
+| 6. Histories and planted bugs | Met for predictions. The prepared apply has a differential test, and runs under the same histories. |
 
-Later reads of a transaction skip their round trip **only for root** (2.08 times as fast; 1.03 for other accounts). Without a clock, that cannot be done for others unless `REVOKE` gets weaker.
-A commit in one round trip would break linearizability. Both need a decision about the promise.
+Later reads of a transaction skip their round trip **only for root**. Without a clock, that cannot be done for others unless `REVOKE` gets weaker.
+A follower that is cut off can acknowledge the `UPDATE` of a locked row after a `REVOKE`, as a leader that is cut off can; that transaction cannot commit.
+
+Next: the long run, pools for the compression of the binlog and of proposals, and moving the leader to the node that has most of the writers. Transactions still start on the leader.
 
 ## Failures
 
