@@ -44,4 +44,4 @@ The MySQL tests of the load and of its leader changes also passed with every tab
 ## What remains
 
 - An index that a cascade searches, a functional index, the row hashes of a table without a key, and a table that is copied again after the load still get a run from each commit. Such a load can still wait at 150 runs.
-- An index needs twice its space until its merge ends. So did its compaction.
+- The run of 1.5 TB kept each index twice until its merge had ended. `migrate check` allows only 18% for that, so the merged blocks are now deleted about eight times on the way. How soon Pebble frees them was not measured.

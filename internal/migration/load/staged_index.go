@@ -39,6 +39,7 @@ type stagedIndexRecord struct {
 	RunBytes int64  `json:"run_bytes"`
 	// MergedUpper is the key below which the runs are merged, or nil. Once it is set, new entries are not staged.
 	MergedUpper []byte `json:"merged_upper,omitempty"`
+	StepCount   int64  `json:"step_count,omitempty"`
 }
 
 // stagedRecords are by index ID.

@@ -24,6 +24,8 @@ const (
 	rangesPerMergeStep = 32
 	// A range reads one block of each run twice, so it grows by rangeBytesPerRun for each.
 	rangeBytesPerRun = 8 << 10
+	// The merged part of the runs is deleted about runDeletionCount times, each with a tombstone for every run.
+	runDeletionCount = 8
 )
 
 // mergeStep turns the next key ranges of a staged index into files of entries. Its files depend only on the state at AppliedIndex.
@@ -65,14 +67,42 @@ func commitMergeStep(ctx context.Context, epoch *commit.Epoch, step *mergeStep) 
 	record := logentry.RecordWrite{Name: commit.FormatStagedIndexRecordName(step.IndexID)}
 	if deleted.Start, deleted.End = rowcodec.StagedBounds(step.IndexID); upper != nil {
 		deleted = step.getChangeSpan(step.getLower(), upper)
-		record = stagedIndexRecord{RunCount: step.Record.RunCount, RunBytes: step.Record.RunBytes, MergedUpper: upper}.encode(step.IndexID)
+		next := step.Record
+		next.MergedUpper, next.StepCount = upper, next.StepCount+1
+		record = next.encode(step.IndexID)
 	}
 	err = epoch.Commit(ctx, &logentry.Transaction{
 		Conditions: logentry.Conditions{SourceGTIDs: new(view.SourceGTIDSet())},
 		Files:      files, DeleteSpans: []logentry.Span{deleted}, Records: []logentry.RecordWrite{record},
 	})
 	failpoint.Trigger("load-after-index-merge")
-	return upper == nil, err
+	stepsPerDeletion := 1 + step.Record.RunBytes/int64(step.RangeBytes*rangesPerMergeStep*runDeletionCount)
+	if err != nil || upper == nil || (step.Record.StepCount+1)%stepsPerDeletion != 0 {
+		return upper == nil, err
+	}
+	return false, step.deleteMergedBlocks(ctx, epoch, view, upper)
+}
+
+// deleteMergedBlocks frees the blocks that have only entries below upper, so that the index does not need twice its space.
+// It is a transaction of its own, because one with files would ingest an sstable for each span.
+func (s *mergeStep) deleteMergedBlocks(ctx context.Context, epoch *commit.Epoch, reader storage.Reader, upper []byte) error {
+	var transaction logentry.Transaction
+	for _, prefix := range s.listRunPrefixes() {
+		firstKept, err := storage.FindRunBlock(reader, prefix, upper)
+		if err != nil {
+			return err
+		} else if len(firstKept) > len(prefix) {
+			transaction.DeleteSpans = append(transaction.DeleteSpans, logentry.Span{Start: prefix, End: firstKept})
+		}
+	}
+	return epoch.Commit(ctx, &transaction)
+}
+
+func (s *mergeStep) listRunPrefixes() (prefixes [][]byte) {
+	for number := range s.Record.RunCount {
+		prefixes = append(prefixes, rowcodec.StagedRunPrefix(s.IndexID, number+1))
+	}
+	return prefixes
 }
 
 // deriveFiles is writeFiles on a follower.
@@ -109,15 +139,11 @@ func (s *mergeStep) getChangeSpan(lower, upper []byte) logentry.Span {
 // writeFiles returns finished writers, and the key at which the next step starts, or nil. The last step also has the changes that
 // the stream has staged for the ranges of earlier ones.
 func (s *mergeStep) writeFiles(ctx context.Context, reader storage.Reader, newPath func() string) (outputs []*storage.SplitWriter, upper []byte, err error) {
-	var prefixes [][]byte
-	for number := range s.Record.RunCount {
-		prefixes = append(prefixes, rowcodec.StagedRunPrefix(s.IndexID, number+1))
-	}
 	hasEntries, err := s.hasUnstagedEntries(reader)
 	if err != nil {
 		return nil, nil, err
 	}
-	stored, err := storage.OpenStoredRuns(reader, prefixes, s.getLower())
+	stored, err := storage.OpenStoredRuns(reader, s.listRunPrefixes(), s.getLower())
 	if err != nil {
 		return nil, nil, err
 	}

@@ -127,13 +127,28 @@ func TestMergedIndexesHaveExactlyTheEntriesOfTheRows(t *testing.T) {
 	}
 }
 
-func TestDiscardedTableKeepsNoStagedEntry(t *testing.T) {
+func TestStagedEntriesEndWithTheirMergeOrTheirTable(t *testing.T) {
 	epoch, tables := startWithTables(t, "id INT PRIMARY KEY, name VARBINARY(300), code VARBINARY(300), KEY (name, code)")
 	s := &stagedTable{T: t, loader: &loader{epoch: epoch, options: Options{Logger: slog.New(slog.DiscardHandler)}}, table: tables[0], random: rand.New(rand.NewPCG(1, 1))}
 	s.loadRows(5000, true)
 	s.changeRows()
-	require.False(t, s.mergeRanges(s.table.Indexes[0]))
-	_, err := discardTable(t.Context(), epoch, s.table, false)
+	countBlocks := func() (count int) {
+		view, prefix := epoch.Machine().View(), rowcodec.StagedRunPrefix(s.table.Indexes[0].ID, 1)
+		defer view.Close()
+		blocks, err := view.NewIterator(prefix, rowcodec.AppendPrefixEnd(nil, prefix))
+		require.NoError(t, err)
+		for ; blocks.Next(); count++ {
+		}
+		require.NoError(t, blocks.Close())
+		return count
+	}
+	blockCount := countBlocks()
+	record, err := readStagedIndexRecord(epoch.State(), s.table.Indexes[0].ID)
+	require.NoError(t, err)
+	_, err = commitMergeStep(t.Context(), epoch, &mergeStep{IndexID: s.table.Indexes[0].ID, Record: record, RangeBytes: 8 << 10})
+	require.NoError(t, err)
+	require.Equal(t, blockCount-rangesPerMergeStep, countBlocks(), "each range has one block")
+	_, err = discardTable(t.Context(), epoch, s.table, false)
 	require.NoError(t, err)
 	require.False(t, commit.IsStagedIndex(epoch.State(), s.table.Indexes[0].ID))
 	s.rows = nil

@@ -94,7 +94,7 @@ type StoredRunReader struct {
 func OpenStoredRuns(reader Reader, prefixes [][]byte, lower []byte) (*StoredRunReader, error) {
 	r := &StoredRunReader{indexPrefix: lower[:indexPrefixLength]}
 	for _, prefix := range prefixes {
-		start, err := findBlock(reader, prefix, lower)
+		start, err := FindRunBlock(reader, prefix, lower)
 		var blocks Iterator
 		if err == nil {
 			blocks, err = reader.NewIterator(start, rowcodec.AppendPrefixEnd(nil, prefix))
@@ -110,8 +110,8 @@ func OpenStoredRuns(reader Reader, prefixes [][]byte, lower []byte) (*StoredRunR
 	return r, nil
 }
 
-// findBlock returns the key of the last block that starts at or before key, or else prefix.
-func findBlock(reader Reader, prefix, key []byte) ([]byte, error) {
+// FindRunBlock returns the key of the last block of the run with prefix that starts at or before key, or else prefix.
+func FindRunBlock(reader Reader, prefix, key []byte) ([]byte, error) {
 	earlier, err := reader.NewReverseIterator(prefix, slices.Concat(prefix, key[indexPrefixLength:], []byte{0}))
 	if err != nil {
 		return nil, err
