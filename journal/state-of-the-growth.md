@@ -82,7 +82,7 @@ and [the leader on the fastest machine](leader-capacity.md). All runs took secon
 | 3. Scaling | Missed: 16 cores carry 1.7 times what 8 do, or 24,000 tx/s. The run with 10,000 connections needs `--max-connections` above the default, and was not repeated. |
 | 4. Peers | [Missed](spread-traffic.md#beside-the-peers): 1.3 to 1.7x Group Replication, and 1.1 to 1.2x Galera |
 | 5. Through a follower | Missed: a hot row gets 56% of the leader's rate, up from 43%. Other workloads were not measured again. |
-| 6. Histories and planted bugs | Met for predictions. The prepared apply has a differential test, and runs under the same histories. |
+| 6. Histories and planted bugs | Met for predictions. The prepared apply has a differential test and two planted bugs; the fault suite was not run on it without a bug. |
 
 Later reads of a transaction skip their round trip **only for root**. Without a clock, that cannot be done for others unless `REVOKE` gets weaker.
 A follower that is cut off can acknowledge the `UPDATE` of a locked row after a `REVOKE`, as a leader that is cut off can; that transaction cannot commit.

@@ -6,9 +6,9 @@ import "testing"
 
 const preparedWritesPath = "internal/store/statemachine/prepared_writes.go"
 
-func TestPlantedPreparationLosesAWrite(t *testing.T) {
-	useMutatedBinary(t, mutation{preparedWritesPath, "logentry.SortWrites(stored.Writes)", "logentry.SortWrites(stored.Writes[min(1, len(stored.Writes)):])"})
-	requireViolation(t, ".", "partition two")
+func TestPlantedPreparationLosesATransaction(t *testing.T) {
+	useMutatedBinary(t, mutation{preparedWritesPath, "!slices.Contains(rejectedPositions, position)", "!slices.Contains(rejectedPositions, position) && (position == 0 || len(t.Rows) != 2)"})
+	requireViolation(t, `has diverged|table .*freight|transaction \d+`, "partition two")
 }
 
 func TestPlantedPreparationKeepsARefusedTransaction(t *testing.T) {
