@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"fmt"
 	"math"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -275,4 +276,31 @@ func TestMariaDBGetsItsMemoryTablesAgainAfterARestartAndStaysFencedAfterFinish(t
 	own := clustertest.Connect(t, k.getMigrationAccount(), database)
 	require.Equal(t, "1", queryValue(t, own, "SELECT IS_FREE_LOCK('transload.replay')"))
 	require.EqualValues(t, errorReadOnly, tryWrite(t, own))
+}
+
+// The original of the backup has written to MariaDB after it, with commits that complete no transaction.
+func TestRestoredClusterSkipsNoRowsThatItsOriginalHasSentToMariaDB(t *testing.T) {
+	k, _ := startMariaDBTakeover(t, 1)
+	k.createLedger()
+	k.execute("CREATE TABLE visits (note TEXT) ENGINE = MyISAM")
+	k.followAsMigrationAccount()
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	for _, note := range []string{"before", "after"} {
+		k.RunCLI(mariaDBReversibleCutover...)
+		clustertest.Execute(t, k.connect(k.Leader()), "INSERT INTO visits VALUES ('"+note+"')")
+		k.RunCLI("migrate", "rollback")
+		if k.RunCLI("migrate", "wait"); note == "before" {
+			k.RunCLI("backup", "--output", backupDirectory)
+		}
+	}
+	require.NoError(t, k.Kill(t.Context()))
+	k.Cluster = clustertest.New(t, 1)
+	clustertest.RunCLI(t, clustertest.AppendNodeFlags(t, k.Nodes[0], "restore", "--input", backupDirectory)...)
+	k.StartNodes()
+	_, _ = k.TryCLI("migrate", "resume", "--source", k.getMigrationAccount().FormatURL()) // It may already report the failure.
+	k.waitForFailure("migrate recopy --all")
+	k.RunCLI("migrate", "recopy", "--all")
+	k.writeEntries(k.source, 1)
+	k.requireRecopiedAfterRollback()
+	k.RunCLI("migrate", "verify")
 }

@@ -53,7 +53,7 @@ type Config struct {
 	StreamConnectionCount int `json:"stream_connection_count,omitempty"`
 	// IgnoresHealth reads at full speed, whatever that does to the source's application.
 	IgnoresHealth bool `json:"ignores_health,omitempty"`
-	// ClusterUUIDs are the clusters whose domains MariaDB may have. Those count as GTIDs of these UUIDs.
+	// ClusterUUIDs are the clusters whose domains MariaDB may have. Those count as GTIDs of these UUIDs. The last is this cluster's.
 	ClusterUUIDs [][16]byte `json:"-"`
 }
 

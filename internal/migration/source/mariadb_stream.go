@@ -209,9 +209,15 @@ func (f *domainFeed) readTransaction() (next *binlog.Transaction, err error) {
 		})
 		if index < 0 {
 			return next, nil
-		} else if position := binlog.DecodeClusterPosition(next.GTID.Number); position.PartCount == 0 {
-			next.GTID.UUID, next.GTID.Number = f.clusterUUIDs[index], position.Number
+		}
+		uuid, position := f.clusterUUIDs[index], binlog.DecodeClusterPosition(next.GTID.Number)
+		if position.PartCount == 0 {
+			next.GTID.UUID, next.GTID.Number = uuid, position.Number
 			return next, nil
+		}
+		// This cluster, whose UUID is the last, has the rows of its own transactions. It may lack those of the original of its backup.
+		if id := (gtid.GTID{Source: gtid.Source{UUID: uuid}, Number: position.Number + 1}); uuid != f.clusterUUIDs[len(f.clusterUUIDs)-1] && !f.omitted.Contains(id) {
+			return nil, fmt.Errorf("%w: transaction %s of another cluster has rows outside InnoDB in commits of their own; run `transload migrate recopy --all`", binlog.ErrUnsupported, id)
 		}
 	}
 }
