@@ -208,3 +208,17 @@ func TestResendOfAllTablesAfterAPurgeTransfersOnlyChanges(t *testing.T) {
 		k.requireCaughtUp()
 	})
 }
+
+func TestResendOfAllTablesRepeatsDDLThatNoComparisonReports(t *testing.T) {
+	k := newMySQLTakeover(t, 1)
+	k.execute("CREATE TABLE converted (id INT PRIMARY KEY) ENGINE = MyISAM", "INSERT INTO converted VALUES (1)")
+	k.follow()
+	k.RunCLI("migrate", "cutover")
+	k.execute("STOP REPLICA IO_THREAD FOR CHANNEL 'transload'")
+	clustertest.Execute(t, k.connect(k.Leader()), "ALTER TABLE converted ENGINE = InnoDB", "ALTER DATABASE shop COLLATE latin1_bin")
+	k.RunCLI("migrate", "resend", "--all")
+	k.RunCLI("migrate", "rollback", "--timeout", "2m")
+	k.requireSameData()
+	require.Equal(t, "InnoDB latin1_bin", queryValue(t, k.source,
+		"SELECT CONCAT_WS(' ', ENGINE, DEFAULT_COLLATION_NAME) FROM information_schema.TABLES, information_schema.SCHEMATA WHERE TABLE_NAME = 'converted' AND SCHEMA_NAME = 'shop'"))
+}

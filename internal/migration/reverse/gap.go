@@ -1,10 +1,12 @@
 package reverse
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/migration/fence"
@@ -70,7 +72,11 @@ func (s *Stream) markMissedDefinitions(ctx context.Context, current state.Record
 		}
 	}
 	requestError := s.runOnReverseSession(ctx, func(ctx context.Context, session fence.Session) error {
-		err = recreation{session: session, current: current, uuid: getRebuildUUID(applied.ServerUUID)}.alignDatabases(ctx, applied.Catalog, dropped)
+		rebuild := recreation{session: session, current: current, uuid: getRebuildUUID(applied.ServerUUID)}
+		var converted []catalog.ObjectKey
+		if converted, err = rebuild.listConvertedTables(ctx, applied.Catalog); err == nil {
+			event.Keys, err = append(event.Keys, converted...), rebuild.alignDatabases(ctx, applied.Catalog, dropped)
+		}
 		return nil
 	})
 	if err := errors.Join(requestError, err); err != nil {
@@ -79,14 +85,38 @@ func (s *Stream) markMissedDefinitions(ctx context.Context, current state.Record
 	return s.store.CommitEvent(nil, event)
 }
 
-// alignDatabases creates the migrated databases of schema that the source lacks, and drops those of dropped that schema lacks.
+// listConvertedTables returns the migrated tables of schema that have another engine on the source, which no comparison reports.
+func (r recreation) listConvertedTables(ctx context.Context, schema *catalog.Catalog) (keys []catalog.ObjectKey, err error) {
+	if r.current.SourceIsMySQL57 { // The cluster refuses such DDL then.
+		return nil, nil
+	}
+	err = runStep(ctx, func(ctx context.Context) error {
+		engines, err := source.ReadNontransactionalEngines(ctx, r.session.Conn, r.current.Selection)
+		for _, table := range schema.AllTables() {
+			if name := ddl.GetTableName(table); r.current.IncludesTable(name) && !strings.EqualFold(cmp.Or(engines[name], innoDBEngine), cmp.Or(table.Engine, innoDBEngine)) {
+				keys = append(keys, newTableKey(name))
+			}
+		}
+		return err
+	})
+	return keys, err
+}
+
+// alignDatabases gives the source the migrated databases of schema with their collations, and drops those of dropped that schema lacks.
 func (r recreation) alignDatabases(ctx context.Context, schema *catalog.Catalog, dropped []string) error {
 	var texts []string
 	err := runStep(ctx, func(ctx context.Context) error {
-		rows, err := r.session.Query(ctx, "SHOW DATABASES")
+		rows, err := r.session.Query(ctx, "SELECT SCHEMA_NAME, DEFAULT_COLLATION_NAME FROM information_schema.SCHEMATA")
 		for _, database := range schema.Databases() {
-			if r.current.IncludesDatabase(database.Name) && !slices.ContainsFunc(rows, func(row []string) bool { return schema.NameCase.FoldName(row[0]) == database.Name }) {
-				texts = append(texts, "CREATE DATABASE IF NOT EXISTS "+catalog.QuoteIdentifier(database.Name)+" COLLATE "+database.Collation.Name())
+			definition := catalog.QuoteIdentifier(database.Name) + " COLLATE " + database.Collation.Name()
+			switch index := slices.IndexFunc(rows, func(row []string) bool { return schema.NameCase.FoldName(row[0]) == database.Name }); {
+			case !r.current.IncludesDatabase(database.Name):
+			case index < 0:
+				texts = append(texts, "CREATE DATABASE IF NOT EXISTS "+definition)
+			default:
+				if collation, _ := catalog.LookupCollation(rows[index][1]); collation != database.Collation {
+					texts = append(texts, "ALTER DATABASE "+definition)
+				}
 			}
 		}
 		return err
