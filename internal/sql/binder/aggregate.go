@@ -34,6 +34,10 @@ func hasAggregateOrWindow(e ast.Expression) (isFound bool) {
 func (s *scope) bindAggregateFunction(call *ast.Call) *expression.Aggregate {
 	failOnError(s.ctx.Err()) // The search for equal calls takes quadratic time.
 	arguments := s.bindExpressions(call.Arguments)
+	for i := 0; i < len(arguments) && call.Over == nil; i++ {
+		rejectIf(call.Distinct && expression.AssignsVariables(arguments[i]), unorderedAssignment)
+		arguments[i] = s.defineGroupInput(arguments[i], s.item, false)
+	}
 	var order []expression.SortKey
 	for _, key := range call.OrderBy {
 		bound := expression.SortKey{IsDescending: key.Descending}
@@ -41,6 +45,7 @@ func (s *scope) bindAggregateFunction(call *ast.Call) *expression.Aggregate {
 			bound.Value = arguments[index]
 		} else {
 			bound.Value = s.bindSortValue(key.Key)
+			rejectIf(expression.AssignsVariables(bound.Value), unorderedAssignment)
 			if subquery, isSubquery := bound.Value.(*expression.Subquery); isSubquery && subquery.IsInvariant() { // MySQL does not evaluate it.
 				bound.Value = newInteger(1)
 			}

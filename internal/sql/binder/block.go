@@ -50,6 +50,7 @@ type block struct {
 
 	// isEvaluatedOnce is true for the outermost block and its derived tables, which may assign user variables.
 	isEvaluatedOnce, accessesVariables bool
+	groupInputs                        []groupInput
 	// recursion is the recursive common table expression that the block reads, or nil.
 	recursion *recursion
 	// upsert is set for the assignments of ON DUPLICATE KEY UPDATE.
@@ -111,7 +112,8 @@ func (s scope) bindSelect(query *ast.Select, use queryUse) *block {
 			t.IsAverage = false
 		}
 	}
-	b.isMergeable = hasMergeableForm(query) && len(b.aggregates)+len(b.windowCalls) == 0 && !b.hasCorrelatedItem() && !b.accessesVariables
+	b.isMergeable = hasMergeableForm(query) && len(b.aggregates)+len(b.windowCalls) == 0 && !b.hasCorrelatedItem() && !b.accessesVariables &&
+		!slices.ContainsFunc(b.where, expression.AssignsVariables)
 	s.recordItemReads(use)
 	b.convertStoredValues(s.binder, use)
 	return b
@@ -172,7 +174,7 @@ func (b *block) hasCorrelatedItem() bool {
 
 // build returns the plan of b up to, but not including, its LIMIT.
 func (b *block) build(statement *binder) relation {
-	node := b.computeItems(b.rows, beforeGrouping)
+	node := b.computeItems(b.computeGroupInputs(b.rows), beforeGrouping)
 	if b.isGrouped() {
 		node = b.addGrouping(statement, node)
 	}

@@ -22,6 +22,7 @@ func (s scope) bindGroupBy(keys []ast.Expression, use queryUse) {
 		if selected.reads(b.aggregateColumns) || selected.reads(b.windowColumns) {
 			fail(sqlerror.WrongGroupField, "Can't group on '%s'", selected.name)
 		}
+		selected.value = s.defineGroupInput(selected.value, selected, true)
 		if selected.column != nil {
 			b.groupedColumns = append(b.groupedColumns, selected.column)
 		}

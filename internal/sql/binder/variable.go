@@ -13,8 +13,8 @@ import (
 )
 
 // MySQL leaves the order of assignments to user variables undefined. In practice it evaluates a plain select list, the values of
-// INSERT, or those of a single-table UPDATE, once for each row and from left to right. Only these forms are accepted.
-const unorderedAssignment = "an assignment to a user variable, or a read of that variable, outside a select list or SET clause that is evaluated once for each row"
+// INSERT, or those of a single-table UPDATE, once for each row and from left to right. Only these forms and those of variable_order.go are accepted.
+const unorderedAssignment = "an assignment to a user variable, or a read of that variable, in a position where MySQL's plan decides the order of evaluation"
 
 func listAssignedVariables(tree ast.Statement) (names map[string]bool) {
 	ast.Walk(tree, func(node ast.Node) bool {
@@ -90,8 +90,8 @@ func (s *scope) sendVariablesAsText() {
 }
 
 func (s *scope) recordVariableAccess() {
-	rejectIf(!s.block.isEvaluatedOnce || s.clause != clauseSelect || s.isInAggregate, unorderedAssignment)
-	s.block.accessesVariables = true
+	rejectIf(!s.block.isEvaluatedOnce || s.clause != clauseSelect && (s.clause != clauseWhere || !s.block.isQuery), unorderedAssignment)
+	s.block.accessesVariables = s.block.accessesVariables || s.clause == clauseSelect
 }
 
 // findSingleSelectItem returns value if query is SELECT value, or else nil.
@@ -119,16 +119,14 @@ func (s *scope) findSingleVariableAccess(query ast.QueryExpression) ast.Expressi
 
 // checkVariableAccess refuses the clauses with which MySQL may evaluate the select list of b in another order, or for other rows.
 func (b *block) checkVariableAccess(query *ast.Select, use queryUse) {
-	if !b.accessesVariables {
+	if b.checkWhereVariables(query); !b.accessesVariables {
 		return
 	}
-	tableCount := 0
-	for _, joined := range b.tables {
-		if joined.block == nil || len(joined.block.tables) > 0 {
-			tableCount++
-		}
+	if len(b.groupInputs) > 0 {
+		b.checkGroupInputs()
+		return
 	}
 	// The select list of a join may be evaluated before or after the sort, depending on MySQL's plan.
 	rejectIf(len(query.GroupBy) > 0 || query.Having != nil || query.Distinct || query.CountsAllRows || len(b.windowCalls) > 0 ||
-		tableCount > 1 && len(query.OrderBy) > 0 || !use.isOutermost && query.Limit != nil && query.Limit.Offset != nil, unorderedAssignment)
+		len(b.listRowSources()) > 1 && len(query.OrderBy) > 0 || !use.isOutermost && query.Limit != nil && query.Limit.Offset != nil, unorderedAssignment)
 }
