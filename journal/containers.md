@@ -24,9 +24,13 @@ The two halves then both have a quorum: the copy with the holder, and the origin
 
 **A claim failed because of its own poll.** The old leader was still in office, and appended the new incarnation, which changed the configuration's version. The holder now discounts that one change.
 
+**Every node needed its holders at first.** `trusted_move_from_earlier_release.py` refuted that: on ordinary machines, a majority with valid witnesses must recover by itself.
+So only a container gives up its witness. Elsewhere the claim is limited instead, to a start at the witness's own location, which overwrites it.
+
 ## Cost
 
-Take three nodes A, B and C. A is down, B gets SIGTERM, and C then fails for good. If A and B return within 40 s of their stops, they used to form a quorum. They now need `member proceed-without`, or C.
+Take three nodes A, B and C. A is down, B gets SIGTERM, and C then fails for good. If A and B return within 40 s of their stops, they used to form a quorum at once.
+They now wait until 45 s after B's stop. If B is a container that has kept its `/dev/shm`, they need `member proceed-without`, or C.
 That is a second failure, in a window of seconds. A stop beside a silent voter also takes one election timeout longer.
 
 ## Tests

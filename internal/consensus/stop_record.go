@@ -12,6 +12,7 @@ import (
 
 	"github.com/transload/transload/internal/base/poll"
 	"github.com/transload/transload/internal/consensus/membership"
+	"github.com/transload/transload/internal/consensus/witness"
 	"github.com/transload/transload/internal/transport"
 )
 
@@ -19,12 +20,13 @@ import (
 // is stopped in that state leaves a record in the memory of the remaining voters, the holders, and names them in its directory.
 // The next start from that directory is current if every holder still has the record, because each other way to take part in Raft ends it:
 //
-//   - A start with the local witness first revokes it at every holder. They refuse that after a claim.
+//   - A start with the local witness first revokes it at every holder, or waits until it has expired.
 //   - A poll of all voters shows each holder another incarnation.
 //   - A barrier needs a new configuration first, in a quorum without this voter. That quorum has a holder.
 //   - The operator's overrides take effect after it has expired.
 //
-// See journal/containers.md.
+// The local witness must likewise be useless after a claim. In a container, a start with it therefore needs the holders, who refuse it after
+// a claim. Elsewhere it must not depend on them, so only a start that has overwritten it may claim. See journal/containers.md.
 
 const (
 	storeStopService  = "store-stop"
@@ -48,6 +50,8 @@ type recordedStop struct {
 	Token           uint64   `json:"token"`
 	LogSequence     uint64   `json:"log_sequence"`
 	HolderAddresses []string `json:"holder_addresses"`
+	// WitnessLocation is the only one from which the record may be claimed. It is empty after a stop in a container.
+	WitnessLocation string `json:"witness_location,omitempty"`
 }
 
 type heldStopRecord struct {
@@ -194,8 +198,15 @@ func (n *Node) recordStop() error {
 	if len(holderAddresses) != configuration.Quorum()-1 || len(holderAddresses) == len(voterAddresses) {
 		return nil
 	}
+	stop := &recordedStop{Token: record.Token, LogSequence: n.log.State().Sequence, HolderAddresses: holderAddresses}
+	if !n.config.isWitnessEphemeral {
+		var err error
+		if stop.WitnessLocation, err = n.watermark.DescribeLocation(); err != nil {
+			return err
+		}
+	}
 	// With a new token, the local witness is valid for no copy of the directory that lacks the holders.
-	n.identity.WatermarkToken, n.identity.Stop = record.Token, &recordedStop{record.Token, n.log.State().Sequence, holderAddresses}
+	n.identity.WatermarkToken, n.identity.Stop = record.Token, stop
 	if err := n.writeIdentity(); err != nil {
 		return err
 	}
@@ -208,11 +219,16 @@ func (n *Node) claimStopRecord() bool {
 	if stop == nil || stop.LogSequence != n.log.State().Sequence {
 		return false
 	}
+	if stop.WitnessLocation != "" {
+		if location, _ := n.watermark.DescribeLocation(); location != stop.WitnessLocation {
+			return false
+		}
+	}
 	claim := stopRecord{MemberID: n.identity.ID, Token: stop.Token, Incarnation: n.identity.Incarnation}
 	return len(n.callStopService(n.ctx, claimStopService, stop.HolderAddresses, claim)) == len(stop.HolderAddresses)
 }
 
-// revokeStopRecord discards the local witness, unless the holders confirm that no copy of the directory has claimed its record.
+// revokeStopRecord discards the local witness, unless no copy of the directory has claimed its record, and none still can.
 func (n *Node) revokeStopRecord() error {
 	holderAddresses, record := n.identity.Stop.HolderAddresses, stopRecord{MemberID: n.identity.ID, Incarnation: n.identity.Incarnation}
 	for len(n.callStopService(n.ctx, revokeStopService, holderAddresses, record)) < len(holderAddresses) {
@@ -223,7 +239,11 @@ func (n *Node) revokeStopRecord() error {
 			_, hasResponded := result.descriptions[voter.PeerAddress]
 			return hasResponded
 		})
-		if incarnation := result.findOwnIncarnation(); hasLeader && hasQuorum || incarnation > record.Incarnation || time.Now().After(n.earlierCopyExpiryTime) {
+		incarnation, hasExpired := result.findOwnIncarnation(), time.Now().After(n.earlierCopyExpiryTime)
+		if verdict, _ := n.watermark.Check(n.identity.WatermarkToken, n.log.State().Sequence); hasExpired && verdict == witness.Current && n.identity.Stop.WitnessLocation != "" {
+			return nil
+		}
+		if hasLeader && hasQuorum || incarnation > record.Incarnation || hasExpired {
 			return n.discardWatermark(incarnation)
 		}
 		n.setWaitingFor("%s to confirm that no copy of this data directory has started since its last stop%s", strings.Join(holderAddresses, " and "), result.formatFailures())

@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -49,11 +51,16 @@ func (n *testNode) requireUnverified(disk *vfs.MemFS) {
 // withStopRecordTimeout leaves a loaded machine time for the calls of a stop, which are not repeated.
 func withStopRecordTimeout(node *testNode) { node.config.ElectionTimeout = 5 * testElectionTimeout }
 
+func withContainer(node *testNode) {
+	withStopRecordTimeout(node)
+	node.config.isWitnessEphemeral = true
+}
+
 func TestNewContainerCompletesAQuorumAfterAPlannedStop(t *testing.T) {
 	t.Parallel()
 	for _, nodeCount := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
-			cluster := startTestCluster(t, nodeCount, withStopRecordTimeout)
+			cluster := startTestCluster(t, nodeCount, withContainer)
 			stopped, holders, dead := stopBesideDeadMinority(cluster)
 			for range 2 {
 				stopped.replaceMachine()
@@ -69,13 +76,13 @@ func TestNewContainerCompletesAQuorumAfterAPlannedStop(t *testing.T) {
 }
 
 func TestStopOfAVoterThatIsNotNeededLeavesNoRecord(t *testing.T) {
-	cluster := startTestCluster(t, 3, withStopRecordTimeout)
+	cluster := startTestCluster(t, 3, withContainer)
 	cluster.nodes[0].stopAsPlanned()
 	require.Nil(t, cluster.nodes[0].readStop())
 }
 
 func TestStopRecordIsClaimedOnlyOnce(t *testing.T) {
-	cluster := startTestCluster(t, 3, withStopRecordTimeout)
+	cluster := startTestCluster(t, 3, withContainer)
 	stopped, _, _ := stopBesideDeadMinority(cluster)
 	oldDisk := stopped.copyDisk()
 	stopped.replaceMachine()
@@ -86,7 +93,7 @@ func TestStopRecordIsClaimedOnlyOnce(t *testing.T) {
 }
 
 func TestStopRecordDoesNotCoverAnEarlierCopy(t *testing.T) {
-	cluster := startTestCluster(t, 3, withStopRecordTimeout)
+	cluster := startTestCluster(t, 3, withContainer)
 	stopped, _, _ := stopBesideDeadMinority(cluster)
 	oldDisk := stopped.copyDisk()
 	cluster.startNodes(stopped)
@@ -97,7 +104,7 @@ func TestStopRecordDoesNotCoverAnEarlierCopy(t *testing.T) {
 
 // Without the revocation, the voter would acknowledge writes unknown to the holder, and its old copy would then elect that holder.
 func TestStartWithTheWitnessRevokesTheStopRecordFirst(t *testing.T) {
-	cluster := startTestCluster(t, 3, withStopRecordTimeout)
+	cluster := startTestCluster(t, 3, withContainer)
 	stopped, holders, dead := stopBesideDeadMinority(cluster)
 	oldDisk := stopped.copyDisk()
 	cluster.setPartition(holders...)
@@ -113,7 +120,7 @@ func TestStartWithTheWitnessRevokesTheStopRecordFirst(t *testing.T) {
 }
 
 func TestWitnessOfThePreviousMachineIsInvalidAfterAClaim(t *testing.T) {
-	cluster := startTestCluster(t, 3, withStopRecordTimeout)
+	cluster := startTestCluster(t, 3, withContainer)
 	stopped, holders, dead := stopBesideDeadMinority(cluster)
 	oldDisk := stopped.copyDisk()
 	restoreMachine := stopped.replaceMachine()
@@ -134,7 +141,7 @@ func TestWitnessOfThePreviousMachineIsInvalidAfterAClaim(t *testing.T) {
 }
 
 func TestQuorumRestartsWithItsWitnessesAfterPlannedStops(t *testing.T) {
-	cluster := startTestCluster(t, 3, withStopRecordTimeout)
+	cluster := startTestCluster(t, 3, withContainer)
 	stopped, holders, _ := stopBesideDeadMinority(cluster)
 	holders[0].stopAsPlanned()
 	cluster.startNodes(stopped)
@@ -145,7 +152,7 @@ func TestQuorumRestartsWithItsWitnessesAfterPlannedStops(t *testing.T) {
 
 // The holders learn of the second start only from the log.
 func TestBarrierEndsTheStopRecord(t *testing.T) {
-	cluster := startTestCluster(t, 5, withStopRecordTimeout)
+	cluster := startTestCluster(t, 5, withContainer)
 	stopped, holders, dead := stopBesideDeadMinority(cluster)
 	oldDisk := stopped.copyDisk()
 	cluster.startNodes(dead...)
@@ -181,7 +188,7 @@ func TestExpiredStopRecordIsRefused(t *testing.T) {
 
 // With a clock that is behind the stored incarnation, two starts from copies of one directory must still differ in theirs.
 func TestStopRecordIsClaimedOnlyOnceAfterTheClockIsSetBack(t *testing.T) {
-	cluster := startTestCluster(t, 3, withStopRecordTimeout)
+	cluster := startTestCluster(t, 3, withContainer)
 	skewed := cluster.nodes[1]
 	skewed.kill()
 	config, machine, err := skewed.openMachine()
@@ -201,4 +208,36 @@ func TestStopRecordIsClaimedOnlyOnceAfterTheClockIsSetBack(t *testing.T) {
 	cluster.writeValues(3, 0)
 	stopped.kill()
 	stopped.requireUnverified(oldDisk)
+}
+
+func TestDeletedWitnessIsReplacedByTheStopRecord(t *testing.T) {
+	cluster := startTestCluster(t, 3, withStopRecordTimeout)
+	stopped, holders, _ := stopBesideDeadMinority(cluster)
+	stopped.removeWatermark()
+	cluster.startNodes(stopped)
+	cluster.requireConverged(stopped, holders[0])
+}
+
+func TestWitnessOutsideAContainerNeedsNoHolderOnceTheRecordHasExpired(t *testing.T) {
+	cluster := startTestCluster(t, 3, withStopRecordTimeout)
+	stopped, holders, dead := stopBesideDeadMinority(cluster)
+	originalDisk, originalDirectory := stopped.copyDisk(), stopped.config.WatermarkDirectory
+	stopped.requireUnverified(stopped.copyDisk())
+	stopped.kill()
+	holders[0].kill()
+
+	stopped.disk, stopped.config.WatermarkDirectory = originalDisk, originalDirectory
+	cluster.startNodes(dead...)
+	stopped.setWatermarkAge(watermarkLifetime - 5*time.Second)
+	cluster.startNodes(stopped)
+	stopped.waitForReason("has started since its last stop")
+	cluster.requireConverged(stopped, dead[0])
+}
+
+func (n *testNode) setWatermarkAge(age time.Duration) {
+	paths, err := filepath.Glob(filepath.Join(n.config.WatermarkDirectory, "*"))
+	require.NoError(n.cluster.t, err)
+	for _, path := range paths {
+		require.NoError(n.cluster.t, os.Chtimes(path, time.Time{}, time.Now().Add(-age)))
+	}
 }

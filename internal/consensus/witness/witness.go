@@ -8,6 +8,7 @@
 package witness
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -74,6 +75,17 @@ type Watermark struct {
 // New returns the witness of a member without touching its file.
 func New(directory, clusterID string, memberID uint64) *Watermark {
 	return &Watermark{path: filepath.Join(directory, fmt.Sprintf("%s-%d", clusterID, memberID)), readBootTime: readBootTime}
+}
+
+// DescribeLocation returns a text that is equal only for two Watermarks whose file is the same one, also if its directory was deleted.
+func (w *Watermark) DescribeLocation() (string, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", err
+	}
+	var parent syscall.Stat_t
+	err = syscall.Stat(filepath.Dir(filepath.Dir(w.path)), &parent)
+	return fmt.Sprintf("%s %d:%d %s", bytes.TrimSpace(bootID), parent.Dev, parent.Ino, w.path), err
 }
 
 // Check compares the file with a log whose last batch has the given sequence.

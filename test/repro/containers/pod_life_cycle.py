@@ -1,6 +1,6 @@
 """Runs the containers of deploy/kubernetes.yaml in namespaces, through the events that docs/guide/containers.md lists.
 
-Each pod has its own network, address and emptyDir volumes, and a read-only root with only the binary.
+Each pod has its own network, process IDs, address and emptyDir volumes, and a read-only root with only the binary.
 """
 import os
 import shlex
@@ -60,20 +60,21 @@ class Pod:
     def start_container(self) -> None:
         binary_path = INSTRUCTIONS["COPY"].split()[1]
         mounts = {mount["mountPath"]: self.create_volume(mount["name"]) for mount in self.container["volumeMounts"]}
-        mounts |= {binary_path: Path(TRANSLOAD), "/etc/hosts": HOSTS_PATH, "/proc": Path("/proc")}
-        commands = [f"mkdir -p {self.root}/etc; mount --bind {self.root} {self.root}"]
+        mounts |= {binary_path: Path(TRANSLOAD), "/etc/hosts": HOSTS_PATH}
+        commands = [f"mkdir -p {self.root}/etc {self.root}/proc; mount --bind {self.root} {self.root}; mount -t proc proc {self.root}/proc"]
         commands += [f"{'mkdir -p' if source.is_dir() else 'touch'} {self.root}{path}; mount --rbind {source} {self.root}{path}" for path, source in mounts.items()]
         arguments = [argument.replace("$(POD_NAME)", self.name) for argument in self.container["args"]]
         commands += [f"mount -o remount,bind,ro {self.root}", f"exec env -i {shutil.which('chroot')} --userspec={INSTRUCTIONS['USER']} {self.root} {binary_path} {shlex.join(arguments)}"]
         # The memory limit of the manifest is beyond a test's share of the machine.
         commands[-1] += " --memory=1GiB" if arguments[0] == "node" else ""
         with open(DIRECTORY / f"{self.name}.log", "ab") as log:
-            self.process = subprocess.Popen(["ip", "netns", "exec", f"pod{self.number}", "sh", "-ec", "\n".join(commands)], stdout=log, stderr=log)
+            self.process = subprocess.Popen(["ip", "netns", "exec", f"pod{self.number}", "unshare", "--pid", "--kill-child", "sh", "-ec", "\n".join(commands)], stdout=log, stderr=log)
         cleanup.callback(self.process.wait)
         cleanup.callback(self.process.kill)
 
     def stop_container(self, signal_number: int) -> None:
-        self.process.send_signal(signal_number)
+        first_process_id = Path(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read_text()
+        os.kill(int(first_process_id), signal_number)
         self.process.wait(self.specification["terminationGracePeriodSeconds"])
 
     def delete(self, signal_number: int = signal.SIGTERM) -> None:
