@@ -15,6 +15,9 @@ was followed by a delta, which could outlast it again.
 
 Cutting the uncommitted entries off an append would make the leader probe and resend after each one. Holding the message costs at most the leader's 32 MiB in flight.
 
+**Missed at first.** The member needs a snapshot of at least its reset index. If the source dies, a restarted voter may not know that this entry is committed, and cannot commit a later one without the member.
+A running majority then waited forever. The member now announces the entry (`commit_announcement.go`). Release 89daf07a lacks that service, so a cluster in the middle of its upgrade can still wait for the source.
+
 A member whose state is corrupt but whose log continues is unchanged: it still counts for quorums.
 
 The peers now pin only what the receiver has not stored, bulk files included. In `TestPeersCompactTheirLogsDuringATransfer`, 2 MiB are written beside a blocked transfer with a pin budget of about 0.5 MiB, and one install suffices.

@@ -85,6 +85,8 @@ func (r *replica) fetchSnapshots() error {
 			if r.ctx.Err() == nil && r.needsSnapshot() {
 				r.snapshotFailure.Store(new(fmt.Sprintf("; the last attempt, from %s, failed: %v", source.PeerAddress, err)))
 			}
+		} else if r.snapshotLog.isAwaitingInstall {
+			r.announceCommit()
 		}
 		if poll.Sleep(r.ctx, node.config.ElectionTimeout/2) != nil {
 			return nil

@@ -144,6 +144,7 @@ func Start(config Config, machine StateMachine) (*Node, error) {
 	node.transport.Handle(corruptionService, transport.NewCallHandler(node.checkCorruption))
 	node.transport.Handle(barrierService, transport.NewCallHandler(node.commitBarrier))
 	node.transport.Handle(readIndexService, transport.NewCallHandler(node.serveReadIndex))
+	node.transport.Handle(commitAnnouncementService, transport.NewCallHandler(node.serveCommitAnnouncement))
 	node.transport.Handle(entriesService, transport.NewCallHandler(node.serveEntries))
 	node.transport.Handle(changeService, transport.NewCallHandler(node.serveChange))
 	node.transport.Handle(obsoleteFilesService, transport.NewCallHandler(node.selectObsoleteFiles))

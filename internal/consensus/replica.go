@@ -62,6 +62,8 @@ type replica struct {
 	// stagedManifest is set when the replica ends with errSnapshotStaged or errLogResetRequired.
 	stagedManifest snapshot.Manifest
 	snapshotLog    snapshotLog
+	// announcedCommit is set when the replica ends with errCommitAnnounced.
+	announcedCommit commitAnnouncement
 	// supersedingIncarnation is set when the replica ends with errStaleWatermark.
 	supersedingIncarnation uint64
 	// voteFloor, while not nil, is the oldest log for which the node may vote.

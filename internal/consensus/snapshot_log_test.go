@@ -116,6 +116,22 @@ func TestMemberWithoutItsSnapshotNeverLeads(t *testing.T) {
 	cluster.requireConverged(cluster.nodes...)
 }
 
+// A commit index alone is not stored, so the restarted voter cannot apply the snapshot's last entry, nor commit one without the receiver.
+func TestTransferContinuesFromAVoterThatLacksTheCommitIndex(t *testing.T) {
+	cluster := startTestCluster(t, 3, withShortRetention, withSlowSnapshots)
+	behind, others := cluster.nodes[0], cluster.nodes[1:]
+	cluster.leaveBehind(behind)
+	cluster.writeTo(others, 1, 0, false)
+	cluster.requireConverged(others...)
+	cluster.startNodes(behind)
+	source := cluster.findByAddress(behind.waitForSnapshotProgress().Source)
+	survivor := cluster.listOthers(behind, source)[0]
+	survivor.kill()
+	source.kill()
+	cluster.startNodes(survivor)
+	cluster.requireConverged(behind, survivor)
+}
+
 func TestRecoveryOmitsALogWithoutItsSnapshot(t *testing.T) {
 	cluster := startTestCluster(t, 3, withShortRetention, withSlowSnapshots)
 	behind := cluster.nodes[0]

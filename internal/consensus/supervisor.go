@@ -26,6 +26,8 @@ func (n *Node) superviseReplicas() error {
 			err = n.installSnapshot(ended.stagedManifest.SenderTerm)
 		case errors.Is(err, errLogResetRequired):
 			err = n.resetLogToSnapshot(ended.stagedManifest)
+		case errors.Is(err, errCommitAnnounced):
+			err = n.storeAnnouncedCommit(ended.announcedCommit)
 		case errors.Is(err, errLostEntries):
 			n.logger.Warn("the data directory lacks entries that this member acknowledged")
 			n.identity.HasLostEntries, n.isCurrent = true, false
