@@ -39,6 +39,9 @@ The deferral of compactions during a load is gone. It saved 13% for runs that ar
 | Staged | 19.8; 19.9 | 20.3; 20.5 | 6.4; 6.3 | 0.00 | 7; 5 |
 
 So the load itself takes twice as long if the source is never the limit and there is only one table. The work ends after a quarter of the time, and the index check reads one run instead of fifty.
+A small table gains nothing. 500 MB of `narrow` from MySQL, with three nodes and the source on 8 cores, took 18.8; 20.7; 18.3 s before and 15.9; 20.5; 20.6 s after, alternated.
+The load ended 2.6 s later and the comparison was that much shorter. The nodes' processor time fell by 6%.
+
 The MySQL tests of the load and of its leader changes also passed with every table staged.
 
 ## What remains
