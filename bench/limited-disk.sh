@@ -26,7 +26,8 @@ fi
 run_server() {
   echo $BASHPID >"$disk_group/cgroup.procs"
   echo $BASHPID >"$memory_group/cgroup.procs"
-  [[ $server == *mysqld ]] || exec "$server" upstream --data-dir "$directory/disk/node" --listen "127.0.0.1:$port" --memory "$((LIMIT_MIB / 2))MiB" --binlog-max-size 256MiB
+  [[ $server == *mysqld ]] || exec "$server" upstream --data-dir "$directory/disk/node" --listen "127.0.0.1:$port" --memory "$((LIMIT_MIB / 2))MiB" \
+    --binlog-max-size 256MiB --witness-dir "$directory/witness"
   local common=(--no-defaults --user=root --datadir="$directory/disk/data" --socket="$directory/socket" --mysqlx=OFF)
   echo "ALTER USER root@localhost IDENTIFIED BY '$TRANSLOAD_PASSWORD';
     CREATE DEFINER = root@localhost EVENT IF NOT EXISTS mysql.purge_binlog ON SCHEDULE EVERY 10 SECOND DO PURGE BINARY LOGS BEFORE NOW();" >"$directory/init.sql"
