@@ -29,7 +29,7 @@ Both were regressions. Reading found them, and real processes confirmed them bes
    Test: `TestLostLastFrameIsReported`.
 
 The second fix has a cost. A crash leaves frames after the synced size, and the replay overwrites them. If it writes fewer bytes than they had, a remainder follows the last frame. A replay ignores that after a
-Rotate event, but refuses it in the last file, and `binlog decompress` fails after its complete output. No run showed this. Truncating the file at recovery would end it.
+Rotate event, but refuses it in the last file, and `binlog decompress` fails after its complete output. No run showed this. Recovery now truncates the file.
 
 ## Recorded histories
 

@@ -49,6 +49,24 @@ One node loads 1.5 GB of freight from another and then reads `order_lines`, whic
 
 Reading the large column costs a sixth more CPU. It is faster all the same, because the scan's workers now decompress those blocks in parallel.
 
+### At the device
+
+[storage.md](../docs/internals/storage.md#disk-writes) has the comparison with MySQL: 2.8 times its rate for freight, and 0.92 times for narrow rows. One of three runs of Transload in each series did not start,
+because its witness rightly refused the template as an old copy.
+
+| Freight, 5.9 GB in 586 MiB | tx/s | Written, KB | Read, KB |
+|---|---|---|---|
+| Unscaled, four runs on two machines | 7,343 to 9,230 | 13.4 to 13.7 | 8.5 to 11.9 |
+| Divisor 256, beside 4,000 reads/s, two runs | 1,621; 1,574 | 20.7; 21.5 | 31.5; 32.2 |
+| The same at `77ce4430` | 1,204; 1,175 | 43.2; 43.0 | 43.6; 44.3 |
+
+**The scale model on a real node did not answer the question.** With memtables of 1 MiB it spent 4.7 ms of CPU on each transaction and reached a quarter of the offered 6,000 tx/s. At that rate the scrub alone
+reads up to 21 KB for each, and fewer transactions share a sync. The figure for 1.5 TB is therefore a sum: 8 to 9.6 KB of logs and 5.0 to 5.4 from the replay, or at most 15 KB written.
+Reads add 5.6 KB of scrub at 6,000 tx/s, 1.5 of compactions and about 5 of lookups. That is 25 to 27 KB in all.
+
+**Narrow rows are bound by reads.** A transaction of `oltp_read_write` has 17 uniform lookups and ranges, and took 25 reads where MySQL took 27, so even the floor is only 1.6 times MySQL.
+Shortening Pebble's first read-ahead from 64 to 16 KiB cut the bytes from 448 to 283 KB, but not the reads, nor the rate on a busy host. It was not kept, because longer scans were not measured.
+
 ## Omitting unchanged large cells
 
 Apply reads nothing, so it must know that the row which it replaces is separated, and with exactly the cells of the before image.
@@ -61,7 +79,7 @@ Apply reads nothing, so it must know that the row which it replaces is separated
 - Deltas compare the two keys separately, because a salvaged base may have one without the other. The state's hash covers joined rows.
 
 **A mistake.** The limit was first local to a node: separation began with the first batch after an entry of version 12. Then the stream's files began to omit cells too, by the leader's limit.
-A follower that had applied that entry within a larger batch would have lost them. Reading found it minutes later; every member now begins at the same entry.
+A follower that had applied that entry within a larger batch would have lost them. Reading found it minutes later, and an independent check reproduced it. Every member now begins at the same entry.
 
 A write without a before image deletes the second key whenever its index has any. Table rebuilds and a client's large transactions still do so for each narrow row of a table with some wide ones.
 

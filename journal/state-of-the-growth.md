@@ -17,7 +17,7 @@ Two were silent losses: a replay from a truncated compressed binlog file, and a 
 | P10 | A node that is paused within a proxied transaction [keeps its row locks](check-of-cluster-changes.md#recorded-histories) on the source. That may explain two waits of 3.2 and 4.5 s in a fault run. |
 | Unexplained: a start | Three times, a single node did not answer within 60 s, and its log was lost. Concurrent test runs did not share their port locks then. 4,400 further starts did not show it; the harness now prints the log. |
 | Unexplained: a rollback | Once, [its freeze timed out](one-comparison-state.md#tests) beside an idle transaction on the old source |
-| Unexplained: a full disk | Once, inserts were still refused 12 s after a `DROP` |
+| Unconfirmed: a full disk | Once, inserts were still refused 12 s after a `DROP`. A likely cause is fixed: an abandoned compaction kept its file open. |
 
 [The state of the bugs](state-of-the-bugs.md) has the earlier ones.
 
@@ -59,16 +59,18 @@ Next: [one receiver, and reading on every node](one-binlog-receiver.md); the 3 s
 
 ## Storage
 
-Landed: [compressed logs](compressed-logs.md), [the binlog behind the apply](binlog-consumer.md), and [paced writes](write-pacing.md).
+Landed: [compressed logs](compressed-logs.md), [the binlog behind the apply](binlog-consumer.md), [paced writes](write-pacing.md), and [large cells under their own keys, in blob files](large-cell-keys.md).
+A sum of small columns is 15 times as fast.
 
 | Must show | State |
 |---|---|
-| 1. 18 KB for each transaction | 36.9 fell to 12.7 KB at the device, with 200 MB of data. With the levels of 1.5 TB it computes to 38 KB, a miss until values are separated. |
-| 2, 3 | Not run. On one disk of 250 MiB/s at 6,000 tx/s, pacing cut the commit p99 from 33 to 6.5 ms (medians of three). |
-| 4. A large transaction | The longest gap is 0.17 s beside 1,966 MiB. A transaction from the source was not run. |
-| 5. Faults and upgrades | Simulated power losses, corruptions and rolling upgrades pass. The backpressure at a backlog of 8 GiB is untested. |
+| 1. 18 KB written, 25 in all | 13.5 KB written and 22 to 26 in all at the device, with 5.9 GB in a tenth of that memory. With the levels of 1.5 TB it **computes** to at most 15 and 25 to 27. A scaled node measured 21 and 53, but reached only 1,600 tx/s. |
+| 2. Five machines | Not run |
+| 3. Twice MySQL beyond memory | Freight: 2.8 times. **Narrow rows: 0.92 times,** bound by reads, and 6% below `77ce4430`. Runs of 30 s. |
+| 4. A large transaction | The longest gap is 0.17 s beside 1,966 MiB from a client, and 0.25 s beside 2,049 MiB from the source. |
+| 5. Faults and upgrades | Simulated power losses, corruptions and rolling upgrades pass, also for blob files. A disk fault in the middle of a blob rewrite still panics in Pebble. |
 
-Next: value separation, and scans of small columns. Truncate the active binlog file at recovery, since stale bytes could make a replay refuse it.
+Next: reads of narrow rows; a slower scrub; wide rows of many small columns, which gain nothing; fewer and larger blob files; omit large cells and their tombstones in large transactions and rebuilds.
 
 ## Traffic
 
