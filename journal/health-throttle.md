@@ -163,7 +163,7 @@ So a takeover that is twice as fast conflicts with the application's latency on 
 
 ### Result
 
-[Three alternated takeovers of three schemas](../docs/reference/performance-takeover.md#the-throttle) took 1.2 to 1.8 times as long as with 89daf07a, in the median. Their p99 fell from 95 to 53 ms on `freight` and from 23 to 16 on `narrow`. On `json` only the p50 fell, from 5.6 to 3.2 ms.
+Three alternated takeovers of three schemas took 1.2 to 1.8 times as long as with 89daf07a, in the median. Their p99 fell from 95 to 53 ms on `freight` and from 23 to 16 on `narrow`. On `json` only the p50 fell, from 5.6 to 3.2 ms.
 The application's latency takes precedence, so the slower throttle is the default. These runs are short: each has two leaders, which each start at two reads and pause twice for a baseline, and the comparison starts 3 s after the load.
 
 One earlier run overloaded `json` by accident, before the mean was trimmed again. The application kept 900 of about 1,100 tx/s, against 640 to 690 with 89daf07a. That misses 90%, and was not repeated.
@@ -209,3 +209,11 @@ The same run on `freight` and `json` is unusable, because the backlog of three r
 | A loss of 13% of the rate in two intervals lowers the limit fast | A saturated application waited 5 s for the small steps |
 
 These were not measured one by one: the runs differ by more than each change.
+
+### What stands in the way of twice the speed
+
+[Alternated with 89daf07a](../docs/reference/performance-takeover.md#the-throttle), takeovers take 0.9 to 1.4 times as long in the median; they took 1.2 to 1.8 times. Those runs precede the start at one read.
+Without the wait of 3 s, 89daf07a already uses nearly all that the source has. With the application at 1.6 to 1.8 of four cores on `json`, it kept the source at 3.4 to 3.5 cores, and this version at 3.2.
+The reads are [near their floor](source-cpu.md#where-the-rest-goes). So even a takeover that used all four cores and never waited would be only about 1.3 times as fast as 89daf07a on `json`, and under twice on the others.
+
+Only a lower priority of the reads would give that speed within the bound on the latency. It needs a resource group and `CAP_SYS_NICE`, and resets the affinity of the source's threads; it is still not built.

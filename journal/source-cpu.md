@@ -86,7 +86,7 @@ On separate machines, a load cost the source over twice a plain `SELECT`. The ti
 So the reads are at their limit, and compression doubles the load's cost. Between machines, the load compresses while its reads seem to wait for the link, and a thread that waits for a core looks the same.
 It stopped that only after two slow intervals in a row. It now does so for as long as the application limits the reads. That this explains the run on separate machines is an inference.
 
-The binlog and the samples of the process list cost 0.1 to 0.5 cores for as long as a snapshot is open, more at a higher write rate. A slower takeover therefore costs more for each GB: [2 to 9 plain SELECTs](../docs/reference/performance-takeover.md#the-throttle) at 60% of the capacity, against a target of 2.5. Which of the two is the larger part on an idle host was not measured.
+The binlog and the samples of the process list cost 0.1 to 0.5 cores for as long as a snapshot is open, more at a higher write rate. A slower takeover therefore costs more for each GB: 2 to 9 plain SELECTs at 60% of the capacity, against a target of 2.5. Which of the two is the larger part on an idle host was not measured.
 
 ## The leader's time
 

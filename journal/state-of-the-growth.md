@@ -45,17 +45,20 @@ A `GRANT` takes 2.7 ms there. The scripts for accounts and GTID sets pass.
 
 ## Takeover
 
-Landed: [no read waits for the binlog](deferred-ddl-check.md), keys with ENUM, TIME and text parts in linear time, and [a throttle that protects](health-throttle.md).
+Landed: [no read waits for the binlog](deferred-ddl-check.md), keys with ENUM parts in linear time from every source, [a throttle that protects](health-throttle.md),
+[decoding on followers and the handover of a slow leader](every-node-works.md), and a measured estimate. [The runs](../docs/reference/performance-takeover.md#the-throttle) have 500 MB and three nodes.
 
 | Must show | State |
 |---|---|
-| 1. Twice as fast | **Missed. The new throttle is slower:** 13 to 24 s for `freight`, 14 to 16 s for `narrow`, 16 to 28 s for `json`. These are medians of three alternated runs of only 250 to 600 MB. |
-| 2. The application | Its p99 fell from 95 to 53 ms, 23 to 16, and 97 to 87. A saturated one kept about 82% of its rate, not 90%. A saturated source gives as little as 4 MB/s. |
-| 3. The source's cost | Missed: 2.6 to 7.2 plain `SELECT`s |
-| 4, 5, 7 | Not run |
-| 6. Scripts | All five pass, without `--control`. `load_slows_source_application.py` passed once on 16 quiet cores, with a p99 of 43 ms against 24 to 39. On a busy host, before the last fix, it failed. |
+| 1. Twice as fast | **Missed, and [out of reach](health-throttle.md#what-stands-in-the-way-of-twice-the-speed) on a source of four cores.** The median takes 1.35 times as long as 89daf07a on `freight`, 1.14 on `narrow`, 1.4 on `json` and 0.87 on `many`. `keyless` and separate machines were not run. |
+| 2. The application | It kept its rate. Its p99 at most doubled in 8 of 12 runs; the source's own stalls vary the baseline tenfold. SATURATED |
+| 3. The source's cost | Missed: 2.9 to 6.7 plain `SELECT`s. [The floor](source-cpu.md#where-the-rest-goes) is 2.0, and 3.1 for JSON. |
+| 4. A slow node | SLOW |
+| 5. Catch-up | Not run |
+| 6. Scripts | SCRIPTS |
+| 7. The estimate | Within 1.4 on `narrow`, `json` and `many`. Missed on `freight`, where it is 1.7 to 2.3 times too low. It omits the leader's kill and the data's growth. |
 
-Next: [one receiver, and reading on every node](one-binlog-receiver.md); the 3 s before the first comparison; parallel reads without a key; ENUM keys from a Transload source, which are still quadratic.
+Next: [one receiver](one-binlog-receiver.md); index entries on followers; the growth in the estimate. One connection still reads a table without a key, [because more would cost five times as much](keyless-load.md#beyond-the-buffer-pool).
 
 ## Storage
 
