@@ -44,3 +44,19 @@ The transfer itself is the one of consensus, which checks the successor's health
 
 The first measurement showed a tail that nobody had suspected. One follower checks all indexes of a table, because the sums belong to one view. With that follower slow, the comparison of `narrow` took 17 s instead of 8.
 Running every check twice would double the followers' work at 1.5 TB. A second follower instead starts the same check in each round, and continues only if it scans twice as fast after 3 s.
+
+## Result
+
+`bench --measures takeover --nodes 3 --source-mb 300 --source-cores 2 --takeover-rate 200 --skip-leader-kill --slow-node ...` on eight cores, so each node has two and the nodes are the limit.
+The slow node is stopped for 15 of every 20 ms. Single runs on a busy host, in seconds:
+
+| Slow node | `narrow`, before the second index check | `narrow` | `json`, before the second index check |
+|---|---|---|---|
+| None | 16.4 | 15.4 | 12.1 |
+| The leader | 27.7 | 21.5 | 15.9 |
+| A follower | 25.5 | 17.6 | 13.7 |
+
+The handover comes 2.5 to 4 s after the start, which is most of what a slow leader still costs. A longer takeover should therefore meet the target of 1.3; none was run.
+The gain of decoding on followers was not measured by itself. By the profile it is at most a fifth of the leader's time for `narrow`, and three quarters for JSON.
+
+A follower that is distant but responds within 400 ms still gets batches if no other is faster. That was not tried.

@@ -214,6 +214,6 @@ These were not measured one by one: the runs differ by more than each change.
 
 [Alternated with 89daf07a](../docs/reference/performance-takeover.md#the-throttle), takeovers take 0.9 to 1.4 times as long in the median; they took 1.2 to 1.8 times. Those runs precede the start at one read.
 Without the wait of 3 s, 89daf07a already uses nearly all that the source has. With the application at 1.6 to 1.8 of four cores on `json`, it kept the source at 3.4 to 3.5 cores, and this version at 3.2.
-The reads are [near their floor](source-cpu.md#where-the-rest-goes). So even a takeover that used all four cores and never waited would be only about 1.3 times as fast as 89daf07a on `json`, and under twice on the others.
+The reads are [near their floor](source-cpu.md#where-the-rest-goes). So even a takeover that used all four cores and never waited would be only about 1.3 times as fast as 89daf07a on `json`, and at most about twice on the others.
 
 Only a lower priority of the reads would give that speed within the bound on the latency. It needs a resource group and `CAP_SYS_NICE`, and resets the affinity of the source's threads; it is still not built.

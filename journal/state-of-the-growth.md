@@ -51,11 +51,11 @@ Landed: [no read waits for the binlog](deferred-ddl-check.md), keys with ENUM pa
 | Must show | State |
 |---|---|
 | 1. Twice as fast | **Missed, and [out of reach](health-throttle.md#what-stands-in-the-way-of-twice-the-speed) on a source of four cores.** The median takes 1.35 times as long as 89daf07a on `freight`, 1.14 on `narrow`, 1.4 on `json` and 0.87 on `many`. `keyless` and separate machines were not run. |
-| 2. The application | It kept its rate. Its p99 at most doubled in 8 of 12 runs; the source's own stalls vary the baseline tenfold. SATURATED |
+| 2. The application | It kept its rate. Its p99 at most doubled in 8 of 12 runs; the source's own stalls vary the baseline tenfold. A saturated one kept 97% in one run of `narrow`. |
 | 3. The source's cost | Missed: 2.9 to 6.7 plain `SELECT`s. [The floor](source-cpu.md#where-the-rest-goes) is 2.0, and 3.1 for JSON. |
-| 4. A slow node | SLOW |
+| 4. A slow node | A slow follower costs 1.14 times. **A slow leader misses with 1.40,** in a takeover of only 15 s. Single runs of `narrow`, on nodes of two cores. |
 | 5. Catch-up | Not run |
-| 6. Scripts | SCRIPTS |
+| 6. Scripts | All five pass, and four also with `--control`. That run of `load_slows_source_application.py` gave no result, because its baselines differed on a busy host. The fault suite has not run with decoding on followers forced. |
 | 7. The estimate | Within 1.4 on `narrow`, `json` and `many`. Missed on `freight`, where it is 1.7 to 2.3 times too low. It omits the leader's kill and the data's growth. |
 
 Next: [one receiver](one-binlog-receiver.md); index entries on followers; the growth in the estimate. One connection still reads a table without a key, [because more would cost five times as much](keyless-load.md#beyond-the-buffer-pool).
