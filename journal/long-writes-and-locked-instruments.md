@@ -54,8 +54,27 @@ MySQL 8.4 with 20,000 AUTO_INCREMENT tables and three nodes, on 16 cores of a qu
 |---|---|
 | Before a rollback's freeze, `ALTER SCHEMA ... READ ONLY = 0` blocked the applier for 6 s and emptied the table cache. The freeze began at once, with 6,000 transactions of lag. | The rollback waits for the applier again. |
 | A rollback raised each counter that lagged only by rows still in the stream, with an `ALTER TABLE` that stalls the applier. | It omits a counter whose last value is in a stored row. |
-| MySQL computes each row of `table_io_waits_summary_by_table` by a pass over all open handles: 0.27 s on a quiet host, 1.5 s on a busy one. | `objects_summary_global_by_type` takes a seventh. It also counts reads and locks, including the one with which the cutover opens a table. |
+| MySQL computes each row of `table_io_waits_summary_by_table` by a pass over all open handles: 0.27 s on a quiet host, 1.5 s on a busy one. | `objects_summary_global_by_type` takes a third to a seventh. It also counts reads and locks, including the one with which the cutover opens a table. |
 | Opening the written tables took up to 1 ms each. | Those in `table_handles` are skipped, and the passes before the freeze continue while they shrink. |
+
+These are single runs on eight cores of a host with a load average of 70 to 200, at the same 1,000 inserts a second.
+
+| Seconds | Before | After | After, with data in memory and `table_open_cache = 40000` | Then with the default cache and 2,000 connections |
+|---|---|---|---|---|
+| Cutover | Gap 1.97 | Gap 1.49, before the last change | Gap 1.98 | Freeze 2.6, without writes |
+| Rollback | Gap 6.23 | Gap 4.81, before the second change | Gap 0.24 | Freeze 0.36 |
+
+The third column also removes the disk, so it does not isolate the changes. The connections of the last column were not proxied.
+The cutover shows no clear gain: the cheaper table also passes over all handles for each open table.
+
+At 90% of the rate that it had as the primary, the old source fell behind:
+
+| Log table | Primary, tx/s | Cluster | Applied | Rollback after 35 s |
+|---|---|---|---|---|
+| No key | 3,081 | 2,773 | 2,172 | Took 20 s, with a gap of 0.33 s |
+| Key | 3,626 | 3,266 | 1,778 | Timed out after 30 s |
+
+It shared the eight cores with three busy nodes then, and not as the primary, so this needs separate machines.
 
 ## What stands in the way
 

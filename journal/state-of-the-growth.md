@@ -97,17 +97,18 @@ Next: the long run, pools for the compression of the binlog and of proposals, an
 ## Failures
 
 Landed: [pins without throttles](pins-without-throttles.md), the binlog's pin, [admission of logins](login-admission.md), dependencies for tables without a key, a paced backfill,
-a transfer that changes its sender, [a warm successor](warm-successor.md), and [a cutover beside a long write](long-writes-and-locked-instruments.md).
+a transfer that changes its sender, [a warm successor](warm-successor.md), [a cutover beside a long write](long-writes-and-locked-instruments.md),
+[a receiver that stores the log](log-during-transfer.md), [resynchronization](resynchronization.md), and [a load beside recurring DDL](recurring-ddl.md).
 
 | Must show | State |
 |---|---|
-| 1. Scripts | They pass. Not every new test was seen to fail without its change. |
+| 1. Scripts | Eight pass, also with `--control`; those for TLS and cold caches were not run again. Not every new test was seen to fail without its change. |
 | 2. Separate machines | Not run |
-| 3. The way back | Missed: with 20,000 tables a rollback pauses for 5.4 to 6.5 s, for an unknown cause, and a cutover for 1.2 s. The 90% rate was not run. |
-| 4. Resynchronization | Not started |
+| 3. The way back | Missed. With 20,000 tables a rollback freezes for 0.2 to 0.4 s if the source keeps up, and a cutover for 1.5 to 2.6 s. Proxied connections were not measured. At the 90% rate, on shared cores, [the old source fell behind](long-writes-and-locked-instruments.md#what-remained). |
+| 4. Resynchronization | Met for InnoDB tables with a key, at 20 MB: a recopy transfers 3% after a change of 1%. A resend writes only differing rows, but sent 18% of the table's size to the source, mostly in polling queries. |
 | 5. Status | Met. Only the pins have tests. |
 
-Not started: a receiver that stores the log during its transfer, and redoing only the table that recurring DDL affects.
+Not started: a delta that does not read every row, recurring rewrites of a table that outpace the stream, a faster proof of the accounts, and the search for loops at three times the peak.
 
 ## Safety
 

@@ -77,7 +77,7 @@ type counterProof struct {
 	lock *instrumentLock
 }
 
-// accessCountQuery takes a seventh of the time of writeCountQuery. It returns no row unless the source counts table locks.
+// accessCountQuery is at least three times as fast as writeCountQuery. It returns no row unless the source counts table locks.
 const accessCountQuery = `SELECT OBJECT_SCHEMA, OBJECT_NAME, COUNT_STAR FROM performance_schema.objects_summary_global_by_type WHERE OBJECT_TYPE = 'TABLE'
 AND EXISTS (SELECT 1 FROM performance_schema.setup_instruments WHERE ENABLED = 'YES' AND NAME = 'wait/lock/table/sql/handler')`
 
