@@ -3,6 +3,7 @@ package executor
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
@@ -45,36 +46,40 @@ func FindTextSearch(e expression.Expression) *TextSearch {
 	return nil
 }
 
+// searchOutcome is the result of one search in an execution.
+type searchOutcome struct {
+	*textsearch.Result
+	listsMatches bool
+	// lastTexts has the indexed columns of the row that a SearchPass has emitted last, and lastRelevance its relevance.
+	lastTexts     expression.Row
+	lastRelevance float32
+}
+
+// searchKey identifies the equal searches of one table reference, as in WHERE and in ORDER BY.
+type searchKey struct {
+	indexName, text string
+	isBoolean       bool
+}
+
 func (s *TextSearch) computeRelevance(ctx *expression.Context, operands []expression.Expression) (sqlvalue.Datum, error) {
-	result, err := expression.GetCached(ctx, s, func() (*textsearch.Result, error) { return s.search(ctx, operands[0], false) })
+	outcome, err := expression.GetCached(ctx, s, func() (*searchOutcome, error) { return s.getOutcome(ctx, operands[0], false) })
 	if err != nil {
 		return nil, err
 	}
-	texts := make([][]byte, len(operands)-1)
-	for i, column := range operands[1:] {
-		datum, err := column.Eval(ctx)
-		if err != nil {
-			return nil, err
-		}
-		text, _ := datum.(string)
+	var buffer [4]sqlvalue.Datum
+	values, err := expression.AppendValues(ctx, buffer[:0], operands[1:])
+	if err != nil || slices.Equal(values, outcome.lastTexts) {
+		return float64(outcome.lastRelevance), err
+	}
+	texts := make([][]byte, len(values))
+	for i, value := range values {
+		text, _ := value.(string)
 		texts[i] = []byte(text)
 	}
-	return float64(result.ComputeRelevance(texts)), nil
+	return float64(outcome.ComputeRelevance(texts)), nil
 }
 
-// getMatches is search, once for each execution. The relevance then uses the same result.
-func (p *SearchPass) getMatches(ctx *expression.Context) ([]textsearch.Match, error) {
-	return expression.GetCached(ctx, p, func() ([]textsearch.Match, error) {
-		result, err := p.Search.search(ctx, p.Query, true)
-		if err != nil {
-			return nil, err
-		}
-		_, _ = expression.GetCached(ctx, p.Search, func() (*textsearch.Result, error) { return result, nil })
-		return result.Matches, new(expression.Reservation).Grow(ctx, len(result.Matches)*expression.EntryOverhead)
-	})
-}
-
-func (s *TextSearch) search(ctx *expression.Context, query expression.Expression, listsMatches bool) (*textsearch.Result, error) {
+func (s *TextSearch) getOutcome(ctx *expression.Context, query expression.Expression, listsMatches bool) (*searchOutcome, error) {
 	table := s.Source.Table
 	options := textsearch.Options{Collation: table.GetPartType(&s.Index.Parts[0]).Collation, Rules: s.Index.Words, IsBoolean: s.IsBoolean,
 		IsMyISAM: !table.HasTransactionalEngine(), ListsMatches: listsMatches}
@@ -82,6 +87,21 @@ func (s *TextSearch) search(ctx *expression.Context, query expression.Expression
 	if err != nil {
 		return nil, err
 	}
+	outcomes, _ := expression.GetCached(ctx, &s.Source.Output, func() (map[searchKey]*searchOutcome, error) { return map[searchKey]*searchOutcome{}, nil })
+	key := searchKey{s.Index.Name, string(text), s.IsBoolean}
+	if outcome := outcomes[key]; outcome != nil && (outcome.listsMatches || !listsMatches) {
+		return outcome, nil
+	}
+	result, err := s.search(ctx, text, options)
+	if err != nil {
+		return nil, err
+	}
+	outcomes[key] = &searchOutcome{Result: result, listsMatches: listsMatches}
+	return outcomes[key], new(expression.Reservation).Grow(ctx, len(result.Matches)*expression.EntryOverhead)
+}
+
+func (s *TextSearch) search(ctx *expression.Context, text []byte, options textsearch.Options) (_ *textsearch.Result, err error) {
+	table := s.Source.Table
 	source := &indexSource{TextSearch: s, ctx: ctx}
 	defer source.memory.Release(ctx)
 	if source.view, err = getState(ctx).Transaction.OpenSearchView(ctx, table, cmp.Or(s.getStoredIndex(), table.Primary), getState(ctx).getReadOptions(s.Source)); err != nil {
@@ -192,22 +212,41 @@ func (s *indexSource) ReserveMemory(byteCount int) error { return s.memory.Grow(
 type SearchPass struct {
 	Search *TextSearch
 	Query  expression.Expression
+	// Texts has the indexed columns if the scan returns them, and is otherwise nil.
+	Texts []expression.Expression
 	// Remaining, unless nil, is the filter of the scan without the condition on the relevance.
 	Remaining *RowFilter
 }
 
-// readMatches may skip the test of the relevance only in a snapshot, because a locked row can be newer than the search.
+// readMatches may rely on the relevance of the search only in a snapshot, because a locked row can be newer.
 func (s *scanRun) readMatches(ctx *expression.Context, pass *SearchPass) error {
-	matches, err := pass.getMatches(ctx)
+	outcome, err := expression.GetCached(ctx, pass, func() (*searchOutcome, error) { return pass.Search.getOutcome(ctx, pass.Query, true) })
 	if err != nil {
 		return err
 	}
-	if s.options.Lock == txn.LockNone {
+	var match textsearch.Match
+	isSnapshot := s.options.Lock == txn.LockNone
+	if emit := s.emit; isSnapshot {
 		s.filter = pass.Remaining
+		s.emit = func() error {
+			if outcome.lastTexts, outcome.lastRelevance = outcome.lastTexts[:0], match.Relevance; pass.Texts != nil {
+				outcome.lastTexts, _ = expression.AppendValues(ctx, outcome.lastTexts, pass.Texts) // A column cannot fail.
+			}
+			return emit()
+		}
 	}
-	for i := 0; i < len(matches) && err == nil; i++ {
-		if err = cmp.Or(ctx.CheckProgress(), s.state.charge(LookupCost)); err == nil {
-			err = s.readByPrimaryKey(ctx, []byte(matches[i].Document))
+	for i := 0; i < len(outcome.Matches) && err == nil; i++ {
+		match = outcome.Matches[i]
+		primaryKey := []byte(match.Document)
+		switch err = cmp.Or(ctx.CheckProgress(), s.state.charge(LookupCost)); {
+		case err != nil:
+		case isSnapshot && s.isCovering:
+			if ctx.ExaminedRowCount++; s.decodeKeys(primaryKey, primaryKey) != nil {
+				return rowcodec.ErrCorruptIndexEntry
+			}
+			_, err = s.visitRow(ctx, primaryKey, nil, nil)
+		default:
+			err = s.readByPrimaryKey(ctx, primaryKey)
 		}
 	}
 	return err

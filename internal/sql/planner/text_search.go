@@ -6,6 +6,7 @@ import (
 	"github.com/transload/transload/internal/sql/executor"
 	"github.com/transload/transload/internal/sql/expression"
 	"github.com/transload/transload/internal/sql/plan"
+	"github.com/transload/transload/internal/types/rowcodec"
 	"github.com/transload/transload/internal/types/sqlvalue"
 )
 
@@ -67,5 +68,21 @@ func (r *restriction) completeSearchPass(scan *executor.Scan, conditions []plan.
 		_, compiled := partition(scan.Conditions, isSearch)
 		needed := r.outputs.Union(expression.ListColumns(remaining...))
 		pass.Remaining = &executor.RowFilter{Conditions: compiled, Decoded: expression.ListColumns(conditions...).Intersection(r.columns).Intersection(needed)}
+		scan.Passes[0].Coverage = r.findPrimaryKeyCoverage(needed)
 	}
+	for _, part := range pass.Search.Index.Parts {
+		pass.Texts = append(pass.Texts, r.Output[part.Column])
+	}
+	if !expression.ListColumns(pass.Texts...).IsSubsetOf(r.outputs) {
+		pass.Texts = nil
+	}
+}
+
+// findPrimaryKeyCoverage returns nil unless the primary key of a row yields each of its columns in needed.
+func (r *restriction) findPrimaryKeyCoverage(needed expression.ColumnSet) *executor.Coverage {
+	parts := rowcodec.ListDecodableParts(r.Table, r.Table.Primary)
+	if r.StoredRow != nil || !isTrueForAll(r.listPositions(needed), func(columnIndex int) bool { return hasPart(parts, columnIndex) }) {
+		return nil
+	}
+	return &executor.Coverage{PrimaryParts: parts}
 }

@@ -64,3 +64,8 @@ SELECT GROUP_CONCAT(id ORDER BY id) AS ids FROM characters WHERE MATCH (latin1) 
 SELECT GROUP_CONCAT(id ORDER BY id) AS ids FROM characters WHERE MATCH (unicode) AGAINST ('qqq')
 CREATE TABLE grams (a TEXT, FULLTEXT (a) WITH PARSER ngram)
 refused: SELECT a FROM grams WHERE MATCH (a) AGAINST ('ab')
+CREATE TABLE pairs (a INT, b BIGINT UNSIGNED, text TEXT, PRIMARY KEY (a DESC, b), FULLTEXT (text))
+INSERT pairs VALUES (-1, 2, 'kettle'), (3, 4, 'kettle kettle'), (5, 6, 'lid')
+SELECT b, a FROM pairs WHERE MATCH (text) AGAINST ('kettle') AND a < b
+SELECT a, MATCH (text) AGAINST ('kettle') AS r, MATCH (text) AGAINST ('kettle lid') AS s FROM pairs WHERE MATCH (text) AGAINST ('kettle') ORDER BY b
+SELECT COUNT(*) AS c FROM keyless WHERE MATCH (a) AGAINST ('kettle')
