@@ -37,7 +37,10 @@ The same message ends a transaction that has only read, which saves it the round
 | Through a follower, before | 126; 131; 131 | 43% |
 | With predictions | 164; 170; 171 | **56%** |
 
-**The target of 70% is missed.** Two round trips remain under the lock: the previous holder's commit, and the way from the leader to the client and back.
+With three nodes of 8 cores and 64 clients, skewed `oltp_read_write` reached 545; 524; 545 tx/s through a follower and 1,134; 1,137; 1,141 on the leader, or 48%. `orders` reached 2,235; 2,320; 2,173 against
+5,759; 3,625; 3,161 on a disturbed host, or 39 to 69%. Those runs were not alternated. Their writes lock rows that they have not read, and each still takes a round trip.
+
+**The target of 70% is missed.** Two round trips remain under the hot row's lock: the previous holder's commit, and the way from the leader to the client and back.
 The follower could hold an early response until it knows of that commit, which saves half a round trip with five nodes and computes to 68%. It would need acknowledgements between followers, and every read would have to wait for an entry that such a response has exposed.
 
 ## Not built: starting a transaction on its follower

@@ -30,3 +30,8 @@ On 8 cores it gains nothing, and may cost up to 5%: the rows are copied once mor
 
 **The target of 1.8 is missed.** The larger leader has 14 to 15 busy cores, and a transaction costs it 6 to 16% more processor time. Two other goroutines are now near their limit at 24,000 tx/s:
 the binlog's at 93%, and the one that compresses proposals at 80%. Both compress independent blocks, so a pool would lift them. The clients had only 8 cores.
+
+## 10,000 connections
+
+Three nodes on one host and one disk, with 14 cores for the leader, 5 for each follower and 8 for the clients, and `--max-connections 10000`. The writers used the leader. Three runs of 8 s offered
+15,000 tx/s and 45,000 reads/s, and passed the final check. All carried the reads. They committed 9,692; 13,758; 14,994 tx/s, with a commit p99 of 1,169; 149; 110 ms. The first had a gap of 1.1 s, whose cause is unknown.

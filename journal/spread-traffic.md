@@ -80,10 +80,11 @@ Ending a batch's interval at the next write instead of by a timer changed nothin
 | TPC-C, 4 warehouses | 1,389; 1,634; 1,767 | 1,033; 1,042; 1,077 (1.57x) | 1,441; 1,507; 1,589 (1.08x) | 2,146; 3,232; 2,310 | Skipped |
 | `orders` | 6,966; 5,284; 6,152 | 3,558; 3,665; 3,297 (1.73x) | 5,279; 5,285; 5,274 (1.17x) | 589; 942; 668 | Passed |
 | Skewed `oltp_read_write` | 1,349; 1,333; 1,190 | 1,059; 1,048; 930 (1.27x) | 1,159; 1,153; 1,228 (1.15x) | 2,826; 3,385; 2,878 | Failed on Galera, which ended the others |
+| The same, with Galera corrected, on another host | 1,494; 1,463; 1,212 | 1,116; 831; 1,007 (1.45x) | 976; 1,199; 1,173 (1.25x) | 2,647; 3,447; 3,071 | Passed |
 
 **Both targets, 2x and 1.5x, are missed.** Every writer's four cores are nearly full, so the ratios follow the processor time.
 
-- Galera's check failed because its `AUTO_INCREMENT` steps by the number of nodes. Its range reads therefore returned a fraction of the rows, which favored it, probably in earlier comparisons too. The benchmark now turns that step off; it has not been run since.
+- Galera's check failed because its `AUTO_INCREMENT` steps by the number of nodes. Its range reads therefore returned a fraction of the rows, which favored it, probably in earlier comparisons too. The benchmark now turns that step off. TPC-C and `orders` ran before that.
 - In `oltp_read_write`, the worst gap, scans tested `id BETWEEN` again on every row. Omitting that gave 1.05x, from 1,336; 1,268; 1,049 tx/s, and 6% less processor time; the table includes it.
 - What remains there is flat: system calls 19%, stepping over the old versions of hot rows in the memtable 17%, and allocation 8%.
 

@@ -84,10 +84,10 @@ and [the leader on the fastest machine](leader-capacity.md). All runs took secon
 |---|---|
 | 1. Separate machines | **No run of 30 minutes.** For 40 s, with the leader moved by hand to the fastest machine: 6,000 tx/s and 20,000 reads/s at a p99 of 32 to 37 ms, not 25. Saturation was above 10,000 tx/s. |
 | 2. p99 of 15 ms | Missed narrowly: 13 to 19 ms on three nodes of 8 cores, and 16 to 18 on five with followers of 4. [The 42 ms](spread-traffic.md#the-commit-p99) came from followers with 3 cores. |
-| 3. Scaling | Missed: 16 cores carry 1.7 times what 8 do, or 24,000 tx/s. The run with 10,000 connections needs `--max-connections` above the default, and was not repeated. |
-| 4. Peers | [Missed](spread-traffic.md#beside-the-peers): 1.3 to 1.7x Group Replication, and 1.1 to 1.2x Galera |
-| 5. Through a follower | Missed: a hot row gets 56% of the leader's rate, up from 43%. Other workloads were not measured again. |
-| 6. Histories and planted bugs | Met for predictions. The prepared apply has a differential test and two planted bugs; the fault suite was not run on it without a bug. |
+| 3. Scaling | Missed: 16 cores carry 1.7 times what 8 do, or 24,000 tx/s. On 10,000 connections beside 45,000 reads/s, a leader of 14 cores reached 15,000 tx/s in one run of three; another had an unexplained gap of 1.1 s. |
+| 4. Peers | [Missed](spread-traffic.md#beside-the-peers): 1.45 to 1.73x Group Replication, and 1.08 to 1.25x Galera |
+| 5. Through a follower | Missed: a hot row gets 56% of the leader's rate, up from 43%. Skewed `oltp_read_write` gets 48%. |
+| 6. Histories and planted bugs | Met for predictions and the prepared apply |
 
 Later reads of a transaction skip their round trip **only for root**. Without a clock, that cannot be done for others unless `REVOKE` gets weaker.
 A follower that is cut off can acknowledge the `UPDATE` of a locked row after a `REVOKE`, as a leader that is cut off can; that transaction cannot commit.
