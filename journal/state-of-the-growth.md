@@ -137,10 +137,10 @@ Next: DDL and account statements while MariaDB follows, a rebuild of a table the
 
 ## Applications
 
-Landed: [the superlinear statements](superlinear-statements.md), a repeatable `init`, and [the audit log](audit-log.md). 13 of the 15 scripts pass.
-Reads of JSON still take 1.6 to 4 times MySQL's time. `builtin/regexp_limit.go` sets a private field of its library by reflection.
+Landed: [the superlinear statements](superlinear-statements.md), a repeatable `init`, and [the audit log](audit-log.md). [Full-text search](full-text-search.md) works for InnoDB and MyISAM, and so do PrestaShop's assignments.
+A search with thousands of matches takes 2 to 6 times MySQL's time, and none is in `bench/` yet. Reads of JSON still take 1.6 to 4 times MySQL's time. `builtin/regexp_limit.go` sets a private field of its library by reflection.
 
-Not started: full-text search, multi-valued indexes, PrestaShop's assignments, containers, parallel reports, and a benchmark of the slow cases.
+Not started: multi-valued indexes, which `rowcodec.EntryEncoder` prepares, parallel reports, and a benchmark of the slow cases.
 
 ## Structure
 
