@@ -65,6 +65,8 @@ reads up to 21 KB for each, and fewer transactions share a sync. The figure for 
 Reads add 5.6 KB of scrub at 6,000 tx/s, 1.5 of compactions and about 5 of lookups. That is 25 to 27 KB in all.
 
 **Narrow rows are bound by reads.** A transaction of `oltp_read_write` has 17 uniform lookups and ranges, and took 25 reads where MySQL took 27, so even the floor is only 1.6 times MySQL.
+`77ce4430` reached 591 tx/s there, and wrote 18 KB instead of 43. That is probably compaction left from the fill: with 1 GB on a busy host, intervals wrote 47 to 75 KB at `77ce4430` and 4 to 132 KB now,
+at 457 to 544 and 494 to 620 tx/s.
 Shortening Pebble's first read-ahead from 64 to 16 KiB cut the bytes from 448 to 283 KB, but not the reads, nor the rate on a busy host. It was not kept, because longer scans were not measured.
 
 ## Omitting unchanged large cells
