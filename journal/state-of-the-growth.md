@@ -140,6 +140,8 @@ Next: DDL and account statements while MariaDB follows, a rebuild of a table the
 Landed: [the superlinear statements](superlinear-statements.md), a repeatable `init`, and [the audit log](audit-log.md). [Full-text search](full-text-search.md) works for InnoDB and MyISAM, and so do PrestaShop's assignments.
 A search with thousands of matches takes 2 to 6 times MySQL's time, and none is in `bench/` yet. Reads of JSON still take 1.6 to 4 times MySQL's time. `builtin/regexp_limit.go` sets a private field of its library by reflection.
 
+[Containers](containers.md) have an image, a StatefulSet and a test in namespaces; no real Kubernetes or container engine was run.
+
 Not started: multi-valued indexes, which `rowcodec.EntryEncoder` prepares, parallel reports, and a benchmark of the slow cases.
 
 ## Structure
@@ -149,4 +151,7 @@ It took 1,099 s beside other load, so it misses 15 minutes; the race tests of `s
 The root of `internal/migration` is split into packages, and tables have [one comparison state](one-comparison-state.md). With 20,000 tables that halves the freeze, but it has 289 more lines, not fewer.
 `internal/migration` grew from 51,930 to 59,845 lines. `refill`, `resync` and `resend` still name one operation.
 
-Not started: the packages of `bench/` other than the full-size run, transcripts, virtual time, and the manual.
+`bench/` has its packages, Go's benchmark format, `--quick`, and the table of where the time goes. Its `record` command has not run on separate machines, and `stream` and `verify` have no Go benchmark.
+Only 13 scripts could become transcripts, and the consensus tests [stay on real time](ci-cost.md#transcripts-and-virtual-time).
+
+The known issues have their own page, but still several symptoms in a row. Not started: the guides, and current figures in the README.
