@@ -27,6 +27,8 @@ The two halves then both have a quorum: the copy with the holder, and the origin
 **Every node needed its holders at first.** `trusted_move_from_earlier_release.py` refuted that: on ordinary machines, a majority with valid witnesses must recover by itself.
 So only a container gives up its witness. Elsewhere the claim is limited instead, to a start at the witness's own location, which overwrites it.
 
+**Two starts could get the same incarnation** if the clock was behind, so an old copy could claim the record again. [An independent check](check-of-storage-and-traffic-changes.md) found that; the step is now random.
+
 ## Cost
 
 Take three nodes A, B and C. A is down, B gets SIGTERM, and C then fails for good. If A and B return within 40 s of their stops, they used to form a quorum at once.
