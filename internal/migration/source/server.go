@@ -80,6 +80,8 @@ func (c *Conn) ReadSettings(ctx context.Context) (map[string]string, error) {
 	if err == nil && c.profile.HasServerOptions {
 		settings["transload_character_set_client_handshake"], err = c.readClientHandshakeOption(ctx)
 		settings["transload_mysql_version"] = strconv.Itoa(c.profile.EmulatedVersion)
+	} else {
+		delete(settings, "ft_stopword_file") // A cluster reports it empty, which on other servers disables the stopwords.
 	}
 	if settings["time_zone"] == "SYSTEM" && slices.Contains(utcZoneNames, settings["system_time_zone"]) {
 		settings["time_zone"] = "+00:00"

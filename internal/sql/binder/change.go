@@ -98,6 +98,7 @@ func (s scope) bindUpdate(update *ast.Update) *plan.Change {
 		stored := named.recordWrite(writeUpdate)
 		c.addTarget(named.table, stored.table)
 		value := c.bindAssignedValue(stored, assignment.Value)
+		rejectIf(value != nil && searchesAnyColumn(value, assigned), "MATCH ... AGAINST on a column assigned earlier in the UPDATE; assign its value first")
 		if value != nil && !readsAssignedColumn {
 			read := expression.ListColumns(value)
 			readsAssignedColumn = slices.ContainsFunc(assigned, func(earlier *column) bool { return read.Contains(earlier.value.(*plan.Column).ID) })

@@ -16,6 +16,7 @@ import (
 func (s *scope) bindMatch(e *ast.Operation) plan.Expression {
 	var source *plan.Scan
 	var readSettings func() fulltext.Settings
+	var isDestination bool
 	values := map[int]plan.Expression{}
 	for _, operand := range e.Operands[1:] {
 		value, named := s.bindOperand(operand)
@@ -23,7 +24,7 @@ func (s *scope) bindMatch(e *ast.Operation) plan.Expression {
 		if source != nil && source != stored.table.reference.scan {
 			fail(sqlerror.WrongArguments, "Incorrect arguments to MATCH")
 		}
-		readSettings = stored.table.reference.ReadFullTextSettings
+		readSettings, isDestination = stored.table.reference.ReadFullTextSettings, stored.table.reference.IsDestination
 		source, values[stored.Origin.Index] = stored.table.reference.scan, value
 	}
 	query := s.bindScalar(e.Operands[0])
@@ -31,6 +32,7 @@ func (s *scope) bindMatch(e *ast.Operation) plan.Expression {
 		fail(sqlerror.WrongArguments, "Incorrect arguments to AGAINST")
 	}
 	search := &executor.TextSearch{Source: source, IsBoolean: e.Name == ast.OperatorBooleanMatch}
+	rejectIf(isDestination, "MATCH ... AGAINST on the destination of an INSERT")
 	rejectIf(readSettings == nil, "MATCH ... AGAINST on a temporary table")
 	rejectIf(s.block != nil && s.block.isQuery && s.block.hasRollup && s.clause != clauseWhere && s.clause != clauseOn && !s.isInAggregate, "MATCH ... AGAINST on the rows of ROLLUP")
 	for _, index := range source.Table.ListUserIndexes() {
@@ -57,6 +59,15 @@ func (s *scope) bindMatch(e *ast.Operation) plan.Expression {
 		columns[i] = values[part.Column]
 	}
 	return must(search.NewRelevance(query, columns))
+}
+
+// searchesAnyColumn reports whether value has a MATCH on one of columns, which belong to stored tables. After an assignment to such
+// a column, MySQL still returns the relevance of the stored row, whereas executor.TextSearch would read the new text.
+func searchesAnyColumn(value plan.Expression, columns []*column) bool {
+	return expression.Contains(value, func(e plan.Expression) bool {
+		return executor.FindTextSearch(e) != nil &&
+			slices.ContainsFunc(columns, func(c *column) bool { return expression.ListColumns(e).Contains(c.value.(*plan.Column).ID) })
+	})
 }
 
 // findSearchedColumn returns the column of a stored table that named shows through merged views and derived tables. named may be nil.

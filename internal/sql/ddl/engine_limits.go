@@ -44,6 +44,7 @@ func (b *tableBuilder) checkEngineLimits() {
 	if b.table.Engine != innoDB {
 		b.checkInnoDBOnlyFeatures()
 	}
+	b.checkFullTextLimits()
 	switch b.table.Engine {
 	case innoDB:
 		b.checkInnoDBLimits()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/transload/transload/internal/catalog"
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/types/fulltext"
 )
 
@@ -32,4 +33,31 @@ func (b *tableBuilder) assignWordRules(index *catalog.Index) bool {
 		index.Words = catalog.WordRules{}
 	}
 	return index.Words.MaxLength > 0
+}
+
+// checkFullTextLimits rejects a FULLTEXT index in a partitioned table or in a wide character set. A table that already has such
+// an index, which earlier releases accepted, stays alterable.
+func (b *tableBuilder) checkFullTextLimits() {
+	if b.table.Partitioning != nil && slices.ContainsFunc(b.indexes, isFullText) && (b.old.Partitioning == nil || countIndexes(b.old, catalog.IndexFullText) == 0) {
+		b.fail(sqlerror.TableCannotHandleFulltext, "The used table type doesn't support FULLTEXT indexes")
+	}
+	if column := findWideTextColumn(b.table, b.indexes); column != nil && findWideTextColumn(b.old, b.old.DeclaredIndexes) == nil {
+		b.fail(sqlerror.BadFulltextColumn, "Column '%s' cannot be part of FULLTEXT index", column.Name)
+	}
+}
+
+func isFullText(index *catalog.Index) bool { return index.Kind == catalog.IndexFullText }
+
+// findWideTextColumn returns a column of a FULLTEXT index whose character set has no one-byte characters, or nil.
+func findWideTextColumn(table *catalog.Table, indexes []*catalog.Index) *catalog.Column {
+	for _, index := range indexes {
+		if !isFullText(index) || len(index.Parts) == 0 || index.Parts[0].Expression != "" {
+			continue
+		}
+		column := &table.Columns[index.Parts[0].Column]
+		if column.Type.Kind.IsText() && slices.Contains([]string{"ucs2", "utf16", "utf16le", "utf32"}, column.Type.Collation.CharsetName()) {
+			return column
+		}
+	}
+	return nil
 }

@@ -1,12 +1,16 @@
 package engine_test
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/transload/transload/internal/mysql/sqlerror"
 	"github.com/transload/transload/internal/sql/engine/enginetest"
 )
 
@@ -67,4 +71,55 @@ func TestFullTextIndexGetsEntriesOnlyAfterTheUpgrade(t *testing.T) {
 	client.MustExecute("DELETE FROM t WHERE id = 7")
 	require.Eventually(t, func() bool { return countStoredIndexes() == 1 }, time.Minute, 10*time.Millisecond)
 	require.EqualValues(t, 1, countExaminedRows(client, "257"))
+}
+
+func TestWriteVisitsMatchesInPrimaryKeyOrder(t *testing.T) {
+	t.Parallel()
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute(`CREATE TABLE t (id INT PRIMARY KEY, body TEXT, FULLTEXT (body));
+		INSERT INTO t VALUES (1, 'apple'), (2, 'apple apple'), (3, 'apple apple apple'), (9, 'pear');
+		UPDATE t SET id = id - 1 WHERE MATCH (body) AGAINST ('apple');
+		DELETE FROM t WHERE MATCH (body) AGAINST ('apple') LIMIT 1`)
+	client.RequireRows("SELECT id FROM t", "1; 2; 9")
+}
+
+func TestMatchOnAnUnstoredValueIsRefused(t *testing.T) {
+	t.Parallel()
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, n INT, body TEXT, FULLTEXT (body)); INSERT INTO t VALUES (1, 0, 'apple'), (2, 0, 'pear')")
+	const assignment = "n = MATCH (body) AGAINST ('apple') > 0"
+	client.RequireError("UPDATE t SET body = 'other', "+assignment, sqlerror.NotSupportedYet)
+	client.RequireError("INSERT INTO t SET id = 3, body = 'apple', "+assignment, sqlerror.NotSupportedYet)
+	client.RequireError("INSERT INTO t (id) VALUES (1) ON DUPLICATE KEY UPDATE "+assignment, sqlerror.NotSupportedYet)
+	client.MustExecute("UPDATE t SET id = id + 10, n = id + (MATCH (body) AGAINST ('apple') > 0), body = 'other'")
+	client.MustExecute("INSERT INTO t SELECT id + 10, MATCH (body) AGAINST ('other') > 0, '' FROM t")
+	client.RequireRows("SELECT id, n FROM t", "11,12; 12,12; 21,1; 22,1")
+}
+
+func TestFullTextIndexThatMySQLRejectsIsRejected(t *testing.T) {
+	t.Parallel()
+	client := enginetest.Start(t).Connect(t)
+	client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, body TEXT, FULLTEXT (body)); CREATE TABLE p (id INT PRIMARY KEY, body TEXT) PARTITION BY HASH (id)")
+	client.RequireError("CREATE TABLE u (id INT PRIMARY KEY, body TEXT, FULLTEXT (body)) PARTITION BY HASH (id)", sqlerror.TableCannotHandleFulltext)
+	client.RequireError("ALTER TABLE t PARTITION BY HASH (id)", sqlerror.TableCannotHandleFulltext)
+	client.RequireError("ALTER TABLE p ADD FULLTEXT (body)", sqlerror.TableCannotHandleFulltext)
+	client.RequireError("ALTER TABLE t CONVERT TO CHARACTER SET utf16", sqlerror.BadFulltextColumn)
+	client.RequireError("CREATE TABLE u (body TEXT CHARACTER SET ucs2, FULLTEXT (body))", sqlerror.BadFulltextColumn)
+}
+
+// One read of the row for each of its entries would decode 800 GB.
+func TestCheckTableDoesNotReadARowForEachWord(t *testing.T) {
+	t.Parallel()
+	client := enginetest.Start(t).Connect(t)
+	var words strings.Builder
+	for i := range 50_000 {
+		fmt.Fprintf(&words, "word%d ", i)
+	}
+	client.MustExecute("CREATE TABLE t (id INT PRIMARY KEY, body LONGTEXT, FULLTEXT (body))")
+	client.MustExecute("INSERT INTO t VALUES (1, CONCAT('" + words.String() + "', SPACE(16 << 20)))")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := client.Run(ctx, "CHECK TABLE t")
+	require.NoError(t, cmp.Or(err, ctx.Err()))
+	client.RequireRows("CHECK TABLE t", "test.t,check,status,OK")
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/transload/transload/internal/base/generic"
 	"github.com/transload/transload/internal/catalog"
 	"github.com/transload/transload/internal/mysql/sqlerror"
@@ -80,7 +82,7 @@ func (s *Session) maintainPartitions(ctx *expression.Context, f *frame, statemen
 		expression.Row{table, command.Operation, "Error", message}, expression.Row{table, command.Operation, "status", "Operation failed"})
 }
 
-// checkTable reads the row of every index entry on this node, which verifies their checksums, and compares the counts of entries.
+// checkTable reads every row and index entry on this node, which verifies their checksums, and compares the summaries of the entries.
 func (s *Session) checkTable(ctx *expression.Context, name ast.Name) (fault string, err error) {
 	err = s.runWithoutTransaction(ctx, func() error {
 		schema, err := s.getCatalog(ctx)
@@ -92,13 +94,14 @@ func (s *Session) checkTable(ctx *expression.Context, name ast.Name) (fault stri
 			_, _, err := s.bindDefinitionQuery(ctx, nil, "SELECT * FROM "+catalog.QuoteQualifiedName(name.Database, name.Name))
 			return err
 		}
-		expectedCounts := map[*catalog.Index]int{}
+		expected := map[*catalog.Index]entrySummary{}
 		var row rowcodec.Row
 		var encoder rowcodec.EntryEncoder
-		_, err = s.countEntries(ctx, table, table.Primary, func(primaryKey, encoded []byte) (err error) {
+		_, err = s.summarizeEntries(ctx, table, table.Primary, func(primaryKey, encoded []byte) (err error) {
 			row, err = rowcodec.DecodeRow(row, table, encoded)
 			for i := 0; i < len(table.Indexes) && err == nil; i++ {
-				expectedCounts[table.Indexes[i]] += len(encoder.Encode(table, table.Indexes[i], row, primaryKey))
+				index := table.Indexes[i]
+				expected[index] = expected[index].addEntries(primaryKey, len(encoder.Encode(table, index, row, primaryKey)))
 			}
 			return err
 		})
@@ -106,9 +109,11 @@ func (s *Session) checkTable(ctx *expression.Context, name ast.Name) (fault stri
 			if err != nil || index.IsHidden() {
 				continue
 			}
-			var entryCount int
-			if entryCount, err = s.countEntries(ctx, table, index, nil); entryCount != expectedCounts[index] {
-				fault = fmt.Sprintf("Index '%s' contains %d entries, should be %d.", index.Name, entryCount, expectedCounts[index])
+			var actual entrySummary
+			if actual, err = s.summarizeEntries(ctx, table, index, nil); actual.count != expected[index].count {
+				fault = fmt.Sprintf("Index '%s' contains %d entries, should be %d.", index.Name, actual.count, expected[index].count)
+			} else if actual != expected[index] {
+				fault = fmt.Sprintf("Index '%s' contains entries of other rows.", index.Name)
 			}
 		}
 		return err
@@ -116,17 +121,31 @@ func (s *Session) checkTable(ctx *expression.Context, name ast.Name) (fault stri
 	return fault, err
 }
 
-// countEntries passes the row of each entry to visit, unless that is nil.
-func (s *Session) countEntries(ctx *expression.Context, table *catalog.Table, index *catalog.Index, visit func(primaryKey, encoded []byte) error) (count int, err error) {
+// entrySummary has the number of entries of an index, and the sum of the hashes of their primary keys.
+type entrySummary struct {
+	count   int
+	hashSum uint64
+}
+
+func (e entrySummary) addEntries(primaryKey []byte, count int) entrySummary {
+	return entrySummary{e.count + count, e.hashSum + uint64(count)*xxhash.Sum64(primaryKey)}
+}
+
+// summarizeEntries passes the row of each entry to visit, unless that is nil. It reads no row for a FULLTEXT index, which has
+// an entry for each word.
+func (s *Session) summarizeEntries(ctx *expression.Context, table *catalog.Table, index *catalog.Index, visit func(primaryKey, encoded []byte) error) (summary entrySummary, err error) {
 	cursor, err := s.transaction.Scan(ctx, table, index, txn.ScanOptions{})
 	if err != nil {
-		return 0, err
+		return summary, err
 	}
-	for ; err == nil && cursor.Next(ctx); count++ {
+	for err == nil && cursor.Next(ctx) {
+		if summary = summary.addEntries(cursor.PrimaryKey(), 1); index.Kind == catalog.IndexFullText {
+			continue
+		}
 		var encoded []byte
 		if encoded, err = cursor.Row(); err == nil && visit != nil {
 			err = visit(cursor.PrimaryKey(), encoded)
 		}
 	}
-	return count, cmp.Or(cursor.Close(), err)
+	return summary, cmp.Or(cursor.Close(), err)
 }

@@ -220,7 +220,13 @@ type SearchPass struct {
 
 // readMatches may rely on the relevance of the search only in a snapshot, because a locked row can be newer.
 func (s *scanRun) readMatches(ctx *expression.Context, pass *SearchPass) error {
-	outcome, err := expression.GetCached(ctx, pass, func() (*searchOutcome, error) { return pass.Search.getOutcome(ctx, pass.Query, true) })
+	outcome, err := expression.GetCached(ctx, pass, func() (*searchOutcome, error) {
+		outcome, err := pass.Search.getOutcome(ctx, pass.Query, true)
+		if err == nil && s.Source.StoredRow != nil { // MySQL scans the target of an UPDATE or DELETE, and LIMIT depends on that order.
+			slices.SortFunc(outcome.Matches, func(a, b textsearch.Match) int { return cmp.Compare(a.Document, b.Document) })
+		}
+		return outcome, err
+	})
 	if err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ func ParseSettings(globals map[string]string) Settings {
 	switch file := getText("ft_stopword_file", "(built-in)"); {
 	case getText("ft_boolean_syntax", defaultBooleanSyntax) != defaultBooleanSyntax || file != "" && file != "(built-in)":
 		s.MyISAM.Stopwords = catalog.StopwordsUnknown
-	case file == "" && globals["transload_mysql_version"] == "": // A cluster reports no file.
+	case file == "":
 		s.MyISAM.Stopwords = catalog.StopwordsNone
 	}
 	return s
