@@ -267,6 +267,7 @@ Each `bug-*.md` records one cause that was fixed after `96ea947`. [The state of 
 - [Independent check of zones, spills, cursors and overload](check-of-zones-and-spills.md)
 - [Independent check of counters, binlog coordinates and the replay](check-of-counters-and-coordinates.md)
 - [Independent check of the takeover from MariaDB, the deferred DDL check and the cutover](check-of-migration-changes.md)
+- [Independent check of the comparison state, the resynchronization and the way back](check-of-comparison-and-reverse-changes.md)
 - [Independent check of the binlog's consumer, compressed logs, term proofs and account records](check-of-cluster-changes.md)
 - [Independent check of full-text search and retyped variables](check-of-full-text-search.md)
 - [Independent check of the SQL fast paths, spilled lookups, new refusals and the audit log](check-of-sql-changes.md)

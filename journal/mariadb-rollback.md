@@ -20,7 +20,7 @@ MySQL GTIDs, and the cluster's file offsets mean nothing to a server that has cr
   up to 1 MiB, as one, under the last one's number. The stream after a rollback fills the gaps, as it does for any domain.
 - **Tables outside InnoDB.** MariaDB logs such a statement at once, which would consume the pending GTID while the rest of the transaction can still be lost.
   A sequence number is therefore the cluster's number times 2^20, and the low bits count those statements, which run on a second session.
-  A leader's crash repeats none of them.
+  A leader's crash repeats none of them. One that fails halfway is logged too, so a replayer that resumes after such a statement has its table compared.
 - **No commit without a GTID.** MariaDB logs nothing for rows that stay as they are. The leader checks `@@last_gtid`, and otherwise logs a statement without effect.
 - **One writer.** The session holds a named lock. A successor ends the control session first and the holder second, and a leader reads the position
   on its control session after it has the lock.
