@@ -39,7 +39,10 @@ Each run had three nodes, with leader kills, pauses and transfers. The recorder 
 | MySQL 8.4 | Staged indexes, scale divisor 64 | 204,131 | 13, 12 | 0 |
 | MySQL 8.4 | The same through the proxy | 136,777 | 10, 9 | 0 |
 | MySQL 5.7 | | 146,504 | 14, 13 | 0, beside 36 documented refusals of DDL that the recorder does not know |
-FINAL
+| MySQL 8.4 | After the last feature, at `9767ea47` | 117,318 | 9, 8 | 0 |
+
+At that commit the fault suite's takeovers from MariaDB and MySQL 5.7 passed. They passed again, as did those from MySQL 8.4 and the built-in upstream, in a build that
+decodes all rows on followers and starts a second index check for every table. In that build `TestIndexCheckOutlastsTheLeader` fails, because it kills any node that starts a second check.
 
 Two writes on the source waited 3 s. One was behind the clients' own `OPTIMIZE TABLE`. The other ended with a row lock's timeout, and its record was not examined.
 
@@ -54,6 +57,6 @@ while the source has a late copy of that event. It would then miss a repeated re
 ## Not tried
 
 - A full disk or a power loss on MariaDB, and MariaDB's own replicas. The recorder has no MariaDB source, so only the fault suite checked histories there.
-- Rows decoded on followers, the repeated index check and the counters' access proof were only read.
+- The counters' access proof was only read. No member was slowed down so that the second index check would replace the first.
 - Merges of indexes beyond a few steps, `recopy --all` on a standby or with an archive, and more than three nodes.
 - A stored generated value that really differs on the old source, under an unusual key.

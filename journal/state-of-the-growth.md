@@ -5,7 +5,8 @@ The baseline is 89daf07a. This is the state after the first of four stages. No i
 ## Lost or wrong
 
 Independent checks of [the cluster](check-of-cluster-changes.md), [the migration](check-of-migration-changes.md) and [SQL](check-of-sql-changes.md) found eleven bugs in the new code, and all are fixed.
-Two were silent losses: a replay from a truncated compressed binlog file, and a snapshot of a semisynchronous MariaDB. Six of the eleven were in the support for MariaDB, which needs another check.
+Two were silent losses: a replay from a truncated compressed binlog file, and a snapshot of a semisynchronous MariaDB. Six of the eleven were in the support for MariaDB.
+[A check of the way back](check-of-comparison-and-reverse-changes.md) found four more, also fixed. One was a silent loss in a rollback to MariaDB.
 
 | Still open | |
 |---|---|
