@@ -1,15 +1,111 @@
 # The main job at full size
 
 `bench/fullsize` made these tables. Each is one run. **The rows are computed and compress a hundredfold, so no figure here says anything about a disk's bandwidth or about MySQL.**
-Both runs had the changes of [sorted-run-stall.md](sorted-run-stall.md), but not the three fixes under "What the runs found". A latency near 1 s is the clients' largest backlog: the source was saturated then.
+A latency near 1 s is the clients' largest backlog: the source was saturated then.
 
-## The question for separate machines
+## The question
+
+Do the [choice of the faster transport](load-network.md#when-the-sources-cores-limit-the-reads), the [cheaper digests](upstream-cost.md) and the [single merge](single-index-merge.md) bring 1.5 TB on five nodes of 8 cores within an hour, with all defaults?
+On loopback nothing is compressed, so only separate machines can tell. A rehearsal of 150 GB on the same six machines precedes the full run.
+
+## Five machines, with all defaults
+
+The code was 7de254e5 with the changes of the commits from 9372127a to 2e4895a2. 1.5 TB in 400 million rows, with 6,000 tx/s offered by 256 connections on the source's machine. Each table had **one** random index, because a disk had 24 GB.
+The machines were virtual, with 8 cores, 32 GB and TLS on a network that is tunnelled in software. The source's machine was the fastest of six in a test of five seconds.
+
+**A cutover could begin after 3,352 s, which is 448 MB/s, or 2.6 times the limit.** Writes froze for 37 ms. The source kept 98.6% of its rate in the load and all of it in the comparison, and had purged 10.5 million transactions when the load ended.
+The load's last tenth had 83% of the first's rate. No file waited for sorted runs. The independent check found all 407,053,151 rows and their index entries as the 21,138,715 attempted transactions require. It reads each range on one of the nodes.
+
+**The application's p99 rose from 60 ms to about 1 s,** which is its clients' largest backlog. The health throttle does not apply to this source, whose machine was nearly saturated.
+
+| Phase | Seconds | Half of the nodes, 90% and the last had finished, s | Peak lag, s | Application, tx/s | Median; p99, ms | Longest gap, ms | Failed |
+|---|---|---|---|---|---|---|---|
+| application alone | 20.0 |  | 0.0 | 6004 | 3.7; 60.4 | 29 | 0 |
+| load | 1942.5 | 1943; 2859; 2859 (member-3) | 25.5 | 5917 | 33.9; 1063.6 | 283 | 0 |
+| comparison | 1408.2 | 1409; 1409; 1409 (member-1) | 15.8 | 6002 | 7.6; 877.4 | 90 | 0 |
+| cutover | 0.4 |  | 0.0 | 18588 | 1.6; 5.7 | 7 | 538 |
+| traffic | 180.1 |  | 0.0 | 5918 | 39.5; 1064.7 | 638 | 163 |
+| check | 357.7 |  | 0.0 | 0 | 0.0; 0.0 | 0 | 0 |
+
+| Phase | Seconds | Limit, s | Ratio | How the limit is counted |
+|---|---|---|---|---|
+| load | 1942 | 800 | 2.4 | The application left 1.8 of the source's cores idle. Plain range queries read 1052 MB/s for each core that they used |
+| comparison | 1408 | 489 | 2.9 | Those cores hash every byte with SHA-256, at 1721 MB/s each |
+| takeover | 3351 | 1289 | 2.6 | Their sum, because the second read must follow the load |
+
+| MB/s in each tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| load | 790 | 976 | 1146 | 875 | 751 | 747 | 603 | 798 | 651 | 655 |
+| comparison | 1214 | 1159 | 1259 | 1318 | 1236 | 865 | 871 | 924 | 928 | 1141 |
+
+| Fault | Node | Seconds into the phase | Down, s | Caught up after its restart, s | Received a snapshot |
+|---|---|---|---|---|---|
+| erase-follower in the load | member-2 | 412 | 2 | 14 | true |
+| kill-leader in the load | member-1 | 849 | 2 | 3 | false |
+| stop-follower in the load | member-3 | 1299 | 600 | 1063 | true |
+| kill-leader in the comparison | member-2 | 611 | 2 | 2 | false |
+| kill-leader in the traffic | member-5 | 76 | 2 | 4 | false |
+
+| Phase | Process | Leads | Busy cores; threads that wait for one | Machine's idle; stolen cores | Disk read; written, MB/s; busy | All read; write calls, MB/s | Machine's link in; out, MB/s | In a log sync | Compactions | Peak sorted runs; waits for them, s | Peak data; memory, GB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| application alone | source | 100% | 4.6; 2.0 | 1.8; 0.2 | 0; 82; 26% | 24; 9 | 0; 0 | 50% | 0.0 | 2; 0 | 0.0; 6.1 |
+| application alone | clients | 0% | 1.3; 1.6 | 1.8; 0.2 | 0; 0; 0% | 0; 23 | 0; 0 | 0% | 0.0 | 0; 0 | 0.0; 0.1 |
+| load | source | 100% | 5.0; 3.4 | 1.1; 0.2 | 0; 43; 13% | 33; 52 | 0; 41 | 42% | 0.3 | 9; 0 | 0.4; 15.6 |
+| load | member-1 | 44% | 2.0; 0.5 | 4.9; 0.7 | 4; 16; 4% | 87; 30 | 0; 16 | 1% | 0.2 | 16; 0 | 16.9; 15.0 |
+| load | member-2 | 56% | 2.3; 0.5 | 4.9; 0.4 | 3; 18; 4% | 108; 31 | 0; 15 | 1% | 0.2 | 18; 0 | 16.9; 15.2 |
+| load | member-3 | 0% | 0.4; 0.0 | 7.1; 0.3 | 3; 9; 2% | 39; 11 | 0; 3 | 0% | 0.0 | 11; 0 | 11.1; 14.7 |
+| load | member-4 | 0% | 0.5; 0.0 | 6.6; 0.7 | 5; 16; 4% | 56; 18 | 0; 3 | 1% | 0.1 | 16; 0 | 16.9; 14.7 |
+| load | member-5 | 0% | 0.7; 0.0 | 6.8; 0.4 | 6; 16; 4% | 58; 20 | 0; 5 | 1% | 0.2 | 18; 0 | 16.9; 14.7 |
+| comparison | source | 100% | 5.2; 2.6 | 1.2; 0.1 | 0; 59; 18% | 32; 99 | 0; 90 | 46% | 0.2 | 10; 0 | 0.6; 15.6 |
+| comparison | member-1 | 0% | 4.1; 1.1 | 2.7; 0.9 | 9; 30; 10% | 64; 46 | 0; 17 | 5% | 1.8 | 57; 0 | 17.0; 15.2 |
+| comparison | member-2 | 43% | 3.7; 0.3 | 4.1; 0.1 | 3; 35; 6% | 69; 35 | 0; 1 | 2% | 1.3 | 43; 0 | 16.9; 15.3 |
+| comparison | member-3 | 0% | 2.2; 0.2 | 4.8; 0.6 | 12; 25; 7% | 71; 28 | 0; 5 | 3% | 0.7 | 314; 0 | 17.9; 15.5 |
+| comparison | member-4 | 0% | 2.4; 0.2 | 5.5; 0.2 | 9; 37; 6% | 57; 36 | 0; 0 | 2% | 1.2 | 41; 0 | 17.0; 15.2 |
+| comparison | member-5 | 57% | 4.8; 1.0 | 2.5; 0.3 | 10; 32; 9% | 161; 32 | 0; 2 | 3% | 1.7 | 42; 0 | 16.9; 15.3 |
+| traffic | member-1 | 0% | 2.2; 0.4 | 4.5; 0.7 | 5; 21; 16% | 38; 22 | 0; 7 | 23% | 0.5 | 19; 0 | 17.0; 15.3 |
+| traffic | member-2 | 58% | 3.7; 1.9 | 3.1; 0.3 | 8; 44; 23% | 73; 27 | 0; 6 | 33% | 0.7 | 21; 0 | 17.0; 16.0 |
+| traffic | member-3 | 0% | 2.5; 0.2 | 4.6; 0.3 | 15; 42; 14% | 69; 35 | 0; 6 | 16% | 1.0 | 16; 0 | 17.8; 15.7 |
+| traffic | member-4 | 0% | 1.8; 0.1 | 5.7; 0.0 | 8; 48; 8% | 36; 35 | 0; 5 | 10% | 0.8 | 21; 0 | 17.0; 15.3 |
+| traffic | member-5 | 42% | 3.3; 1.2 | 3.7; 0.4 | 3; 37; 14% | 64; 28 | 0; 3 | 29% | 1.0 | 33; 0 | 17.0; 15.6 |
+
+The incoming bytes of the links were sampled on the wrong interface, so they read 0. The limit is not that of the first run: this source was slower for plain reads, and had fewer idle cores.
+
+- **The source's cores are the limit.** Its application takes 5.9 of 8, and the reads got up to 1.5. The leader's readers waited for its bytes or for a connection. A follower used 0.4 to 0.7 cores in the load.
+- **The last node was last because of its fault.** It was down for ten minutes, in which about 420 GB of rows were loaded. Its delta then took 16 minutes and 31 GB of the network, for a state of 16 GB, and the log two more.
+  It left that node with 314 sorted runs for a while.
+- **The indexes left no debt.** Each had 56 to 114 runs. The nodes held at most 18 sorted runs in the load, against 120, and a debt of 0.2 GB at its end. The later compactions are those of the stream's updates.
+- **The third leader received the binlog twice, uncompressed,** at 165 MB/s, and lagged by 5 to 12 s. A comparison by digests reads no rows, so it never learns that compression is faster. The second copy was probably that of the snapshot's watcher. The comparison fell from 1,240 to 900 MB/s.
+- The cluster carried 5,918 of the 6,000 tx/s. A killed leader caused a gap of 638 ms.
+
+### What stands in the way
+
+1. The upstream spends about 630 µs on a transaction, and its clients 190. That is the general commit path. A GB of digests now takes 1.1 s, of which SHA-256 is 0.65.
+2. A GB of compressed rows takes it about 1.2 s. Half of that is for each frame of 32 KiB: its code tables and its system call. Frames of 96 KiB were tried, but the host was too busy to time them.
+3. **The stream's lookups still take 150 to 200 µs for each transaction** in the comparison. In a profile late in the load, a third was the large cell's second lookup, and a quarter opened files, since only 5,000 may be open. Sorted runs are no longer the cause.
+4. The leader needs 6 cores in the comparison, up to 4 of them for its own digests.
+5. A follower that receives a snapshot keeps waiting to derive a merge step that has long been committed. It downloads its files meanwhile, so that costs nothing else.
+
+## The rehearsals
+
+Two rehearsals found these. The single merge's gain was [measured alone](single-index-merge.md#result), the others' were not.
+
+| Finding | Change |
+|---|---|
+| The first round took 51 s, at 100 to 270 MB/s. A plain binlog filled the link, and reads that waited for the link held the source's only slot | A blocked write [releases its slot](admission-control.md#a-slot-that-was-not-used). The binlog is compressed once most reads are |
+| Followers spent 4 cores on compactions, and 150 GB took 4.4 GB instead of 1.5. Each streamed update wrote its unchanged large cell again, and a flushed file with the new cells of two tables spanned all of the second. So compaction rewrote everything that was loaded | The stream omits unchanged large cells, and their files end at each large table. Followers then used 0.3 to 0.6 cores |
+| An update of a computed row lost its large cell | The upstream with computed rows always writes it |
+
+## Earlier runs
+
+The first two had the changes of [sorted-run-stall.md](sorted-run-stall.md), but not the three fixes under "What the runs found".
+
+### The question for separate machines
 
 On one host, the source and the nodes share their cores, and no byte crosses a link. So that run cannot say whether five nodes of 8 cores take over 1.5 TB from a source of 8 cores
 within an hour, which machine or link limits them, whether a follower that loses its disk returns during the load, and whether the cluster then carries 6,000 tx/s.
 The smallest cluster that answers it has six machines: five nodes, and the source with its application.
 
-## Five machines
+### Five machines
 
 1.5 TB in 400 million rows, with 6,000 tx/s offered by 256 connections. Each table had **one** random index, because a disk had 24 GB. The machines were virtual, with 8 cores, 32 GB and TLS on a network that is tunnelled in software.
 Other tenants took up to 5 of a machine's cores, and speeds varied by a factor of two.
@@ -95,7 +191,7 @@ The independent check found all 407,484,995 rows and their index entries as the 
 - **Four of the leader changes had no injected fault.** One was the handover below. The others were elections, probably from stolen cores.
 - The cluster carried 5,166 of the 6,000 tx/s, beside that delta and with a node that had lost 4.4 cores. A killed leader caused a gap of 924 ms.
 
-## One host: unfinished
+### One host: unfinished
 
 1.5 TB with two random indexes and three nodes. The source and its 128 connections had 9 cores, and **all three nodes shared another 9**, with 4 GiB each. Two nodes and the source were on tmpfs. Other work loaded the host's remaining 14 cores.
 The load finished, with a killed leader and without a wait for sorted runs. **The run was stopped at 4% of the comparison,** when its time on the host ended. So it has no cutover and no check; rehearsals of 3 and 20 GB have both.
@@ -152,7 +248,7 @@ The load's limit is 368 s, counted as above with 2.6 idle cores, so it took 2.9 
 - The leader got 3 cores for that and for four compactions, so the stream applied about 3,300 tx/s. A comparison waits until the stream has reached its snapshot, so it stood still.
 - For the last 150 s, the followers were confined to 2 cores by hand. With the other 7, the leader removed a lag of 150 s, and compared 700 MB/s.
 
-## What the runs found
+### What the runs found
 
 | Finding | Change |
 |---|---|
@@ -162,7 +258,7 @@ The load's limit is 368 s, counted as above with 2.6 idle cores, so it took 2.9 
 
 A run before these stopped with a malformed packet. The snapshot of a Transload source made each compressed reader a connection of its own while another still referred to it, so two queries shared it.
 
-## What stands in the way
+### What stood in the way
 
 1. The stream's lookups, and the compaction of the indexes after the load. A single merge of each index's runs would remove most of both.
 2. The built-in upstream spends about 700 µs on a transaction and 3.1 s on a GB of digests, of which SHA-256 is 0.6.
@@ -171,7 +267,7 @@ A run before these stopped with a malformed packet. The snapshot of a Transload 
 
 Wrong guess: that a study on one node had found all causes of the stall, and that 18 cores would do for four servers.
 
-## The whole host: unfinished
+### The whole host: unfinished
 
 Commit 77ce4430, with 1.5 TB, two random indexes and three nodes on 20 cores. The source and its 128 connections had the other 12. Two nodes and the source were on tmpfs.
 **Compilers and tests ran beside it at low priority, and from the load's ninth tenth on the hypervisor took up to 4 of the source's cores.** The load took 533 s, or 2.6 times its limit of 202, with a killed leader.
@@ -200,16 +296,3 @@ The comparison ran at 120 MB/s and was stopped at 3%, since it would have needed
 | comparison | member-3 | 100% | 4.4; 9.4 | 1.7; 1.9 | 0; 0; 0% | 161; 45 | 130; 130 | 0% | 6.0 | 56; 0 | 23.0; 3.6 |
 
 In the comparison, each node also ran five or six compactions of the indexes, with 45 to 56 sorted runs and a debt of 28 GB. The stream's lookups took 150 µs for each transaction.
-
-## The second question for separate machines
-
-Do the [choice of the faster transport](load-network.md#when-the-sources-cores-limit-the-reads), the [cheaper digests](upstream-cost.md) and the [single merge](single-index-merge.md) bring the same job within an hour, with all defaults?
-On loopback nothing is compressed, so only separate machines can tell. A rehearsal of 150 GB on the same six machines precedes the full run.
-
-Two rehearsals found these. The single merge's gain was [measured alone](single-index-merge.md#result), the others' were not.
-
-| Finding | Change |
-|---|---|
-| The first round took 51 s, at 100 to 270 MB/s. A plain binlog filled the link, and reads that waited for the link held the source's only slot | A blocked write [releases its slot](admission-control.md#a-slot-that-was-not-used). The binlog is compressed once most reads are |
-| Followers spent 4 cores on compactions, and 150 GB took 4.4 GB instead of 1.5. Each streamed update wrote its unchanged large cell again, and a flushed file with the new cells of two tables spanned all of the second. So compaction rewrote everything that was loaded | The stream omits unchanged large cells, and their files end at each large table. Followers then used 0.3 to 0.6 cores |
-| An update of a computed row lost its large cell | The upstream with computed rows always writes it |

@@ -24,25 +24,21 @@ Two were silent losses: a replay from a truncated compressed binlog file, and a 
 
 ## Full size
 
-Landed: [no wait for sorted runs](sorted-run-stall.md), a compressed upstream, and `make bench-full-size`. [The runs](full-size.md) have the tables. Their rows are computed, so they say nothing about MySQL or a disk's bandwidth.
+Landed: [one merge for each index](single-index-merge.md), [cheaper digests](upstream-cost.md), [compression where it is faster](load-network.md#when-the-sources-cores-limit-the-reads), and a cutover that [bounds the unarchived bytes](limits-at-size.md).
+[The runs](full-size.md) have the tables. Their rows are computed, so they say nothing about MySQL or a disk's bandwidth.
 
 | Must show | State |
 |---|---|
-| 1. One host | **Unfinished.** It loaded 1.5 TB in 18 minutes, and was stopped at 4% of the comparison. Three nodes shared nine cores. It needs the whole host for 30 to 40 minutes: run it first, before other work starts. |
-| 2. Five machines | **A cutover could begin after 63 minutes, not 60,** at 4.8 times the limit, with one random index and compression set by hand. The freeze took 270 ms, and all 407 million rows were right. The source kept 96% of its rate in the load, but 87% in the comparison. Three fixes and the new throttle came later. |
-| 3. Traffic | 5,166 of 6,000 tx/s, through a leader crash, with every transaction checked |
-| 4. A follower far behind | One that had missed about 40 GB caught up by a delta in 18 minutes. Its sender became the leader, which slowed the takeover. |
-| 5. Many tables and accounts | See below |
+| 1. One host | **Unfinished.** It loaded 1.5 TB in 9 minutes. Its comparison fell to 120 MB/s and was stopped. That cause is fixed, but the run was not repeated. It needs the whole host for about 30 minutes. |
+| 2. Five machines | **A cutover could begin after 56 minutes,** at 2.6 times the limit, with all defaults and one random index. The freeze took 37 ms. The source kept 98.6% of its rate, and the load's last tenth 83% of the first's. The application's p99 rose from 60 ms to 1 s. Repeat it on the final code. |
+| 3. Traffic | 5,918 of 6,000 tx/s for three minutes, through a leader crash. Every transaction was checked. |
+| 4. A follower far behind | One that had missed about 420 GB of loaded rows caught up by a delta in 18 minutes, under 6,000 tx/s |
+| 5. Many tables and accounts | Not run again. 20,000 tables and 50,000 accounts froze writes for 4.9 s. A `GRANT` takes 2.7 ms, and the scripts pass. |
 | 6. A scale model in CI | Landed |
 
-**The 63 minutes do not describe the present code.** A later run of 200 GB on separate machines, with two indexes and all defaults, loaded about 400 MB/s instead of about 1,200, and was stopped at 75%.
-The application kept 6,000 tx/s. The cause is unknown. One guess is that the last change of the upstream's admission leaves one slot, so that reads stay uncompressed; the new throttle also came in between.
-The correction of the row size has never run at scale, and a load can still wait at 150 sorted runs.
+A load can still wait at 150 sorted runs for an index that a cascade searches, a functional index, the row hashes of a table without a key, and a recopy. The archive has not been tried with the file count of 1.5 TB.
 
-Next: that regression, the single merge of each index's runs, the stream's lookups, and the upstream's cost for each transaction.
-
-The [limits at size](limits-at-size.md) are removed, except for the backup of 15 s. 20,000 tables of 50 columns and 50,000 accounts are taken over with an archive, but froze writes for 4.9 s.
-A `GRANT` takes 2.7 ms there. The scripts for accounts and GTID sets pass.
+Next: a compressed binlog for a leader that starts in the comparison, the stream's lookups of 150 to 200 µs, and the upstream's 630 µs for each transaction.
 
 ## Takeover
 

@@ -11,3 +11,5 @@ The rate is now the rows of the recent queries divided by their time, including 
 
 SHA-256 was 22% of a digest's 3.0 s for each GB. The rest was a copy of each value into a register, a second one in `CONCAT_WS`, and the five calls around it with their intermediate strings.
 `executor.RowHash` recognizes that expression, and hashes the stored cells. A function that only Transload has would do the same, but the migration would then need a second encoding for its own kind of source.
+
+In [the run of 1.5 TB](full-size.md), a GB then took 1.1 s, of which SHA-256 was 59%. Hardly any digest timed out. The two changes were not timed apart.
