@@ -1,12 +1,19 @@
 # State of the growth
 
-The baseline is 89daf07a. This is the state after the first of four stages. No issue is resolved. Unless a row says otherwise, a figure is one run on a busy host.
+The baseline is 89daf07a. This is the state after the second of four stages. No issue is resolved. Unless a row says otherwise, a figure is one run on a busy host.
 
 ## Lost or wrong
 
-Independent checks of [the cluster](check-of-cluster-changes.md), [the migration](check-of-migration-changes.md) and [SQL](check-of-sql-changes.md) found eleven bugs in the new code, and all are fixed.
-Two were silent losses: a replay from a truncated compressed binlog file, and a snapshot of a semisynchronous MariaDB. Six of the eleven were in the support for MariaDB.
-[A check of the way back](check-of-comparison-and-reverse-changes.md) found four more, also fixed. One was a silent loss in a rollback to MariaDB.
+Independent checks of [storage and traffic](check-of-storage-and-traffic-changes.md), [the comparison and the way back](check-of-comparison-and-reverse-changes.md) and [full-text search](check-of-full-text-search.md) found 13 bugs in the second stage's code, and all are fixed.
+One was a silent loss, in a rollback to MariaDB. One let an old disk vote, one made wide rows unreadable on a follower, and three gave other rows or values than MySQL's search. The checkers wrote most fixes; only those in `consensus` were read by someone else.
+The first stage's checks, of [the cluster](check-of-cluster-changes.md), [the migration](check-of-migration-changes.md) and [SQL](check-of-sql-changes.md), had found eleven.
+
+| Weaker than at 89daf07a | |
+|---|---|
+| A planned stop beside a dead voter | If a remaining voter then fails too, [recovery waits](containers.md#cost) for up to 45 s, and in a container for the operator |
+| A [predicted `UPDATE`](predicted-statements.md) on a follower | It is acknowledged under a global read lock, and on a follower that is cut off after a `REVOKE`. Its commit is not. Its error can arrive as 1213 at the next statement. |
+| The backup before a cutover | It may upload for 30 s. It was limited to 15 s in all. |
+| The checker of events | It would miss a repeated run while a late copy of that event exists and never runs. It needs each run's own name. |
 
 | Still open | |
 |---|---|
@@ -16,6 +23,10 @@ Two were silent losses: a replay from a truncated compressed binlog file, and a 
 | MariaDB | A swap of the names of temporary tables that hide migrated ones is applied to the latter; the comparison refuses the cutover. |
 | A rebuild that outlasts the pin's budget | It may never finish under peak load if the receiver's disk lacks room for [the log of that time](log-during-transfer.md) |
 | P10 | A node that is paused within a proxied transaction [keeps its row locks](check-of-cluster-changes.md#recorded-histories) on the source. That may explain two waits of 3.2 and 4.5 s in a fault run. |
+| A standby's full-text search | It uses the built-in stopwords, also if its primary has others |
+| A blob file | Pebble panics if a read fails in the middle of its rewrite |
+| A snapshot's source dies in a rolling upgrade | A running majority can wait while the surviving voter runs 89daf07a |
+| Unexplained: waits | A write on the source waited 3 s in a fault run. A rollback to MariaDB took 105 s once. A node that started from a copied directory failed its first 15 s twice in about 60 starts. |
 | Unexplained: a start | Three times, a single node did not answer within 60 s, and its log was lost. Concurrent test runs did not share their port locks then. 4,400 further starts did not show it; the harness now prints the log. |
 | Unexplained: a rollback | Once, [its freeze timed out](one-comparison-state.md#tests) beside an idle transaction on the old source |
 | Unconfirmed: a full disk | Once, inserts were still refused 12 s after a `DROP`. A likely cause is fixed: an abandoned compaction kept its file open. |
@@ -115,13 +126,14 @@ Placeholders follow MySQL's rule for preparing a statement again, and most refus
 
 Not done: `JSON_VALUE` in virtual columns, which needs a new functions version, and the variable types of a `PREPARE` from before the cutover after a rollback.
 
-The recorded histories had 235 faults and 471,137 transactions on the cluster, and four takeovers with 33 leader kills, without a violation. They precede the last changes to the throttle and to SQL.
-`make demo` passes. Of the shared scripts and cases for earlier bugs, 440 passed before a time limit ended the run, and one needs an old binary. `make test-faults` and an upgrade during a migration were not run.
+The second stage's recorded histories had about 890,000 transactions on the cluster, with three rolling upgrades, and 816,000 in takeovers from MySQL 8.4 and 5.7, with 55 cutovers and 49 rollbacks. None lost a write or gave a wrong answer.
+They precede the last fixes, and the recorder has no MariaDB source. `make demo`, `make test-faults` and the shared scripts were not run in this stage.
+Those that inspect a source's traffic now need `ssl-mode=disabled`, and those with `s3://` need `--no-encryption`.
 A history checker that compares binlog files must now decompress them.
 
 ## Sources
 
-Landed: [the profile](source-profile.md), [managed sources](managed-sources.md), and [MariaDB](mariadb.md), each with a rollback; [MariaDB's](mariadb-rollback.md) has had no independent check. No real managed service was tried.
+Landed: [the profile](source-profile.md), [managed sources](managed-sources.md), and [MariaDB](mariadb.md), each with a rollback; [MariaDB's](mariadb-rollback.md) has had one independent check, which found a loss. No real managed service was tried.
 
 | Must show | State |
 |---|---|
@@ -144,9 +156,10 @@ Not started: multi-valued indexes, which `rowcodec.EntryEncoder` prepares, paral
 ## Structure
 
 The gates are deleted, the renames are applied, and old releases are fixtures. Scripts that upgraded three nodes of those releases now open one. CI [schedules by load](ci-cost.md).
-It took 1,099 s beside other load, so it misses 15 minutes; the race tests of `sql/schemachange` and `sql/engine` end last. Of three complete runs, the first failed at the unexplained start above. The third failed because the random workload did not expect MariaDB's error for a cascade that is too deep; it now does, as for MySQL.
+It took 816 s with a warm build cache on an idle host. An earlier run, at a load average of up to 220, failed: a page named a renamed test, a stop record broke a script, and both are fixed.
+`TestFollowerSurvivesPowerLossAtEveryStepOfASnapshot` also ran out of its 60 s under the race detector then, and is unchanged.
 The root of `internal/migration` is split into packages, and tables have [one comparison state](one-comparison-state.md). With 20,000 tables that halves the freeze, but it has 289 more lines, not fewer.
-`internal/migration` grew from 51,930 to 59,845 lines. `refill`, `resync` and `resend` still name one operation.
+`internal/migration` grew from 51,930 to 61,615 lines. `refill`, `resync` and `resend` still name one operation.
 
 `bench/` has its packages, Go's benchmark format, `--quick`, and the table of where the time goes. Its `record` command has not run on separate machines, and `stream` and `verify` have no Go benchmark.
 Only 13 scripts could become transcripts, and the consensus tests [stay on real time](ci-cost.md#transcripts-and-virtual-time).
