@@ -95,6 +95,70 @@ Two rehearsals found these. The single merge's gain was [measured alone](single-
 | Followers spent 4 cores on compactions, and 150 GB took 4.4 GB instead of 1.5. Each streamed update wrote its unchanged large cell again, and a flushed file with the new cells of two tables spanned all of the second. So compaction rewrote everything that was loaded | The stream omits unchanged large cells, and their files end at each large table. Followers then used 0.3 to 0.6 cores |
 | An update of a computed row lost its large cell | The upstream with computed rows always writes it |
 
+## One host, with staged indexes: unfinished
+
+The code was 8789fb4a, on an otherwise idle host. 1.5 TB with two random indexes. The source and its application had 12 cores, and three nodes shared 20. Two nodes and the source were on tmpfs.
+**The load took 646 s. The run was stopped at 22% of the comparison,** when its time on the host ended; at that rate the comparison extrapolates to 28 minutes. So it has no cutover and no check.
+The application kept 6,000 tx/s, and its p99 rose from 2 to 21 ms.
+
+| Phase | Seconds | Half of the nodes, 90% and the last had finished, s | Peak lag, s | Application, tx/s | Median; p99, ms | Longest gap, ms | Failed |
+|---|---|---|---|---|---|---|---|
+| application alone | 14.0 |  | 0.0 | 6000 | 0.9; 2.1 | 8 | 0 |
+| load | 646.1 | 647; 647; 647 (member-1) | 32.5 | 6000 | 1.2; 10.9 | 444 | 0 |
+| comparison | 362.9 |  | 26.4 | 6006 | 1.5; 21.4 | 52 | 0 |
+
+| Phase | Seconds | Limit, s | Ratio | How the limit is counted |
+|---|---|---|---|---|
+| load | 646 | 158 | 4.1 | The application left 7.1 of the source's cores idle. Plain range queries read 1333 MB/s for each core that they used |
+
+| MB/s in each tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| load | 2087 | 2388 | 2491 | 2471 | 2514 | 2594 | 2458 | 2525 | 2241 | 1751 |
+| comparison | 783 | 1019 |
+
+| Fault | Node | Seconds into the phase | Down, s | Caught up after its restart, s | Received a snapshot |
+|---|---|---|---|---|---|
+| kill-leader in the load | member-1 | 318 | 2 | 3 | false |
+
+| Phase | Process | Leads | Busy cores; threads that wait for one | Machine's idle; stolen cores | Disk read; written, MB/s; busy | All read; write calls, MB/s | Machine's link in; out, MB/s | In a log sync | Compactions | Peak sorted runs; waits for them, s | Peak data; memory, GB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| application alone | source | 100% | 4.2; 0.1 | 7.1; 0.0 | 0; 0; 0% | 24; 21 | 26; 26 | 1% | 0.0 | 2; 0 | 0.0; 2.7 |
+| application alone | clients | 0% | 1.4; 0.1 | 7.1; 0.0 | 0; 0; 0% | 1; 23 | 26; 26 | 0% | 0.0 | 0; 0 | 0.0; 0.1 |
+| load | source | 100% | 8.6; 1.2 | 2.4; 0.0 | 0; 0; 0% | 32; 2533 | 2644; 2644 | 0% | 0.2 | 9; 0 | 0.2; 3.9 |
+| load | clients | 0% | 1.3; 1.3 | 2.4; 0.0 | 0; 20; 0% | 1364; 67 | 2644; 2644 | 0% | 0.0 | 0; 0 | 0.0; 0.2 |
+| load | member-1 | 49% | 4.4; 0.2 | 11.1; 0.0 | 0; 47; 5% | 1460; 79 | 2644; 2644 | 1% | 0.0 | 15; 0 | 22.5; 3.8 |
+| load | member-2 | 0% | 0.5; 0.1 | 11.1; 0.0 | 0; 0; 0% | 176; 63 | 2644; 2644 | 0% | 0.0 | 15; 0 | 22.5; 3.7 |
+| load | member-3 | 51% | 4.9; 0.3 | 11.1; 0.0 | 0; 0; 0% | 1452; 85 | 2644; 2644 | 0% | 0.0 | 11; 0 | 22.5; 3.8 |
+| comparison | source | 100% | 6.7; 1.7 | 4.0; 0.2 | 0; 0; 0% | 39; 193 | 197; 197 | 0% | 0.4 | 9; 0 | 0.2; 3.9 |
+| comparison | clients | 0% | 1.5; 1.2 | 4.0; 0.2 | 0; 0; 0% | 1; 23 | 197; 197 | 0% | 0.0 | 0; 0 | 0.0; 0.1 |
+| comparison | member-1 | 0% | 6.1; 7.2 | 1.7; 0.1 | 1; 30; 7% | 80; 29 | 197; 197 | 4% | 1.7 | 49; 0 | 22.5; 3.5 |
+| comparison | member-2 | 0% | 6.0; 7.2 | 1.7; 0.1 | 0; 0; 0% | 82; 28 | 197; 197 | 0% | 1.6 | 57; 0 | 22.5; 3.9 |
+| comparison | member-3 | 100% | 6.2; 6.0 | 1.7; 0.1 | 0; 0; 0% | 295; 37 | 197; 197 | 0% | 1.9 | 35; 0 | 22.3; 3.6 |
+
+| Phase | Node | Mean goroutines | Function < its caller in the migration or the statement |
+|---|---|---|---|
+| load | member-1 | 7.5 | `source.peekedSocket.Read < source.observedSocket.Read` |
+| load | member-3 | 7.4 | `source.peekedSocket.Read < source.observedSocket.Read` |
+| comparison | member-1 | 9.4 | `storage.largeCellCursor.readKey < verify.indexSums.sumRange` |
+| comparison | member-1 | 2.4 | `poll.Sleep < verify.monitorFreeSpace` |
+| comparison | member-1 | 2.4 | `verify.listDifferingIndexes < verify.IndexService.runJob` |
+| comparison | member-1 | 2.0 | `storage.tableFile.ReadAt < verify.indexSums.sumRange` |
+| comparison | member-2 | 9.2 | `storage.largeCellCursor.readKey < verify.indexSums.sumRange` |
+| comparison | member-2 | 2.2 | `poll.Sleep < verify.monitorFreeSpace` |
+| comparison | member-2 | 2.2 | `verify.listDifferingIndexes < verify.IndexService.runJob` |
+| comparison | member-2 | 1.9 | `storage.tableFile.ReadAt < verify.indexSums.sumRange` |
+| comparison | member-2 | 1.5 | `storage.readFromPageCache < verify.indexSums.sumRange` |
+| comparison | member-3 | 4.9 | `storage.largeCellCursor.readKey < verify.localRows.decode` |
+| comparison | member-3 | 4.9 | `source.peekedSocket.Read < source.observedSocket.Read` |
+| comparison | member-3 | 3.2 | `eventloop.Socket.Read < verify.pollIndexCheck` |
+| comparison | member-3 | 2.3 | `storage.VisitKeys < stream.prefetchRows` |
+
+**The nodes' cores limit the comparison.** They had 1.7 of 20 idle, while the source had 4.
+
+- The followers' check of the indexes reads every large cell, although no index needs one. That is where 9 of their goroutines were.
+- Both followers ran such checks. Whether the second was the repetition for a slow follower was not examined; on shared cores that would only slow the first.
+- The stream's lookups took 27% of the leader's processor time.
+
 ## Earlier runs
 
 The first two had the changes of [sorted-run-stall.md](sorted-run-stall.md), but not the three fixes under "What the runs found".

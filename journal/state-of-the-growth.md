@@ -40,7 +40,7 @@ Landed: [one merge for each index](single-index-merge.md), [cheaper digests](ups
 
 | Must show | State |
 |---|---|
-| 1. One host | **Unfinished.** It loaded 1.5 TB in 9 minutes. Its comparison fell to 120 MB/s and was stopped. That cause is fixed, but the run was not repeated. It needs the whole host for about 30 minutes. |
+| 1. One host | **Unfinished.** It loaded 1.5 TB in 11 minutes, and was stopped at 22% of a comparison that extrapolates to 28. The nodes' cores limit that: the check of the indexes reads large cells that it does not need. It needs the whole host for about 50 minutes. |
 | 2. Five machines | **A cutover could begin after 56 minutes,** at 2.6 times the limit, with all defaults and one random index. The freeze took 37 ms. The source kept 98.6% of its rate, and the load's last tenth 83% of the first's. The application's p99 rose from 60 ms to 1 s. Repeat it on the final code. |
 | 3. Traffic | 5,918 of 6,000 tx/s for three minutes, through a leader crash. Every transaction was checked. |
 | 4. A follower far behind | One that had missed about 420 GB of loaded rows caught up by a delta in 18 minutes, under 6,000 tx/s |
@@ -49,7 +49,7 @@ Landed: [one merge for each index](single-index-merge.md), [cheaper digests](ups
 
 A load can still wait at 150 sorted runs for an index that a cascade searches, a functional index, the row hashes of a table without a key, and a recopy. The archive has not been tried with the file count of 1.5 TB.
 
-Next: a compressed binlog for a leader that starts in the comparison, the stream's lookups of 150 to 200 µs, and the upstream's 630 µs for each transaction.
+Next: an index check without large cells, a compressed binlog for a leader that starts in the comparison, the stream's lookups of 150 to 200 µs, and the upstream's 630 µs for each transaction.
 
 ## Takeover
 
