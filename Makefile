@@ -12,7 +12,7 @@ TEST_PARALLELISM ?= $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 ))
 # EXTRA_TEST_FLAGS go to each `go test`, and REPRO_FLAGS to the scripts' runner.
 TEST_FLAGS := -trimpath -timeout 60m -p $(TEST_PARALLELISM) -parallel $(TEST_PARALLELISM) $(EXTRA_TEST_FLAGS)
 
-.PHONY: build install dist demo test test-race test-mysql test-mysql-faults test-mysql-migration test-mysql-other test-repro test-faults test-planted-sources compile-tests lint bench bench-full-size clean
+.PHONY: build install dist demo test test-race test-race-consensus test-race-other test-mysql test-mysql-faults test-mysql-migration test-mysql-other test-repro test-faults test-planted-sources compile-tests lint bench bench-full-size clean
 
 build:
 	go build $(BUILD_FLAGS) -o bin/transload ./cmd/transload
@@ -36,8 +36,11 @@ test:
 
 # The race detector needs cgo. By default it maps the shadow memory of each large allocation again. On a virtual machine, those
 # page faults stall a process for longer than an election timeout. See journal/ci-cost.md. The longest packages start first.
-test-race:
-	CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=1073741824 go test $(TEST_FLAGS) -race ./internal/sql/schemachange ./internal/sql/engine ./internal/...
+test-race: test-race-consensus test-race-other
+test-race-consensus: RACE_PACKAGES = ./internal/consensus
+test-race-other: RACE_PACKAGES = ./internal/sql/schemachange ./internal/sql/engine $(shell go list ./internal/... | grep -v '/internal/consensus$$')
+test-race-consensus test-race-other:
+	CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=1073741824 go test $(TEST_FLAGS) -race $(RACE_PACKAGES)
 
 # Runs only the tests in files with the build tag "mysql".
 MYSQL_TEST_FILES = $(shell grep -rlE '^//go:build.*mysql' --include='*_test.go' internal test)

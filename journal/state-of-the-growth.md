@@ -157,7 +157,8 @@ Not started: multi-valued indexes, which `rowcodec.EntryEncoder` prepares, paral
 
 The gates are deleted, the renames are applied, and old releases are fixtures. Scripts that upgraded three nodes of those releases now open one. CI [schedules by load](ci-cost.md).
 It took 816 s with a warm build cache on an idle host. An earlier run, at a load average of up to 220, failed: a page named a renamed test, a stop record broke a script, and both are fixed.
-`TestFollowerSurvivesPowerLossAtEveryStepOfASnapshot` also ran out of its 60 s under the race detector then, and is unchanged.
+`TestFollowerSurvivesPowerLossAtEveryStepOfASnapshot` ran out of its 60 s under the race detector then, and again in a third run, while other tenants took 12% of the cores.
+The test is unchanged. The race tests of `consensus` now run last and alone, which adds their time; the whole of CI has not run in that order.
 The root of `internal/migration` is split into packages, and tables have [one comparison state](one-comparison-state.md). With 20,000 tables that halves the freeze, but it has 289 more lines, not fewer.
 `internal/migration` grew from 51,930 to 61,615 lines. `refill`, `resync` and `resend` still name one operation.
 
